@@ -1,0 +1,32 @@
+package dev.dockslip.engine.replication;
+
+import dev.dockslip.raft.Entry;
+import dev.dockslip.storage.state.PartitionStore;
+import java.util.List;
+
+/** A partition's state machine. Called on the event loop, and never inside a call of Replica. */
+public interface ReplicaListener {
+  /**
+   * Replaces the state with {@code store}: once at the start, and after each installed snapshot.
+   * Delivery continues after the store's checkpoint. The listener closes the store.
+   */
+  void onStoreOpened(PartitionStore store);
+
+  /** Delivers the next committed entries of all types, in index order. */
+  void onCommitted(List<Entry> entries);
+
+  /** This replica was elected. Its {@code NO_OP} entry of {@code term} is delivered afterwards. */
+  void onElected(long term);
+
+  /** This replica no longer leads. Called before any entry of a later term is delivered. */
+  void onSteppedDown();
+
+  /** The log asks for a checkpoint at {@code index} or later, so that it can be truncated. */
+  void onCheckpointNeeded(long index);
+
+  /**
+   * Delivers a new estimate of the time, at least every heartbeat interval while a majority of the
+   * replicas is reachable.
+   */
+  void onClockUpdated(ClockBounds bounds);
+}

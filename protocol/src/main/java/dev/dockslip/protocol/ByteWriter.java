@@ -1,0 +1,134 @@
+package dev.dockslip.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A growable buffer in the encoding that {@link ByteReader} reads. Fixed-width numbers are big
+ * endian, so non-negative ones sort as bytes. Byte arrays and strings have a varint length prefix.
+ */
+public final class ByteWriter {
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final int MAX_VARINT_BYTES = 10;
+
+  private byte[] buffer;
+  private int size;
+
+  public ByteWriter() {
+    this(64);
+  }
+
+  public ByteWriter(int initialCapacity) {
+    buffer = new byte[initialCapacity];
+  }
+
+  public ByteWriter writeByte(int value) {
+    ensureCapacity(1);
+    buffer[size++] = (byte) value;
+    return this;
+  }
+
+  public ByteWriter writeBoolean(boolean value) {
+    return writeByte(value ? 1 : 0);
+  }
+
+  /** Writes the ordinal of {@code value} as one byte. */
+  public ByteWriter writeEnum(Enum<?> value) {
+    return writeByte(value.ordinal());
+  }
+
+  public ByteWriter writeInt(int value) {
+    ensureCapacity(Integer.BYTES);
+    INT.set(buffer, size, value);
+    size += Integer.BYTES;
+    return this;
+  }
+
+  public ByteWriter writeLong(long value) {
+    ensureCapacity(Long.BYTES);
+    LONG.set(buffer, size, value);
+    size += Long.BYTES;
+    return this;
+  }
+
+  /** Writes {@code value} as an unsigned LEB128 number: one byte below 128, ten if negative. */
+  public ByteWriter writeVarint(long value) {
+    ensureCapacity(MAX_VARINT_BYTES);
+    long remaining = value;
+    while ((remaining & ~0x7FL) != 0) {
+      buffer[size++] = (byte) (remaining | 0x80);
+      remaining >>>= 7;
+    }
+    buffer[size++] = (byte) remaining;
+    return this;
+  }
+
+  public ByteWriter writeBytes(byte[] value) {
+    return writeVarint(value.length).writeRaw(value);
+  }
+
+  public ByteWriter writeNullableBytes(byte @Nullable [] value) {
+    return value == null ? writeBoolean(false) : writeBoolean(true).writeBytes(value);
+  }
+
+  public ByteWriter writeString(String value) {
+    return writeBytes(value.getBytes(UTF_8));
+  }
+
+  /** Writes the element count, then each element through {@code elementWriter}. */
+  public <T> ByteWriter writeList(Collection<T> elements, BiConsumer<T, ByteWriter> elementWriter) {
+    writeVarint(elements.size());
+    for (T element : elements) {
+      elementWriter.accept(element, this);
+    }
+    return this;
+  }
+
+  /** Writes {@code source} without a length prefix. */
+  public ByteWriter writeRaw(byte[] source) {
+    return writeRaw(source, 0, source.length);
+  }
+
+  /** Writes a range of {@code source} without a length prefix. */
+  public ByteWriter writeRaw(byte[] source, int offset, int length) {
+    ensureCapacity(length);
+    System.arraycopy(source, offset, buffer, size, length);
+    size += length;
+    return this;
+  }
+
+  public int getSize() {
+    return size;
+  }
+
+  /** Returns the backing array, which is valid up to {@link #getSize} until the next write. */
+  public byte[] getBuffer() {
+    return buffer;
+  }
+
+  public byte[] toByteArray() {
+    return Arrays.copyOf(buffer, size);
+  }
+
+  /** Empties the writer and keeps its capacity. */
+  public ByteWriter clear() {
+    size = 0;
+    return this;
+  }
+
+  private void ensureCapacity(int additionalBytes) {
+    if (additionalBytes > buffer.length - size) {
+      buffer = Arrays.copyOf(buffer, Math.max(size + additionalBytes, buffer.length * 2));
+    }
+  }
+}

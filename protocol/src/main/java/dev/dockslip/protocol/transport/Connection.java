@@ -1,0 +1,22 @@
+package dev.dockslip.protocol.transport;
+
+/**
+ * An ordered, reliable stream of frames. The peer receives a prefix of what was sent. Every method
+ * is called on the event loop that owns the connection.
+ */
+public interface Connection {
+  /** The size limit of a frame. A larger one closes the connection. */
+  int MAX_FRAME_BYTES = 32 << 20;
+
+  /**
+   * Queues {@code frame}, which must not be modified afterwards. Frames queued by consecutive tasks
+   * share one write. A closed connection drops the frame.
+   */
+  void send(byte[] frame);
+
+  /** Returns false while the connection is closed or too many bytes are queued. */
+  boolean isWritable();
+
+  /** Closes the connection. {@link ConnectionListener#onClose} follows, never inside this call. */
+  void close();
+}

@@ -1,0 +1,21 @@
+package dev.dockslip.storage.state;
+
+/**
+ * The rows of one partition as of its last checkpoint. Thread-safe; methods block on the disk.
+ *
+ * <p>After a snapshot has replaced the partition, an open handle still works on the old rows, which
+ * are deleted once the handle is closed and its running operations and snapshots have ended.
+ */
+public interface PartitionStore extends RowReader, AutoCloseable {
+  /** Returns the last checkpoint, without blocking. */
+  Checkpoint getCheckpoint();
+
+  /** Applies {@code changes} and sets the checkpoint, atomically and durably. */
+  void writeCheckpoint(Checkpoint checkpoint, RowChanges changes);
+
+  /** Opens a consistent view of all rows at the last checkpoint. */
+  SnapshotReader openSnapshot();
+
+  @Override
+  void close();
+}
