@@ -1,0 +1,106 @@
+package dev.dockslip.api;
+
+import java.net.URI;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The key types, outputs and services that a cluster runs, each by name.
+ *
+ * @param outputs the declared subscriptions of each output
+ */
+public record Application(
+    Map<String, KeyTypeBinding<?>> keyTypes,
+    Map<String, List<String>> outputs,
+    Map<String, ServiceBinding> services) {
+  /** A key type and its handler. */
+  public record KeyTypeBinding<E>(KeyType<E> keyType, KeyedHandler<E> handler) {}
+
+  /** Where a service's calls go, and their limits. */
+  public record ServiceBinding(String name, ServiceEndpoint endpoint, ServicePolicy policy) {}
+
+  public static Builder builder() {
+    return new Builder();
+  }
+
+  /** Collects the parts of an application. Adding a name twice is an error. */
+  public static final class Builder {
+    private final Map<String, KeyTypeBinding<?>> keyTypes = new TreeMap<>();
+    private final Map<String, List<String>> outputs = new TreeMap<>();
+    private final Map<String, ServiceBinding> services = new TreeMap<>();
+
+    private Builder() {}
+
+    public <E> Builder addKeyType(KeyType<E> keyType, KeyedHandler<E> handler) {
+      return addUnique(
+          keyTypes, "key type", keyType.name(), new KeyTypeBinding<>(keyType, handler));
+    }
+
+    /**
+     * Adds an output. Its emits are kept until every subscription has acknowledged them, and while
+     * it has no subscription. A subscription exists once a consumer has opened it, and starts with
+     * the oldest emit that is still kept. The declared {@code subscriptions} exist from the start,
+     * so they miss nothing however late their consumers connect.
+     */
+    public Builder addOutput(Output<?> output, String... subscriptions) {
+      for (String subscription : subscriptions) {
+        Names.checkName("subscription", subscription);
+      }
+      return addUnique(outputs, "output", output.name(), List.of(subscriptions));
+    }
+
+    /** Adds an HTTP service with {@link ServicePolicy#DEFAULT}. */
+    public Builder addService(Service<?, ?> service, URI uri) {
+      return addService(service, uri, ServicePolicy.DEFAULT);
+    }
+
+    /** Adds an HTTP service, as {@link ServiceEndpoint.Http} describes it. */
+    public Builder addService(Service<?, ?> service, URI uri, ServicePolicy policy) {
+      return addService(service, new ServiceEndpoint.Http(uri, Map::of), policy);
+    }
+
+    /** Adds a service that is implemented in Java. */
+    public <Q, R> Builder addService(
+        Service<Q, R> service, ServiceFunction<Q, R> function, ServicePolicy policy) {
+      ServiceFunction<byte[], byte[]> encodedFunction =
+          (callId, request) ->
+              service
+                  .responseCodec()
+                  .encode(function.call(callId, service.requestCodec().decode(request)));
+      return addService(service, new ServiceEndpoint.Local(encodedFunction), policy);
+    }
+
+    /** Adds a service at {@code endpoint}. */
+    public Builder addService(
+        Service<?, ?> service, ServiceEndpoint endpoint, ServicePolicy policy) {
+      return addUnique(
+          services,
+          "service",
+          service.name(),
+          new ServiceBinding(service.name(), endpoint, policy));
+    }
+
+    public Application build() {
+      if (keyTypes.isEmpty()) {
+        throw new IllegalStateException("an application needs at least one key type");
+      }
+      Map<String, List<String>> allOutputs = new LinkedHashMap<>(outputs);
+      allOutputs.putIfAbsent(Output.DEAD_LETTERS.name(), List.of());
+      return new Application(copyOrdered(keyTypes), copyOrdered(allOutputs), copyOrdered(services));
+    }
+
+    private <V> Builder addUnique(Map<String, V> target, String kind, String name, V value) {
+      if (target.putIfAbsent(name, value) != null) {
+        throw new IllegalArgumentException(kind + " '" + name + "' was already added");
+      }
+      return this;
+    }
+
+    private static <V> Map<String, V> copyOrdered(Map<String, V> source) {
+      return Collections.unmodifiableMap(new LinkedHashMap<>(source));
+    }
+  }
+}

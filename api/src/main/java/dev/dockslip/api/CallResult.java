@@ -1,0 +1,28 @@
+package dev.dockslip.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+/**
+ * The result of {@link Context#callAsync}.
+ *
+ * @param name the name that the call was given
+ * @param refusalStatus the status of a refusal, or 0 for a response
+ */
+public record CallResult(String name, String callId, int refusalStatus, byte[] body) {
+  /**
+   * Decodes the response.
+   *
+   * @throws CallRefusedException if the service refused the call
+   */
+  public <R> R decodeResponse(Service<?, R> service) {
+    throwIfRefused();
+    return service.responseCodec().decode(body);
+  }
+
+  /** Throws {@link CallRefusedException} if the service refused the call. */
+  public void throwIfRefused() {
+    if (refusalStatus != 0) {
+      throw new CallRefusedException(refusalStatus, new String(body, UTF_8));
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package dev.dockslip.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.function.Function;
+
+/**
+ * Converts values to and from bytes. A codec is thread-safe, and encodes equal values to equal
+ * bytes on every node, because a replayed request is compared with the journaled one.
+ */
+public interface Codec<T> {
+  /** Returns a new array that holds {@code value}. */
+  byte[] encode(T value);
+
+  /**
+   * Returns a new value, and neither modifies nor keeps {@code bytes}.
+   *
+   * @throws RuntimeException if {@code bytes} do not hold a value
+   */
+  T decode(byte[] bytes);
+
+  /** Returns a Jackson codec that ignores unknown properties: the default except for state. */
+  static <T> Codec<T> json(Class<T> type) {
+    return new JsonCodec<>(type, /* rejectUnknownProperties= */ false);
+  }
+
+  /**
+   * Returns a Jackson codec that rejects unknown properties: the default for state. Stored data
+   * that the class has no field for then pauses its key, instead of being dropped by the next
+   * write. To drop a field on purpose, name it in {@code @JsonIgnoreProperties}.
+   */
+  static <T> Codec<T> strictJson(Class<T> type) {
+    return new JsonCodec<>(type, /* rejectUnknownProperties= */ true);
+  }
+
+  /** Returns a codec made of two functions. */
+  static <T> Codec<T> of(Function<T, byte[]> encoder, Function<byte[], T> decoder) {
+    return new Codec<>() {
+      @Override
+      public byte[] encode(T value) {
+        return encoder.apply(value);
+      }
+
+      @Override
+      public T decode(byte[] bytes) {
+        return decoder.apply(bytes);
+      }
+    };
+  }
+
+  /** Returns a codec for UTF-8 text. */
+  static Codec<String> utf8() {
+    return of(text -> text.getBytes(UTF_8), bytes -> new String(bytes, UTF_8));
+  }
+
+  /** Returns a codec that copies bytes unchanged. */
+  static Codec<byte[]> bytes() {
+    return of(byte[]::clone, byte[]::clone);
+  }
+}

@@ -1,0 +1,106 @@
+package dev.dockslip.api;
+
+import java.time.Instant;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+
+/**
+ * Everything that an invocation can read and do. State changes, timer operations, emits, messages,
+ * asynchronous calls and the reply take effect together, when the invocation's record is on a
+ * majority of disks. If the handler throws, none does.
+ *
+ * <p>A context is valid only during its invocation, on the thread that runs it. Values are encoded
+ * when they are passed in. Exceeding a size limit, or naming an output, service or key type that
+ * the {@link Application} lacks, throws {@link IllegalArgumentException}.
+ */
+public interface Context {
+  /** Returns the key that this invocation belongs to. */
+  String key();
+
+  /** Returns this invocation's id. It is never reused for this key, even after its deletion. */
+  long invocationId();
+
+  /** Returns this key's value of {@code state}. */
+  <T> StoredValue<T> state(ValueState<T> state);
+
+  /** Returns this key's entries of {@code state}. */
+  <V> StoredMap<V> state(MapState<V> state);
+
+  /** Returns this key's timers. */
+  Timers timers();
+
+  /**
+   * Appends {@code value} to {@code output}. Each subscription receives it after the commit, in
+   * this key's invocation order.
+   */
+  <T> void emit(Output<T> output, T value);
+
+  /**
+   * Sends {@code value} at once to the clients that watch the previews of {@code output}. It is not
+   * stored and may be dropped. It may also be repeated, or come from a run that never commits.
+   */
+  <T> void preview(Output<T> output, T value);
+
+  /**
+   * Returns {@code value} as JSON to the producer of this event, with its acknowledgement. A later
+   * reply replaces an earlier one. Without a producer, as for a timer, the reply is discarded.
+   */
+  default void reply(Object value) {
+    reply(Codec.of(JsonCodec::encodeAny, bytes -> bytes), value);
+  }
+
+  /** Like {@link #reply(Object)}, with another codec. */
+  <T> void reply(Codec<T> codec, T value);
+
+  /**
+   * Calls {@code service} and returns its response. Later inputs of this key wait meanwhile.
+   *
+   * <p>The request is replicated before it is sent, and from then on this invocation is the key's
+   * next, on whichever node owns the key. Every attempt has the same call id and bytes. Timeouts
+   * and ambiguous answers are retried, and never reach the handler. The result is journaled, and a
+   * call is not undone if the handler throws afterwards.
+   *
+   * <p>No thread waits for the service. This method unwinds the handler with an {@link Error}, and
+   * the handler runs again from its start once the result is journaled; this method then returns
+   * that result. Catching the error changes nothing, because that run is discarded. If a run makes
+   * different calls than the journal holds, the key pauses, and no other call is made.
+   *
+   * @param name identifies the call within the invocation; it may be repeated, as in a loop
+   * @throws CallRefusedException if the service definitely refused the request
+   */
+  <Q, R> R call(String name, Service<Q, R> service, Q request);
+
+  /**
+   * Calls {@code service} after this invocation has committed, without delaying this key. The
+   * result arrives as a later invocation of {@link KeyedHandler#onCallResult}, in no particular
+   * order. Ids and retries are as for {@link #call}.
+   *
+   * @return the call id, which the result will carry
+   */
+  <Q> String callAsync(String name, Service<Q, ?> service, Q request);
+
+  /**
+   * Delivers {@code event} to a key, exactly once, after this invocation has committed. The events
+   * from one key to another arrive in the order in which they were sent.
+   */
+  <E> void send(KeyType<E> keyType, String key, E event);
+
+  /**
+   * Returns the time at which this invocation started, in whole milliseconds. It is the same in
+   * every replay, and does not decrease from one invocation of a key to the next, except that a
+   * redriven dead letter keeps its original time.
+   */
+  Instant now();
+
+  /** Returns a generator that yields the same sequence in every replay. It is not for secrets. */
+  RandomGenerator random();
+
+  /** Returns a new unique id. The nth id of an invocation is the same in every replay. */
+  UUID newId();
+
+  /**
+   * Removes all state and timers of this key. Changes made afterwards apply to an empty key.
+   * Waiting inputs and the results of asynchronous calls still arrive.
+   */
+  void deleteKey();
+}

@@ -1,0 +1,40 @@
+package dev.dockslip.api;
+
+/**
+ * The code of one key type. Each run of a method is an <em>invocation</em>, and all that it does
+ * through its {@link Context} commits as one record, exactly once or not at all.
+ *
+ * <p>The invocations of a key run one at a time, in input order. Different keys run concurrently on
+ * the same handler object, so it keeps no mutable fields.
+ *
+ * <p>A method may run more than once for one input: after each {@link Context#call}, after a
+ * failure, and after a failover. It must therefore act only through its context, and make the same
+ * calls with the same requests each time. Take time, random numbers and ids from the context.
+ */
+@FunctionalInterface
+public interface KeyedHandler<E> {
+  /**
+   * Handles an event from a producer or from {@link Context#send}. An event that cannot be decoded
+   * goes to {@link Output#DEAD_LETTERS} instead.
+   */
+  void onEvent(Context context, E event);
+
+  /** Handles a timer. The default fails, so that an unhandled timer is not lost. */
+  default void onTimer(Context context, FiredTimer timer) {
+    throw new UnsupportedOperationException(
+        getClass().getName() + " set timer '" + timer.name() + "' but does not override onTimer");
+  }
+
+  /**
+   * Handles the result of {@link Context#callAsync}. The default ignores a response, and sends a
+   * refusal to {@link Output#DEAD_LETTERS}.
+   */
+  default void onCallResult(Context context, CallResult result) {
+    result.throwIfRefused();
+  }
+
+  /** Returns what happens when a method of this handler throws. */
+  default FailurePolicy getFailurePolicy() {
+    return FailurePolicy.DEFAULT;
+  }
+}

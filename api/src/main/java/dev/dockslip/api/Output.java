@@ -1,0 +1,16 @@
+package dev.dockslip.api;
+
+/** A named stream of emits, or of previews. */
+public record Output<T>(String name, Codec<T> codec) {
+  /** Receives an emit for each failure record. Every application has it. */
+  public static final Output<DeadLetter> DEAD_LETTERS = of("dead-letters", DeadLetter.class);
+
+  public Output {
+    Names.checkName("output", name);
+  }
+
+  /** Returns an output of JSON values. */
+  public static <T> Output<T> of(String name, Class<T> type) {
+    return new Output<>(name, Codec.json(type));
+  }
+}

@@ -1,0 +1,13 @@
+package dev.dockslip.api;
+
+/** An outside service that deduplicates requests by call id. {@link Application} binds it. */
+public record Service<Q, R>(String name, Codec<Q> requestCodec, Codec<R> responseCodec) {
+  public Service {
+    Names.checkName("service", name);
+  }
+
+  /** Returns a service whose requests and responses are JSON. */
+  public static <Q, R> Service<Q, R> of(String name, Class<Q> requestType, Class<R> responseType) {
+    return new Service<>(name, Codec.json(requestType), Codec.json(responseType));
+  }
+}

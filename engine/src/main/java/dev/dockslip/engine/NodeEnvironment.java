@@ -1,0 +1,35 @@
+package dev.dockslip.engine;
+
+import dev.dockslip.engine.spi.ServiceTransport;
+import dev.dockslip.engine.spi.WorkerScheduler;
+import dev.dockslip.protocol.transport.EventLoop;
+import dev.dockslip.protocol.transport.Network;
+import dev.dockslip.storage.log.LogStore;
+import dev.dockslip.storage.state.StateStore;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * Everything through which a node reaches the outside world.
+ *
+ * @param wallClockNanos nanoseconds since the Unix epoch
+ * @param random used on the event loop only
+ * @param backgroundExecutor runs checkpoints and snapshots, which block on the disk
+ * @param isDiskSpaceLow polled on the event loop; while true, external input is refused
+ * @param fatalErrorHandler must stop the node; called on any thread
+ */
+public record NodeEnvironment(
+    EventLoop eventLoop,
+    Network network,
+    LongSupplier wallClockNanos,
+    RandomGenerator random,
+    LogStore logStore,
+    StateStore stateStore,
+    Executor backgroundExecutor,
+    WorkerScheduler workerScheduler,
+    ServiceTransport serviceTransport,
+    BooleanSupplier isDiskSpaceLow,
+    Consumer<Throwable> fatalErrorHandler) {}

@@ -1,0 +1,40 @@
+package dev.dockslip.engine;
+
+import java.time.Duration;
+
+/**
+ * The limits of one node.
+ *
+ * @param maxDirtyBytes the uncheckpointed rows in memory, over all partitions
+ * @param maxQueuedInputBytes the inputs that wait for one partition; more are refused
+ * @param maxBacklogBytes one partition's quota for unacknowledged emits and messages, inboxes, open
+ *     calls and dead letters; at the quota, external input is refused
+ * @param timerGracePeriod how long timers wait after an outage, so that resent inputs run first
+ * @param handlerTimeout how long one run of a handler may take before its key is paused
+ */
+public record NodeSettings(
+    long maxDirtyBytes,
+    long maxQueuedInputBytes,
+    long maxBacklogBytes,
+    Duration timerGracePeriod,
+    Duration handlerTimeout) {
+  public static final NodeSettings DEFAULT =
+      new NodeSettings(
+          768L << 20, 4L << 20, 1L << 30, Duration.ofSeconds(1), Duration.ofSeconds(30));
+
+  public NodeSettings {
+    if (maxDirtyBytes < 1 || maxQueuedInputBytes < 1 || maxBacklogBytes < 1) {
+      throw new IllegalArgumentException(
+          "maxDirtyBytes %d, maxQueuedInputBytes %d and maxBacklogBytes %d must be positive"
+              .formatted(maxDirtyBytes, maxQueuedInputBytes, maxBacklogBytes));
+    }
+    if (timerGracePeriod.isNegative() || !handlerTimeout.isPositive()) {
+      throw new IllegalArgumentException(
+          "timerGracePeriod "
+              + timerGracePeriod
+              + " must not be negative, and handlerTimeout "
+              + handlerTimeout
+              + " must be positive");
+    }
+  }
+}

@@ -1,0 +1,19 @@
+package dev.dockslip.protocol.message;
+
+/**
+ * The outcome of the input at {@code position}.
+ *
+ * @param detail the reply for {@code REPLIED}, the error in UTF-8 for {@code FAILED}, else empty
+ */
+public record InputResult(long position, Status status, byte[] detail) {
+  /** The ordinal is stored and sent, so new constants go last. */
+  public enum Status {
+    /** Durable in the key's inbox or intent, and not yet processed. */
+    ACCEPTED,
+    PROCESSED,
+    /** Processed, with a reply. */
+    REPLIED,
+    /** Consumed by a failure record. */
+    FAILED
+  }
+}

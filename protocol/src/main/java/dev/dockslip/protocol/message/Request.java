@@ -1,0 +1,175 @@
+package dev.dockslip.protocol.message;
+
+import java.util.List;
+
+/**
+ * What a client asks of a node. Any request may be answered by {@link Response.Failure}. Every
+ * request can be retried safely, and every other answer from a partition's leader reflects
+ * committed state only.
+ */
+public sealed interface Request extends Message {
+  /** Answered at once by {@link Response.Done}, to show that the node is alive. */
+  record Ping() implements Request {}
+
+  /** Answered by {@link Response.Metadata}. */
+  record GetMetadata() implements Request {}
+
+  /**
+   * Starts or stops {@link Response.Preview} notifications from this node's partitions, for the
+   * life of the connection. Answered by {@link Response.Done}.
+   *
+   * @param key empty for all keys
+   */
+  record WatchPreviews(String output, String key, boolean enabled) implements Request {}
+
+  /** A request that the leader of one partition answers. */
+  sealed interface ToPartition extends Request {
+    int partition();
+  }
+
+  /** A request about one key. */
+  sealed interface ToKey extends ToPartition {
+    String keyType();
+
+    String key();
+  }
+
+  /** A request about one subscription of an output. */
+  sealed interface ToSubscription extends ToPartition {
+    String output();
+
+    String subscription();
+  }
+
+  /**
+   * Opens a producer on a partition, and fences its earlier epochs there. A producer first opens on
+   * the partition of its name with epoch 0, which allocates an epoch, and then on the others with
+   * that epoch. Answered by {@link Response.ProducerOpened}.
+   *
+   * @param instanceId random; a retry with the same value allocates no second epoch
+   * @param ephemeral whether the partition forgets the producer after a day without a request.
+   *     Opening again with the same epoch counts as a request. Other producers are never forgotten
+   */
+  record OpenProducer(
+      int partition, String producer, long epoch, long instanceId, boolean ephemeral)
+      implements ToPartition {}
+
+  /**
+   * Submits inputs, in position order. Positions that the partition has already accepted are not
+   * applied again, and their current outcome is reported. Answered by {@link Response.Produced}.
+   *
+   * @param previousPosition the position of the input sent to this partition before the first of
+   *     {@code inputs}; the batch is refused unless that one has been accepted
+   * @param settledPosition every input of this producer up to here, on all partitions, has been
+   *     accepted, and the producer needs no further outcome for it
+   */
+  record Produce(
+      int partition,
+      String producer,
+      long epoch,
+      long previousPosition,
+      long settledPosition,
+      List<Input> inputs)
+      implements ToPartition {}
+
+  /**
+   * Reads a key linearizably. Answered by {@link Response.KeyState}.
+   *
+   * @param valueName the value state to return, or empty for all
+   */
+  record ReadKey(int partition, String keyType, String key, String valueName) implements ToKey {}
+
+  /**
+   * Reads up to {@code limit} entries of a map state, from {@code firstEntryKey} on, linearizably.
+   * Answered by {@link Response.MapEntries}.
+   */
+  record ReadMapEntries(
+      int partition, String keyType, String key, String mapName, String firstEntryKey, int limit)
+      implements ToKey {}
+
+  /**
+   * An operator's command. Answered by {@link Response.Done}, or by {@code CONFLICT} if the target
+   * is gone, which includes a retry of a command that took effect.
+   *
+   * @param invocationId the target of {@code SKIP}, {@code REDRIVE} and {@code DISCARD}
+   */
+  record ControlKey(int partition, String keyType, String key, KeyAction action, long invocationId)
+      implements ToKey {}
+
+  /** The commands of {@link ControlKey}. */
+  enum KeyAction {
+    /** Stops the key from starting invocations. Its inputs are still accepted. */
+    PAUSE,
+    /** Resumes a paused key, or ends its backoff, and runs its open invocation again. */
+    RETRY,
+    /** Sends the open invocation to the dead letters and resumes the key. */
+    SKIP,
+    /** Appends a dead letter to the key's inputs, with its original call ids and results. */
+    REDRIVE,
+    /** Deletes a dead letter. */
+    DISCARD
+  }
+
+  /**
+   * Records the result of a call whose deadline has passed, and resumes the key. Answered like
+   * {@link ControlKey}.
+   *
+   * @param refusalStatus the status of a refusal, or 0 if {@code body} is a response
+   */
+  record ResolveCall(
+      int partition, String keyType, String key, String callId, int refusalStatus, byte[] body)
+      implements ToKey {}
+
+  /**
+   * Lists paused keys or dead letters. Answered by {@link Response.Failures}.
+   *
+   * @param pageToken empty, or the previous page's {@code nextPageToken}
+   */
+  record ListFailures(int partition, boolean deadLetters, byte[] pageToken)
+      implements ToPartition {}
+
+  /** Answered by {@link Response.PartitionStatus}. */
+  record GetPartitionStatus(int partition) implements ToPartition {}
+
+  /**
+   * Announces a consumer instance to the partition of the subscription's name, which forgets it
+   * after {@code timeoutMillis}, or at once if that is 0. The list is held in memory, and only
+   * guides how instances share partitions. Answered by {@link Response.Members}.
+   */
+  record JoinSubscription(
+      int partition, String output, String subscription, String member, long timeoutMillis)
+      implements ToSubscription {}
+
+  /**
+   * Creates the subscription on a partition if needed, and fences its earlier consumers there.
+   * Answered by {@link Response.Claimed}.
+   */
+  record Claim(int partition, String output, String subscription) implements ToSubscription {}
+
+  /**
+   * Reads about {@code maxBytes} of committed emits after {@code afterSequence}, waiting up to
+   * {@code maxWaitMillis} for the first. A partition numbers the emits of an output from 1, without
+   * gaps. Answered by {@link Response.Emits}, or by {@code CONFLICT} if the emit after {@code
+   * afterSequence} is no longer kept or that sequence has not been reached.
+   */
+  record Fetch(
+      int partition,
+      String output,
+      String subscription,
+      long epoch,
+      long afterSequence,
+      int maxBytes,
+      long maxWaitMillis)
+      implements ToSubscription {}
+
+  /**
+   * Advances the subscription's cursor, so that emits up to {@code sequence} can be deleted.
+   * Answered by {@link Response.Done}.
+   */
+  record Acknowledge(int partition, String output, String subscription, long epoch, long sequence)
+      implements ToSubscription {}
+
+  /** Removes the subscription from a partition. Answered by {@link Response.Done}. */
+  record DeleteSubscription(int partition, String output, String subscription)
+      implements ToSubscription {}
+}

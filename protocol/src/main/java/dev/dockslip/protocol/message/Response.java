@@ -1,0 +1,131 @@
+package dev.dockslip.protocol.message;
+
+import dev.dockslip.protocol.Placement;
+import java.util.List;
+
+/** What a node sends to a client: answers to a {@link Request}, and notifications. */
+public sealed interface Response extends Message {
+  /** Success, with nothing to report. */
+  record Done() implements Response {}
+
+  /**
+   * The request was refused, and this attempt changed nothing.
+   *
+   * @param leaderId for {@code NOT_LEADER}, the node believed to lead, or 0
+   */
+  record Failure(ErrorCode code, String message, int leaderId, long retryAfterMillis)
+      implements Response {
+    public Failure(ErrorCode code, String message) {
+      this(code, message, 0, 0);
+    }
+  }
+
+  /**
+   * The cluster as one node sees it.
+   *
+   * @param leaders one element per partition that the node replicates
+   */
+  record Metadata(
+      int nodeId,
+      Placement placement,
+      List<Leader> leaders,
+      List<String> keyTypes,
+      List<String> outputs)
+      implements Response {}
+
+  /**
+   * The leader of a partition in {@code term}, or 0 if unknown. As a notification, it is sent to
+   * every connection when the node starts or stops leading the partition. In the second case, the
+   * requests that the node held for that partition will never be answered, nor will {@link
+   * InputsCompleted} follow; their outcome is unknown, and they are to be sent again.
+   */
+  record Leader(int partition, long term, int leaderId) implements Response {}
+
+  /**
+   * The producer is open on the partition.
+   *
+   * @param lastPosition the highest position that the partition has accepted, or 0
+   * @param settledPosition the highest one that a {@link Request.Produce} has reported
+   */
+  record ProducerOpened(long epoch, long lastPosition, long settledPosition) implements Response {}
+
+  /**
+   * Every input of the batch is durable. Those that {@code results} omits are processed, without a
+   * reply. For those that it reports as accepted, {@link InputsCompleted} follows.
+   */
+  record Produced(List<InputResult> results) implements Response {}
+
+  /**
+   * A notification of the final outcome of inputs that were accepted earlier. It goes to the
+   * connection of the producer's latest batch, and may arrive before the answer to that batch.
+   */
+  record InputsCompleted(int partition, String producer, List<InputResult> results)
+      implements Response {}
+
+  /**
+   * A key's state.
+   *
+   * @param timers the earliest 100 timers, by due time
+   * @param inboxSize the inputs that wait behind the open invocation
+   * @param openInvocationId the invocation that has started and not committed, or 0
+   * @param openCallIds the call that this invocation waits for, and calls past their deadline
+   * @param error why the key is paused or the last attempt failed, or empty
+   */
+  record KeyState(
+      List<NamedValue> values,
+      List<Timer> timers,
+      boolean paused,
+      long inboxSize,
+      long openInvocationId,
+      List<String> openCallIds,
+      String error)
+      implements Response {}
+
+  /** An encoded value state or map entry. */
+  record NamedValue(String name, byte[] value) {}
+
+  /** A timer that is set. */
+  record Timer(String name, long dueTimeMillis) {}
+
+  /** Map entries in key order. {@code hasMore} tells whether the limit or the size cut the list. */
+  record MapEntries(List<NamedValue> entries, boolean hasMore) implements Response {}
+
+  /** A page of paused keys or dead letters. {@code nextPageToken} is empty on the last one. */
+  record Failures(List<FailedInvocation> failures, byte[] nextPageToken) implements Response {}
+
+  /** A paused key or dead letter. {@code invocationId} is 0 if no invocation is open. */
+  record FailedInvocation(String keyType, String key, long invocationId, String error) {}
+
+  /**
+   * A partition's load, as its leader sees it.
+   *
+   * @param invocationCount the invocation ids assigned since the partition was created
+   * @param backlogBytes unacknowledged emits and messages, inboxes, open calls and dead letters
+   * @param timerLagMillis how long the oldest unprocessed timer hint has been due, or 0
+   */
+  record PartitionStatus(
+      long invocationCount,
+      long backlogBytes,
+      long timerLagMillis,
+      List<SubscriptionLag> subscriptions)
+      implements Response {}
+
+  /** The number of emits that a subscription has not acknowledged on a partition. */
+  record SubscriptionLag(String output, String subscription, long emitCount) {}
+
+  /**
+   * The live consumer instances of a subscription, sorted.
+   *
+   * @param complete false shortly after a change of leader, when instances may still be missing
+   */
+  record Members(List<String> members, boolean complete) implements Response {}
+
+  /** The consumer's new epoch on the partition, which only grows, and the stored cursor. */
+  record Claimed(long epoch, long acknowledgedSequence) implements Response {}
+
+  /** A block of consecutive {@link Emit}s, starting after the requested sequence. May be empty. */
+  record Emits(byte[] block) implements Response {}
+
+  /** A notification for {@link Request.WatchPreviews}. */
+  record Preview(String output, String keyType, String key, byte[] payload) implements Response {}
+}
