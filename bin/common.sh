@@ -1,0 +1,108 @@
+# Functions that the scripts in this directory share. Works with bash 3.2, which macOS ships.
+
+readonly REQUIRED_JDK_VERSION=25
+ROOT_DIRECTORY="$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)"
+readonly ROOT_DIRECTORY
+readonly LAUNCHER_DIRECTORY="$ROOT_DIRECTORY/target/launcher"
+readonly JVM_OPTIONS_FILE="$ROOT_DIRECTORY/server/src/main/resources/dev/dockslip/server/jvm.options"
+
+exit_with_error() {
+  printf 'error: %s\n' "$*" >&2
+  exit 1
+}
+
+# Prints the home directory of the first JDK that has the required version. Fails if there is none.
+find_jdk() {
+  local candidate home_on_path=""
+  if command -v javac >/dev/null; then
+    home_on_path="$(dirname "$(dirname "$(readlink -f "$(command -v javac)")")")"
+  fi
+  for candidate in "${JAVA_HOME:-}" "$home_on_path" \
+    /usr/lib/jvm/* /usr/java/* /opt/java/* /opt/*jdk* \
+    /Library/Java/JavaVirtualMachines/*/Contents/Home \
+    "${HOME:-}"/Library/Java/JavaVirtualMachines/*/Contents/Home \
+    /opt/homebrew/opt/openjdk*/libexec/openjdk.jdk/Contents/Home \
+    /usr/local/opt/openjdk*/libexec/openjdk.jdk/Contents/Home \
+    "${HOME:-}"/.sdkman/candidates/java/* "${HOME:-}"/.jdks/*; do
+    if [[ -x "$candidate/bin/javac" ]] &&
+      grep -qs "^JAVA_VERSION=\"$REQUIRED_JDK_VERSION[.\"]" "$candidate/release"; then
+      printf '%s\n' "$candidate"
+      return 0
+    fi
+  done
+  return 1
+}
+
+export_java_home() {
+  JAVA_HOME="$(find_jdk)" || exit_with_error \
+    "Dockslip needs JDK $REQUIRED_JDK_VERSION, and none was found in JAVA_HOME, PATH or the usual directories.
+Install one and set JAVA_HOME to it: https://adoptium.net/temurin/releases/?version=$REQUIRED_JDK_VERSION
+With Homebrew: brew install openjdk@$REQUIRED_JDK_VERSION"
+  export JAVA_HOME
+}
+
+run_maven() {
+  command -v mvn >/dev/null || exit_with_error \
+    "Building Dockslip needs Maven 3.8 or newer (apt-get install maven, or brew install maven)."
+  (cd "$ROOT_DIRECTORY" && mvn --batch-mode --no-transfer-progress "$@")
+}
+
+# Prints a checksum of the build's inputs. It covers contents, not modification times, so a copy
+# of a built tree is still up to date.
+compute_source_checksum() {
+  (
+    cd "$ROOT_DIRECTORY"
+    find . \( -name target -o -name '.?*' -o -path ./experiments -o -path ./data \) -prune -o \
+      -type f \( -name pom.xml -o -path '*/src/main/*' \) -exec cksum {} + | LC_ALL=C sort | cksum
+  )
+}
+
+# Waits until no other script builds this tree, and holds the lock until the calling shell exits.
+# The lock is a symbolic link to its owner's process id, because macOS has no flock(1).
+acquire_build_lock() {
+  local lock_file="$ROOT_DIRECTORY/target/build.lock" owner_pid
+  mkdir -p "$ROOT_DIRECTORY/target"
+  [[ -w "$ROOT_DIRECTORY/target" ]] || exit_with_error "$ROOT_DIRECTORY/target is not writable."
+  until ln -s "$$" "$lock_file" 2>/dev/null; do
+    if owner_pid="$(readlink "$lock_file")" && ! kill -0 "$owner_pid" 2>/dev/null; then
+      rm -f "$lock_file"
+    fi
+    sleep 0.2
+  done
+  trap 'rm -f "$ROOT_DIRECTORY/target/build.lock"' EXIT
+}
+
+is_module_current() {
+  [[ -f "$ROOT_DIRECTORY/examples/freight/target/dockslip-freight.jar" &&
+    "$(cat "$LAUNCHER_DIRECTORY/$1/checksum" 2>/dev/null)" == "$2" ]]
+}
+
+# Builds a module and the freight example, and collects the module's run-time class path in
+# target/launcher/MODULE, so that running it needs neither Maven nor its repository.
+build_module() (
+  local module="$1" checksum output_directory="$LAUNCHER_DIRECTORY/$1"
+  checksum="$(compute_source_checksum)"
+  is_module_current "$module" "$checksum" && return
+  acquire_build_lock
+  is_module_current "$module" "$checksum" && return
+
+  echo "Building $module..." >&2
+  # Running processes keep reading deleted jars; overwriting them would corrupt what they read.
+  rm -rf "$output_directory" "$ROOT_DIRECTORY/examples/freight/target/dockslip-freight.jar"
+  run_maven --quiet --projects "$module,examples/freight" --also-make \
+    -Dmaven.test.skip=true package \
+    dependency:copy-dependencies -DincludeScope=runtime -DoutputDirectory="$output_directory" >&2
+  cp "$ROOT_DIRECTORY/$module/target/dockslip-$module.jar" "$output_directory"
+  printf '%s\n' "$checksum" >"$output_directory/checksum"
+)
+
+# Usage: run_main_class MODULE CLASS [ARGUMENT...]
+run_main_class() {
+  local module="$1" main_class="$2"
+  shift 2
+  export_java_home
+  build_module "$module"
+  # shellcheck disable=SC2086 # DOCKSLIP_JAVA_OPTIONS is a list of words.
+  exec "$JAVA_HOME/bin/java" "@$JVM_OPTIONS_FILE" ${DOCKSLIP_JAVA_OPTIONS:-} \
+    -Ddockslip.home="$ROOT_DIRECTORY" -cp "$LAUNCHER_DIRECTORY/$module/*" "$main_class" "$@"
+}

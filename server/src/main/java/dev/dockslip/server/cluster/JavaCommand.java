@@ -1,0 +1,53 @@
+package dev.dockslip.server.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Builds the command line of a JVM like this one. */
+public final class JavaCommand {
+  private static final String OPTIONS_RESOURCE = "/dev/dockslip/server/jvm.options";
+
+  private JavaCommand() {}
+
+  /**
+   * Returns a command that runs {@code mainClass} on this JVM's class path.
+   *
+   * @param jvmOptions follow the standard options, and so override them. A collector other than G1
+   *     also needs {@code -XX:-UseG1GC}
+   */
+  public static List<String> create(
+      List<String> jvmOptions,
+      List<Path> extraClasspath,
+      String mainClass,
+      List<String> arguments) {
+    StringBuilder classpath = new StringBuilder(System.getProperty("java.class.path"));
+    extraClasspath.forEach(entry -> classpath.append(File.pathSeparator).append(entry));
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(readStandardOptions());
+    command.addAll(jvmOptions);
+    command.addAll(List.of("-cp", classpath.toString(), mainClass));
+    command.addAll(arguments);
+    return command;
+  }
+
+  private static List<String> readStandardOptions() {
+    try (InputStream input =
+        requireNonNull(JavaCommand.class.getResourceAsStream(OPTIONS_RESOURCE))) {
+      return new String(input.readAllBytes(), UTF_8)
+          .lines()
+          .filter(line -> line.startsWith("-"))
+          .toList();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}
