@@ -1,13 +1,51 @@
 package dev.dockslip.protocol.message;
 
-import dev.dockslip.protocol.MalformedDataException;
+import static java.util.Objects.requireNonNull;
 
-/** Encodes frames. */
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.MalformedDataException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes frames.
+ *
+ * <pre>
+ * +-------------+---------+--------------------+------------------+
+ * | version (1) | tag (1) | requestId (varint) | message's fields |
+ * +-------------+---------+--------------------+------------------+
+ * </pre>
+ *
+ * <p>To add a message, give it an unused tag in {@link RequestFormats} or {@link ResponseFormats}.
+ * Changing the fields of a released message requires a new tag or version.
+ */
 public final class FrameCodec {
+  private static final int VERSION = 1;
+  private static final int TAG_COUNT = 256;
+  private static final int DEFAULT_CAPACITY = 64;
+
+  private static final Map<Class<?>, MessageFormat<?>> FORMATS_BY_TYPE = new HashMap<>();
+  private static final @Nullable MessageFormat<?>[] FORMATS_BY_TAG =
+      new MessageFormat<?>[TAG_COUNT];
+
+  static {
+    Stream.concat(RequestFormats.ALL.stream(), ResponseFormats.ALL.stream())
+        .forEach(FrameCodec::registerFormat);
+  }
+
   private FrameCodec() {}
 
   public static byte[] encode(Frame frame) {
-    return new byte[0];
+    Message message = frame.message();
+    MessageFormat<?> format =
+        requireNonNull(FORMATS_BY_TYPE.get(message.getClass()), "message has no format");
+    ByteWriter writer = new ByteWriter(estimateSize(message));
+    writer.writeByte(VERSION).writeByte(format.tag()).writeVarint(frame.requestId());
+    format.writeFields(message, writer);
+    return writer.toByteArray();
   }
 
   /**
@@ -16,6 +54,42 @@ public final class FrameCodec {
    * @throws MalformedDataException if {@code bytes} are not a frame of this version
    */
   public static Frame decode(byte[] bytes) {
-    return new Frame(0, new Response.Done());
+    ByteReader reader = new ByteReader(bytes);
+    int version = reader.readByte();
+    if (version != VERSION) {
+      throw new MalformedDataException(
+          "frame has protocol version " + version + "; expected " + VERSION);
+    }
+    int tag = reader.readByte();
+    MessageFormat<?> format = FORMATS_BY_TAG[tag];
+    if (format == null) {
+      throw new MalformedDataException("unknown message tag " + tag);
+    }
+    Frame frame = new Frame(reader.readVarint(), format.fieldReader().apply(reader));
+    if (reader.hasRemaining()) {
+      throw new MalformedDataException(
+          "%s frame has %d trailing bytes"
+              .formatted(format.type().getSimpleName(), bytes.length - reader.getOffset()));
+    }
+    return frame;
+  }
+
+  /** Returns a buffer capacity that saves the large, frequent messages from repeated growth. */
+  private static int estimateSize(Message message) {
+    if (message instanceof Request.Produce produce) {
+      return DEFAULT_CAPACITY + ProduceFormat.estimateSize(produce);
+    }
+    if (message instanceof Response.Emits emits) {
+      return DEFAULT_CAPACITY + emits.block().length;
+    }
+    return DEFAULT_CAPACITY;
+  }
+
+  private static void registerFormat(MessageFormat<?> format) {
+    if (FORMATS_BY_TAG[format.tag()] != null) {
+      throw new IllegalStateException("two messages have tag " + format.tag());
+    }
+    FORMATS_BY_TAG[format.tag()] = format;
+    FORMATS_BY_TYPE.put(format.type(), format);
   }
 }

@@ -1,0 +1,164 @@
+package dev.dockslip.client.netty;
+
+import dev.dockslip.protocol.transport.Connection;
+import dev.dockslip.protocol.transport.ConnectionListener;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Frames on a TCP stream, each preceded by its length in four big-endian bytes.
+ *
+ * <p>The first queued frame appends a flush to the loop's task queue, so all frames of the current
+ * pass share one buffer and one system call, and none waits for a timer.
+ */
+final class NettyConnection implements Connection {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NettyConnection.class);
+  private static final int LENGTH_BYTES = Integer.BYTES;
+  private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(4 << 20, 8 << 20);
+  private static final int MIN_READ_BYTES = 4 << 10;
+  private static final int MAX_READ_BYTES = 512 << 10;
+
+  /** Queued frames are copied into buffers of about this size, which the allocator pools. */
+  private static final int MAX_WRITE_BUFFER_BYTES = 512 << 10;
+
+  private final NettyEventLoop eventLoop;
+  private final ConnectionListener listener;
+  private final String remoteAddress;
+  private final ArrayDeque<byte[]> queuedFrames = new ArrayDeque<>();
+  private @Nullable Channel channel;
+  private long queuedBytes;
+  private boolean closed;
+
+  NettyConnection(NettyEventLoop eventLoop, ConnectionListener listener, String remoteAddress) {
+    this.eventLoop = eventLoop;
+    this.listener = listener;
+    this.remoteAddress = remoteAddress;
+  }
+
+  @Override
+  public void send(byte[] frame) {
+    if (closed) {
+      return;
+    }
+    if (frame.length > MAX_FRAME_BYTES) {
+      closeAfterFailure(
+          new IllegalArgumentException(
+              "frame has " + frame.length + " bytes; the limit is " + MAX_FRAME_BYTES));
+      return;
+    }
+    if (queuedFrames.isEmpty()) {
+      eventLoop.execute(this::flushFrames);
+    }
+    queuedFrames.add(frame);
+    queuedBytes += LENGTH_BYTES + frame.length;
+  }
+
+  @Override
+  public boolean isWritable() {
+    return !closed && queuedBytes < WATER_MARK.high() && (channel == null || channel.isWritable());
+  }
+
+  @Override
+  public void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    flushFrames();
+    queuedFrames.clear();
+    if (channel != null) {
+      var unused = channel.close();
+    }
+    eventLoop.execute(() -> listener.onClose(this));
+  }
+
+  @Override
+  public String toString() {
+    return "connection with " + remoteAddress;
+  }
+
+  void attachChannel(Channel newChannel) {
+    channel = newChannel;
+    newChannel
+        .config()
+        .setWriteBufferWaterMark(WATER_MARK)
+        .setRecvByteBufAllocator(
+            new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES));
+    newChannel
+        .pipeline()
+        .addLast(
+            new LengthFieldBasedFrameDecoder(
+                LENGTH_BYTES + MAX_FRAME_BYTES, 0, LENGTH_BYTES, 0, LENGTH_BYTES),
+            new InboundHandler());
+    if (closed) {
+      var unused = newChannel.close();
+    }
+  }
+
+  void closeAfterFailure(Throwable cause) {
+    if (cause instanceof IOException) {
+      LOGGER.debug("Closing the {}: {}", this, cause.toString());
+    } else if (!closed) {
+      LOGGER.warn("Closing the {}: {}", this, cause.toString());
+    }
+    close();
+  }
+
+  private void flushFrames() {
+    if (channel == null || !channel.isActive() || queuedFrames.isEmpty()) {
+      return;
+    }
+    while (!queuedFrames.isEmpty()) {
+      int capacity =
+          Math.max((int) Math.min(queuedBytes, MAX_WRITE_BUFFER_BYTES), getNextFrameBytes());
+      ByteBuf buffer = channel.alloc().ioBuffer(capacity);
+      while (!queuedFrames.isEmpty() && getNextFrameBytes() <= buffer.writableBytes()) {
+        byte[] frame = queuedFrames.remove();
+        buffer.writeInt(frame.length).writeBytes(frame);
+      }
+      queuedBytes -= buffer.readableBytes();
+      var unused = channel.write(buffer, channel.voidPromise());
+    }
+    channel.flush();
+  }
+
+  private int getNextFrameBytes() {
+    return LENGTH_BYTES + queuedFrames.element().length;
+  }
+
+  private final class InboundHandler extends SimpleChannelInboundHandler<ByteBuf> {
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      flushFrames();
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf buffer) {
+      if (!closed) {
+        byte[] frame = ByteBufUtil.getBytes(buffer);
+        eventLoop.runTask(() -> listener.onFrame(NettyConnection.this, frame));
+      }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      close();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      closeAfterFailure(cause);
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package dev.dockslip.client.netty;
+
+import dev.dockslip.protocol.transport.Connection;
+import dev.dockslip.protocol.transport.ConnectionListener;
+import dev.dockslip.protocol.transport.Network;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.function.Consumer;
+
+/**
+ * Opens and accepts TCP connections on one {@link NettyEventLoop}, which closes them when it ends.
+ */
+public final class NettyNetwork implements Network {
+  /** Short, because a new attempt recovers from a lost SYN sooner than TCP's backoff does. */
+  private static final int CONNECT_TIMEOUT_MILLIS = 2000;
+
+  private static final int MAX_PORT = 65_535;
+
+  private final NettyEventLoop eventLoop;
+
+  public NettyNetwork(NettyEventLoop eventLoop) {
+    this.eventLoop = eventLoop;
+  }
+
+  /**
+   * {@inheritDoc}
+   *
+   * @throws IllegalArgumentException if {@code address} is not of the form {@code host:port}
+   */
+  @Override
+  public Connection connect(String address, ConnectionListener listener) {
+    NettyConnection connection = new NettyConnection(eventLoop, listener, address);
+    ChannelFuture attempt =
+        new Bootstrap()
+            .group(eventLoop.getGroup())
+            .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .handler(createInitializer(connection::attachChannel))
+            .connect(parseAddress(address));
+    var unused =
+        attempt.addListener(
+            result -> {
+              if (!result.isSuccess()) {
+                connection.closeAfterFailure(result.cause());
+              }
+            });
+    return connection;
+  }
+
+  /**
+   * Binds to {@code address} ({@code host:port}; port 0 selects a free one), and passes the frames
+   * of every accepted connection to {@code listener}. Blocks, so it cannot be called on the loop.
+   *
+   * @throws IOException if the address cannot be bound
+   */
+  public Acceptor listen(String address, ConnectionListener listener) throws IOException {
+    InetSocketAddress unresolved = parseAddress(address);
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(eventLoop.getGroup())
+            .channel(
+                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(
+                createInitializer(
+                    channel ->
+                        new NettyConnection(
+                                eventLoop, listener, String.valueOf(channel.remoteAddress()))
+                            .attachChannel(channel)))
+            .bind(unresolved.getHostString(), unresolved.getPort())
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new IOException(
+          "cannot listen on " + address + ": " + binding.cause(), binding.cause());
+    }
+    return new Acceptor(binding.channel());
+  }
+
+  /**
+   * Parses {@code host:port}, with an IPv6 host in brackets, and does not resolve the host.
+   *
+   * @throws IllegalArgumentException if {@code address} has another form
+   */
+  public static InetSocketAddress parseAddress(String address) {
+    int separatorIndex = address.lastIndexOf(':');
+    String port = address.substring(separatorIndex + 1);
+    if (separatorIndex < 1 || !port.matches("[0-9]{1,5}") || Integer.parseInt(port) > MAX_PORT) {
+      throw new IllegalArgumentException(
+          "address '" + address + "' must have the form host:port, with a port up to " + MAX_PORT);
+    }
+    return InetSocketAddress.createUnresolved(
+        address.substring(0, separatorIndex), Integer.parseInt(port));
+  }
+
+  /** Every channel, opened or accepted, is set up here; a TLS handler belongs before the rest. */
+  private static ChannelInitializer<Channel> createInitializer(Consumer<Channel> attachment) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+        channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+        attachment.accept(channel);
+      }
+    };
+  }
+
+  /** A listening socket. */
+  public static final class Acceptor implements AutoCloseable {
+    private final Channel channel;
+
+    private Acceptor(Channel channel) {
+      this.channel = channel;
+    }
+
+    public int getPort() {
+      return ((InetSocketAddress) channel.localAddress()).getPort();
+    }
+
+    /** Stops accepting, and leaves accepted connections open. Cannot be called on the loop. */
+    @Override
+    public void close() {
+      if (channel.isOpen()) {
+        var unused = channel.close().awaitUninterruptibly();
+      }
+    }
+  }
+}

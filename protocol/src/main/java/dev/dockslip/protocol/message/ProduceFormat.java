@@ -1,0 +1,95 @@
+package dev.dockslip.protocol.message;
+
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.MalformedDataException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The fields of {@link Request.Produce}. Each input is encoded as
+ *
+ * <pre>
+ * +-------------------------+-------------------------+------------+-----+---------+
+ * | position delta (varint) | key type index (varint) | [key type] | key | payload |
+ * +-------------------------+-------------------------+------------+-----+---------+
+ * </pre>
+ *
+ * <p>Key types are numbered in order of first use in the batch, and only that use has the name.
+ */
+final class ProduceFormat {
+  /** A typical size of an input's position delta, key type index and two length prefixes. */
+  private static final int INPUT_HEADER_BYTES = 8;
+
+  private ProduceFormat() {}
+
+  static int estimateSize(Request.Produce produce) {
+    int byteCount = produce.producer().length();
+    for (Input input : produce.inputs()) {
+      byteCount += INPUT_HEADER_BYTES + input.key().length() + input.payload().length;
+    }
+    return byteCount;
+  }
+
+  static void writeFields(Request.Produce produce, ByteWriter writer) {
+    writer
+        .writeVarint(produce.partition())
+        .writeString(produce.producer())
+        .writeVarint(produce.epoch())
+        .writeVarint(produce.previousPosition())
+        .writeVarint(produce.settledPosition())
+        .writeVarint(produce.inputs().size());
+    List<String> keyTypes = new ArrayList<>();
+    long position = produce.previousPosition();
+    for (Input input : produce.inputs()) {
+      writer.writeVarint(input.position() - position);
+      position = input.position();
+      int keyTypeIndex = keyTypes.indexOf(input.keyType());
+      if (keyTypeIndex >= 0) {
+        writer.writeVarint(keyTypeIndex);
+      } else {
+        writer.writeVarint(keyTypes.size()).writeString(input.keyType());
+        keyTypes.add(input.keyType());
+      }
+      writer.writeString(input.key()).writeBytes(input.payload());
+    }
+  }
+
+  static Request.Produce readFields(ByteReader reader) {
+    int partition = reader.readVarintAsInt();
+    String producer = reader.readString();
+    long epoch = reader.readVarint();
+    long previousPosition = reader.readVarint();
+    long settledPosition = reader.readVarint();
+    List<Input> inputs = reader.readList(new InputReader(previousPosition)::readInput);
+    return new Request.Produce(
+        partition, producer, epoch, previousPosition, settledPosition, inputs);
+  }
+
+  /** The decoding state that the inputs of one batch share. */
+  private static final class InputReader {
+    private final List<String> keyTypes = new ArrayList<>();
+    private long position;
+
+    InputReader(long previousPosition) {
+      position = previousPosition;
+    }
+
+    Input readInput(ByteReader reader) {
+      position += reader.readVarint();
+      int keyTypeIndex = reader.readVarintAsInt();
+      if (keyTypeIndex == keyTypes.size()) {
+        keyTypes.add(reader.readString());
+      } else if (keyTypeIndex > keyTypes.size()) {
+        throw new MalformedDataException(
+            "key type index "
+                + keyTypeIndex
+                + " exceeds the "
+                + keyTypes.size()
+                + " defined so far");
+      }
+      return new Input(
+          position, keyTypes.get(keyTypeIndex), reader.readString(), reader.readBytes());
+    }
+  }
+}

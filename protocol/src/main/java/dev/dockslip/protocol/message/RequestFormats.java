@@ -1,0 +1,195 @@
+package dev.dockslip.protocol.message;
+
+import dev.dockslip.protocol.ByteWriter;
+import java.util.List;
+
+/** The encoding of each {@link Request}. Tags are between 1 and 127, and are never reused. */
+final class RequestFormats {
+  static final List<MessageFormat<?>> ALL =
+      List.of(
+          new MessageFormat<>(
+              1, Request.Ping.class, (request, writer) -> {}, reader -> new Request.Ping()),
+          new MessageFormat<>(
+              2,
+              Request.GetMetadata.class,
+              (request, writer) -> {},
+              reader -> new Request.GetMetadata()),
+          new MessageFormat<>(
+              3,
+              Request.WatchPreviews.class,
+              (request, writer) ->
+                  writer
+                      .writeString(request.output())
+                      .writeString(request.key())
+                      .writeBoolean(request.enabled()),
+              reader ->
+                  new Request.WatchPreviews(
+                      reader.readString(), reader.readString(), reader.readBoolean())),
+          new MessageFormat<>(
+              4,
+              Request.OpenProducer.class,
+              (request, writer) ->
+                  writer
+                      .writeVarint(request.partition())
+                      .writeString(request.producer())
+                      .writeVarint(request.epoch())
+                      .writeLong(request.instanceId())
+                      .writeBoolean(request.ephemeral()),
+              reader ->
+                  new Request.OpenProducer(
+                      reader.readVarintAsInt(),
+                      reader.readString(),
+                      reader.readVarint(),
+                      reader.readLong(),
+                      reader.readBoolean())),
+          new MessageFormat<>(
+              5, Request.Produce.class, ProduceFormat::writeFields, ProduceFormat::readFields),
+          new MessageFormat<>(
+              6,
+              Request.ReadKey.class,
+              (request, writer) -> writeKey(request, writer).writeString(request.valueName()),
+              reader ->
+                  new Request.ReadKey(
+                      reader.readVarintAsInt(),
+                      reader.readString(),
+                      reader.readString(),
+                      reader.readString())),
+          new MessageFormat<>(
+              7,
+              Request.ReadMapEntries.class,
+              (request, writer) ->
+                  writeKey(request, writer)
+                      .writeString(request.mapName())
+                      .writeString(request.firstEntryKey())
+                      .writeInt(request.limit()),
+              reader ->
+                  new Request.ReadMapEntries(
+                      reader.readVarintAsInt(),
+                      reader.readString(),
+                      reader.readString(),
+                      reader.readString(),
+                      reader.readString(),
+                      reader.readInt())),
+          new MessageFormat<>(
+              8,
+              Request.ControlKey.class,
+              (request, writer) ->
+                  writeKey(request, writer)
+                      .writeEnum(request.action())
+                      .writeVarint(request.invocationId()),
+              reader ->
+                  new Request.ControlKey(
+                      reader.readVarintAsInt(),
+                      reader.readString(),
+                      reader.readString(),
+                      reader.readEnum(Request.KeyAction.values()),
+                      reader.readVarint())),
+          new MessageFormat<>(
+              9,
+              Request.ResolveCall.class,
+              (request, writer) ->
+                  writeKey(request, writer)
+                      .writeString(request.callId())
+                      .writeInt(request.refusalStatus())
+                      .writeBytes(request.body()),
+              reader ->
+                  new Request.ResolveCall(
+                      reader.readVarintAsInt(),
+                      reader.readString(),
+                      reader.readString(),
+                      reader.readString(),
+                      reader.readInt(),
+                      reader.readBytes())),
+          new MessageFormat<>(
+              10,
+              Request.ListFailures.class,
+              (request, writer) ->
+                  writer
+                      .writeVarint(request.partition())
+                      .writeBoolean(request.deadLetters())
+                      .writeBytes(request.pageToken()),
+              reader ->
+                  new Request.ListFailures(
+                      reader.readVarintAsInt(), reader.readBoolean(), reader.readBytes())),
+          new MessageFormat<>(
+              11,
+              Request.GetPartitionStatus.class,
+              (request, writer) -> writer.writeVarint(request.partition()),
+              reader -> new Request.GetPartitionStatus(reader.readVarintAsInt())),
+          new MessageFormat<>(
+              12,
+              Request.JoinSubscription.class,
+              (request, writer) ->
+                  writeSubscription(request, writer)
+                      .writeString(request.member())
+                      .writeVarint(request.timeoutMillis()),
+              reader ->
+                  new Request.JoinSubscription(
+                      reader.readVarintAsInt(),
+                      reader.readString(),
+                      reader.readString(),
+                      reader.readString(),
+                      reader.readVarint())),
+          new MessageFormat<>(
+              13,
+              Request.Claim.class,
+              RequestFormats::writeSubscription,
+              reader ->
+                  new Request.Claim(
+                      reader.readVarintAsInt(), reader.readString(), reader.readString())),
+          new MessageFormat<>(
+              14,
+              Request.Fetch.class,
+              (request, writer) ->
+                  writeSubscription(request, writer)
+                      .writeVarint(request.epoch())
+                      .writeVarint(request.afterSequence())
+                      .writeInt(request.maxBytes())
+                      .writeVarint(request.maxWaitMillis()),
+              reader ->
+                  new Request.Fetch(
+                      reader.readVarintAsInt(),
+                      reader.readString(),
+                      reader.readString(),
+                      reader.readVarint(),
+                      reader.readVarint(),
+                      reader.readInt(),
+                      reader.readVarint())),
+          new MessageFormat<>(
+              15,
+              Request.Acknowledge.class,
+              (request, writer) ->
+                  writeSubscription(request, writer)
+                      .writeVarint(request.epoch())
+                      .writeVarint(request.sequence()),
+              reader ->
+                  new Request.Acknowledge(
+                      reader.readVarintAsInt(),
+                      reader.readString(),
+                      reader.readString(),
+                      reader.readVarint(),
+                      reader.readVarint())),
+          new MessageFormat<>(
+              16,
+              Request.DeleteSubscription.class,
+              RequestFormats::writeSubscription,
+              reader ->
+                  new Request.DeleteSubscription(
+                      reader.readVarintAsInt(), reader.readString(), reader.readString())));
+
+  private RequestFormats() {}
+
+  private static ByteWriter writeKey(Request.ToKey request, ByteWriter writer) {
+    return writer
+        .writeVarint(request.partition())
+        .writeString(request.keyType())
+        .writeString(request.key());
+  }
+
+  private static ByteWriter writeSubscription(Request.ToSubscription request, ByteWriter writer) {
+    return writer
+        .writeVarint(request.partition())
+        .writeString(request.output())
+        .writeString(request.subscription());
+  }
+}

@@ -1,0 +1,251 @@
+package dev.dockslip.protocol.message;
+
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import java.util.List;
+
+/** The encoding of each {@link Response}. Tags are between 128 and 255, and are never reused. */
+final class ResponseFormats {
+  private static final InputResult.Status[] INPUT_STATUSES = InputResult.Status.values();
+
+  static final List<MessageFormat<?>> ALL =
+      List.of(
+          new MessageFormat<>(
+              128, Response.Done.class, (response, writer) -> {}, reader -> new Response.Done()),
+          new MessageFormat<>(
+              129,
+              Response.Failure.class,
+              (response, writer) ->
+                  writer
+                      .writeEnum(response.code())
+                      .writeString(response.message())
+                      .writeVarint(response.leaderId())
+                      .writeVarint(response.retryAfterMillis()),
+              reader ->
+                  new Response.Failure(
+                      reader.readEnum(ErrorCode.values()),
+                      reader.readString(),
+                      reader.readVarintAsInt(),
+                      reader.readVarint())),
+          new MessageFormat<>(
+              130,
+              Response.Metadata.class,
+              ResponseFormats::writeMetadata,
+              ResponseFormats::readMetadata),
+          new MessageFormat<>(
+              131,
+              Response.Leader.class,
+              ResponseFormats::writeLeader,
+              ResponseFormats::readLeader),
+          new MessageFormat<>(
+              132,
+              Response.ProducerOpened.class,
+              (response, writer) ->
+                  writer
+                      .writeVarint(response.epoch())
+                      .writeVarint(response.lastPosition())
+                      .writeVarint(response.settledPosition()),
+              reader ->
+                  new Response.ProducerOpened(
+                      reader.readVarint(), reader.readVarint(), reader.readVarint())),
+          new MessageFormat<>(
+              133,
+              Response.Produced.class,
+              (response, writer) ->
+                  writer.writeList(response.results(), ResponseFormats::writeResult),
+              reader -> new Response.Produced(reader.readList(ResponseFormats::readResult))),
+          new MessageFormat<>(
+              134,
+              Response.InputsCompleted.class,
+              (response, writer) ->
+                  writer
+                      .writeVarint(response.partition())
+                      .writeString(response.producer())
+                      .writeList(response.results(), ResponseFormats::writeResult),
+              reader ->
+                  new Response.InputsCompleted(
+                      reader.readVarintAsInt(),
+                      reader.readString(),
+                      reader.readList(ResponseFormats::readResult))),
+          new MessageFormat<>(
+              135,
+              Response.KeyState.class,
+              ResponseFormats::writeKeyState,
+              ResponseFormats::readKeyState),
+          new MessageFormat<>(
+              136,
+              Response.MapEntries.class,
+              (response, writer) ->
+                  writer
+                      .writeList(response.entries(), ResponseFormats::writeNamedValue)
+                      .writeBoolean(response.hasMore()),
+              reader ->
+                  new Response.MapEntries(
+                      reader.readList(ResponseFormats::readNamedValue), reader.readBoolean())),
+          new MessageFormat<>(
+              137,
+              Response.Failures.class,
+              (response, writer) ->
+                  writer
+                      .writeList(response.failures(), ResponseFormats::writeFailure)
+                      .writeBytes(response.nextPageToken()),
+              reader ->
+                  new Response.Failures(
+                      reader.readList(ResponseFormats::readFailure), reader.readBytes())),
+          new MessageFormat<>(
+              138,
+              Response.PartitionStatus.class,
+              (response, writer) ->
+                  writer
+                      .writeVarint(response.invocationCount())
+                      .writeVarint(response.backlogBytes())
+                      .writeVarint(response.timerLagMillis())
+                      .writeList(response.subscriptions(), ResponseFormats::writeLag),
+              reader ->
+                  new Response.PartitionStatus(
+                      reader.readVarint(),
+                      reader.readVarint(),
+                      reader.readVarint(),
+                      reader.readList(ResponseFormats::readLag))),
+          new MessageFormat<>(
+              139,
+              Response.Members.class,
+              (response, writer) ->
+                  writer
+                      .writeList(response.members(), ResponseFormats::writeString)
+                      .writeBoolean(response.complete()),
+              reader ->
+                  new Response.Members(
+                      reader.readList(ByteReader::readString), reader.readBoolean())),
+          new MessageFormat<>(
+              140,
+              Response.Claimed.class,
+              (response, writer) ->
+                  writer.writeVarint(response.epoch()).writeVarint(response.acknowledgedSequence()),
+              reader -> new Response.Claimed(reader.readVarint(), reader.readVarint())),
+          new MessageFormat<>(
+              141,
+              Response.Emits.class,
+              (response, writer) -> writer.writeBytes(response.block()),
+              reader -> new Response.Emits(reader.readBytes())),
+          new MessageFormat<>(
+              142,
+              Response.Preview.class,
+              (response, writer) ->
+                  writer
+                      .writeString(response.output())
+                      .writeString(response.keyType())
+                      .writeString(response.key())
+                      .writeBytes(response.payload()),
+              reader ->
+                  new Response.Preview(
+                      reader.readString(),
+                      reader.readString(),
+                      reader.readString(),
+                      reader.readBytes())));
+
+  private ResponseFormats() {}
+
+  private static void writeMetadata(Response.Metadata metadata, ByteWriter writer) {
+    writer.writeVarint(metadata.nodeId());
+    PlacementFormat.writePlacement(metadata.placement(), writer);
+    writer
+        .writeList(metadata.leaders(), ResponseFormats::writeLeader)
+        .writeList(metadata.keyTypes(), ResponseFormats::writeString)
+        .writeList(metadata.outputs(), ResponseFormats::writeString);
+  }
+
+  private static Response.Metadata readMetadata(ByteReader reader) {
+    return new Response.Metadata(
+        reader.readVarintAsInt(),
+        PlacementFormat.readPlacement(reader),
+        reader.readList(ResponseFormats::readLeader),
+        reader.readList(ByteReader::readString),
+        reader.readList(ByteReader::readString));
+  }
+
+  private static void writeLeader(Response.Leader leader, ByteWriter writer) {
+    writer
+        .writeVarint(leader.partition())
+        .writeVarint(leader.term())
+        .writeVarint(leader.leaderId());
+  }
+
+  private static Response.Leader readLeader(ByteReader reader) {
+    return new Response.Leader(
+        reader.readVarintAsInt(), reader.readVarint(), reader.readVarintAsInt());
+  }
+
+  private static void writeResult(InputResult result, ByteWriter writer) {
+    writer.writeVarint(result.position()).writeEnum(result.status()).writeBytes(result.detail());
+  }
+
+  private static InputResult readResult(ByteReader reader) {
+    return new InputResult(
+        reader.readVarint(), reader.readEnum(INPUT_STATUSES), reader.readBytes());
+  }
+
+  private static void writeKeyState(Response.KeyState state, ByteWriter writer) {
+    writer
+        .writeList(state.values(), ResponseFormats::writeNamedValue)
+        .writeList(state.timers(), ResponseFormats::writeTimer)
+        .writeBoolean(state.paused())
+        .writeVarint(state.inboxSize())
+        .writeVarint(state.openInvocationId())
+        .writeList(state.openCallIds(), ResponseFormats::writeString)
+        .writeString(state.error());
+  }
+
+  private static Response.KeyState readKeyState(ByteReader reader) {
+    return new Response.KeyState(
+        reader.readList(ResponseFormats::readNamedValue),
+        reader.readList(ResponseFormats::readTimer),
+        reader.readBoolean(),
+        reader.readVarint(),
+        reader.readVarint(),
+        reader.readList(ByteReader::readString),
+        reader.readString());
+  }
+
+  private static void writeNamedValue(Response.NamedValue value, ByteWriter writer) {
+    writer.writeString(value.name()).writeBytes(value.value());
+  }
+
+  private static Response.NamedValue readNamedValue(ByteReader reader) {
+    return new Response.NamedValue(reader.readString(), reader.readBytes());
+  }
+
+  private static void writeTimer(Response.Timer timer, ByteWriter writer) {
+    writer.writeString(timer.name()).writeVarint(timer.dueTimeMillis());
+  }
+
+  private static Response.Timer readTimer(ByteReader reader) {
+    return new Response.Timer(reader.readString(), reader.readVarint());
+  }
+
+  private static void writeFailure(Response.FailedInvocation failure, ByteWriter writer) {
+    writer
+        .writeString(failure.keyType())
+        .writeString(failure.key())
+        .writeVarint(failure.invocationId())
+        .writeString(failure.error());
+  }
+
+  private static Response.FailedInvocation readFailure(ByteReader reader) {
+    return new Response.FailedInvocation(
+        reader.readString(), reader.readString(), reader.readVarint(), reader.readString());
+  }
+
+  private static void writeLag(Response.SubscriptionLag lag, ByteWriter writer) {
+    writer.writeString(lag.output()).writeString(lag.subscription()).writeVarint(lag.emitCount());
+  }
+
+  private static Response.SubscriptionLag readLag(ByteReader reader) {
+    return new Response.SubscriptionLag(
+        reader.readString(), reader.readString(), reader.readVarint());
+  }
+
+  private static void writeString(String value, ByteWriter writer) {
+    writer.writeString(value);
+  }
+}
