@@ -19,9 +19,14 @@
       <groupId>dev.dockslip</groupId>
       <artifactId>dockslip-api</artifactId>
     </dependency>
+    <!-- For the mock services only. -->
     <dependency>
-      <groupId>dev.dockslip</groupId>
-      <artifactId>dockslip-client</artifactId>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-http</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,191 @@
+package dev.dockslip.examples.freight;
+
+import static dev.dockslip.examples.freight.FreightApplication.HUBS;
+import static dev.dockslip.examples.freight.FreightApplication.POSITIONS;
+import static dev.dockslip.examples.freight.FreightApplication.SHIPMENT_UPDATES;
+
+import dev.dockslip.api.CallRefusedException;
+import dev.dockslip.api.CallResult;
+import dev.dockslip.api.Context;
+import dev.dockslip.api.FiredTimer;
+import dev.dockslip.api.KeyedHandler;
+import dev.dockslip.examples.freight.Services.BookingRequest;
+import dev.dockslip.examples.freight.Services.Confirmation;
+import dev.dockslip.examples.freight.Services.HoldRequest;
+import dev.dockslip.examples.freight.Services.TextRequest;
+import dev.dockslip.examples.freight.ShipmentEvent.CarrierMessage;
+import dev.dockslip.examples.freight.ShipmentEvent.DockScan;
+import dev.dockslip.examples.freight.ShipmentEvent.GpsPing;
+import dev.dockslip.examples.freight.ShipmentEvent.TenderAccepted;
+import dev.dockslip.examples.freight.ShipmentUpdate.Cause;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** Follows one shipment from its tender to its delivery. */
+final class ShipmentHandler implements KeyedHandler<ShipmentEvent> {
+  private static final String CHECK_IN_TIMER = "check-in";
+  private static final String EXPIRY_TIMER = "expiry";
+  private static final Duration RETENTION_AFTER_DELIVERY = Duration.ofDays(30);
+  private static final Duration APPROACH_DURATION = Duration.ofMinutes(45);
+
+  private final Duration checkInInterval;
+
+  ShipmentHandler(Duration checkInInterval) {
+    this.checkInInterval = checkInInterval;
+  }
+
+  @Override
+  public void onEvent(Context context, ShipmentEvent event) {
+    Shipment shipment = loadShipment(context);
+    shipment.eventCount++;
+    switch (event) {
+      case TenderAccepted tender -> acceptTender(context, shipment, tender);
+      case GpsPing ping -> recordPosition(context, shipment, ping);
+      case CarrierMessage message -> updateStatus(context, shipment, message.status());
+      case DockScan scan -> recordScan(context, shipment, scan);
+    }
+    saveShipment(context, shipment, Cause.EVENT, event.eventId());
+  }
+
+  @Override
+  public void onTimer(Context context, FiredTimer timer) {
+    switch (timer.name()) {
+      case CHECK_IN_TIMER -> textDriver(context);
+      case EXPIRY_TIMER -> context.deleteKey();
+      default -> throw new IllegalStateException("unknown timer '" + timer.name() + "'");
+    }
+  }
+
+  @Override
+  public void onCallResult(Context context, CallResult result) {
+    Shipment shipment = loadShipment(context);
+    try {
+      shipment.lastTextId = result.decodeResponse(Services.TEXTS).id();
+      saveShipment(context, shipment, Cause.DRIVER_TEXTED, shipment.lastTextId);
+    } catch (CallRefusedException refusal) {
+      saveShipment(context, shipment, Cause.DRIVER_UNREACHABLE, null);
+    }
+  }
+
+  /**
+   * Awards the shipment to the first carrier whose payment can be held, and tells every carrier
+   * which contract stands. If the payment service refuses, the tender becomes a dead letter and the
+   * shipment stays open.
+   */
+  private static void acceptTender(Context context, Shipment shipment, TenderAccepted tender) {
+    if (shipment.contract == null) {
+      // The next tender depends on the outcome, so the shipment waits for this call.
+      Confirmation hold =
+          context.call(
+              "place-hold",
+              Services.PAYMENTS,
+              new HoldRequest(context.key(), tender.carrierId(), tender.rateCents()));
+      shipment.contract =
+          new Shipment.Contract(
+              tender.carrierId(),
+              tender.driverPhone(),
+              tender.hubId(),
+              tender.rateCents(),
+              hold.id());
+    }
+    context.reply(shipment.contract);
+  }
+
+  private void recordPosition(Context context, Shipment shipment, GpsPing ping) {
+    // Devices upload buffered pings late; those count as a check-in but do not move the truck.
+    if (shipment.position == null || ping.recordedAt() >= shipment.position.recordedAt()) {
+      shipment.position =
+          new Shipment.Position(ping.lat(), ping.lon(), ping.speedKph(), ping.recordedAt());
+      shipment.deviceId = ping.deviceId();
+      context.preview(POSITIONS, shipment.position);
+    }
+    if (!isDelivered(shipment)) {
+      context.timers().set(CHECK_IN_TIMER, checkInInterval);
+    }
+  }
+
+  private static void updateStatus(Context context, Shipment shipment, String status) {
+    if (isDelivered(shipment)) {
+      return;
+    }
+    shipment.status = status;
+    switch (status) {
+      case CarrierMessage.APPROACHING -> bookDock(context, shipment);
+      case CarrierMessage.DELIVERED -> {
+        leaveHub(context, shipment);
+        context.timers().cancel(CHECK_IN_TIMER);
+        context.timers().set(EXPIRY_TIMER, RETENTION_AFTER_DELIVERY);
+      }
+      default -> {}
+    }
+  }
+
+  private static void bookDock(Context context, Shipment shipment) {
+    if (shipment.contract == null || shipment.dockBookingId != null) {
+      return;
+    }
+    // context.now() is the same in every replay, so the request is too.
+    long arrivalTime = context.now().plus(APPROACH_DURATION).toEpochMilli();
+    BookingRequest request =
+        new BookingRequest(context.key(), shipment.contract.hubId(), arrivalTime);
+    try {
+      shipment.dockBookingId = context.call("book-dock", Services.DOCKS, request).id();
+    } catch (CallRefusedException refusal) {
+      shipment.status = "waiting_for_dock";
+    }
+  }
+
+  private static void recordScan(Context context, Shipment shipment, DockScan scan) {
+    if (isDelivered(shipment)) {
+      return;
+    }
+    if (!scan.facilityId().equals(shipment.currentHubId)) {
+      leaveHub(context, shipment);
+    }
+    shipment.currentHubId = scan.facilityId();
+    shipment.status = "at_dock";
+    context.send(
+        HUBS, scan.facilityId(), new HubEvent.PalletsScanned(context.key(), scan.palletCount()));
+  }
+
+  private static void leaveHub(Context context, Shipment shipment) {
+    if (shipment.currentHubId != null) {
+      context.send(HUBS, shipment.currentHubId, new HubEvent.ShipmentDeparted(context.key()));
+      shipment.currentHubId = null;
+    }
+  }
+
+  /** Texts once per missed check-in; the next ping arms the timer again. */
+  private static void textDriver(Context context) {
+    Shipment shipment = loadShipment(context);
+    shipment.missedCheckInCount++;
+    saveShipment(context, shipment, Cause.CHECK_IN_MISSED, null);
+    String recipient =
+        shipment.contract != null ? shipment.contract.driverPhone() : shipment.deviceId;
+    if (recipient == null) {
+      saveShipment(context, shipment, Cause.DRIVER_UNREACHABLE, null);
+      return;
+    }
+    // Nothing depends on the text, so pings keep flowing while the service is slow or down.
+    String text = "Please check in for shipment " + context.key() + ".";
+    context.callAsync(
+        "text-driver", Services.TEXTS, new TextRequest(context.key(), recipient, text));
+  }
+
+  /** Delivery is final: events that arrive after it are counted, but change no status. */
+  private static boolean isDelivered(Shipment shipment) {
+    return shipment.status.equals(CarrierMessage.DELIVERED);
+  }
+
+  private static Shipment loadShipment(Context context) {
+    return context.state(Shipment.STATE).get().orElseGet(Shipment::new);
+  }
+
+  private static void saveShipment(
+      Context context, Shipment shipment, Cause cause, @Nullable String sourceId) {
+    context.state(Shipment.STATE).set(shipment);
+    context.emit(
+        SHIPMENT_UPDATES,
+        new ShipmentUpdate(context.key(), cause, sourceId, shipment.eventCount, shipment.status));
+  }
+}

@@ -1,0 +1,126 @@
+package dev.dockslip.examples.freight.mock;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.dockslip.api.Codec;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import java.io.IOException;
+import java.net.SocketException;
+import java.util.HashMap;
+import java.util.Map;
+import tools.jackson.core.JacksonException;
+
+/** Serves {@code POST /<service>} and {@code PUT /<service>/behavior}. */
+@ChannelHandler.Sharable
+// A failed write reaches exceptionCaught or closes the channel, so its future has no use here.
+@SuppressWarnings("FutureReturnValueIgnored")
+final class MockHttpHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
+  static final String BEHAVIOR_SUFFIX = "/behavior";
+
+  private record ErrorBody(String error) {}
+
+  private static final Codec<ErrorBody> ERROR_CODEC = Codec.json(ErrorBody.class);
+
+  private final Map<String, MockService> servicesByCallPath = new HashMap<>();
+  private final Map<String, MockService> servicesByBehaviorPath = new HashMap<>();
+
+  MockHttpHandler(Map<ServiceName, MockService> services) {
+    services.forEach(
+        (name, service) -> {
+          servicesByCallPath.put("/" + name.getPathSegment(), service);
+          servicesByBehaviorPath.put("/" + name.getPathSegment() + BEHAVIOR_SUFFIX, service);
+        });
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request)
+      throws IOException {
+    MockService called = servicesByCallPath.get(request.uri());
+    MockService configured = servicesByBehaviorPath.get(request.uri());
+    if (request.decoderResult().isFailure()) {
+      context.close();
+    } else if (called != null && request.method().equals(HttpMethod.POST)) {
+      handleCall(context, called, request);
+    } else if (configured != null && request.method().equals(HttpMethod.PUT)) {
+      handleBehavior(context, configured, request);
+    } else {
+      sendError(context, 404, "no route for " + request.method() + " " + request.uri());
+    }
+  }
+
+  private static void handleCall(
+      ChannelHandlerContext context, MockService service, FullHttpRequest request)
+      throws IOException {
+    MockService.Outcome outcome =
+        service.handleAttempt(
+            System.currentTimeMillis(),
+            request.headers().get("Idempotency-Key", ""),
+            request.content().toString(UTF_8));
+    Runnable response = () -> sendAttemptResponse(context, outcome.attempt());
+    outcome
+        .release()
+        .thenRun(() -> context.executor().schedule(response, outcome.latencyMs(), MILLISECONDS));
+  }
+
+  private static void handleBehavior(
+      ChannelHandlerContext context, MockService service, FullHttpRequest request) {
+    try {
+      service.setBehavior(Behavior.CODEC.decode(ByteBufUtil.getBytes(request.content())));
+      sendResponse(context, 200, "{}");
+    } catch (JacksonException | IllegalArgumentException exception) {
+      sendError(context, 400, "invalid behavior: " + exception.getMessage());
+    }
+  }
+
+  private static void sendAttemptResponse(ChannelHandlerContext context, Attempt attempt) {
+    int status = attempt.status();
+    switch (status) {
+      case Attempt.NO_RESPONSE -> context.close();
+      case 200 -> sendResponse(context, status, attempt.response());
+      case 400 -> sendError(context, status, "the Idempotency-Key header is missing");
+      case 422 -> sendError(context, status, "this Idempotency-Key was used with another body");
+      default -> sendError(context, status, HttpResponseStatus.valueOf(status).reasonPhrase());
+    }
+  }
+
+  private static void sendError(ChannelHandlerContext context, int status, String message) {
+    sendResponse(context, status, new String(ERROR_CODEC.encode(new ErrorBody(message)), UTF_8));
+  }
+
+  private static void sendResponse(ChannelHandlerContext context, int status, String json) {
+    FullHttpResponse response =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(status),
+            ByteBufUtil.writeUtf8(context.alloc(), json));
+    response
+        .headers()
+        .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
+        .setInt(HttpHeaderNames.CONTENT_LENGTH, response.content().readableBytes());
+    if (status == 429) {
+      response.headers().setInt(HttpHeaderNames.RETRY_AFTER, 1);
+    }
+    context.writeAndFlush(response);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    context.close();
+    // A connection reset is routine, because callers are killed on purpose.
+    if (!(cause instanceof SocketException)) {
+      context.fireExceptionCaught(cause);
+    }
+  }
+}
