@@ -1,11 +1,16 @@
 package dev.dockslip.raft;
 
+import java.util.List;
+
 /**
  * One entry of a Raft log. Indexes and terms start at 1.
  *
  * @param payload never modified after construction
  */
 public record Entry(long index, long term, Type type, byte[] payload) {
+  /** The approximate memory that an entry occupies besides its payload. */
+  private static final int OVERHEAD_BYTES = 64;
+
   /** What the payload holds. The ordinal is stored, so new types go last. */
   public enum Type {
     /** Empty. A new leader's first entry. */
@@ -14,5 +19,14 @@ public record Entry(long index, long term, Type type, byte[] payload) {
     COMMAND,
     /** The group's new membership. */
     MEMBERSHIP
+  }
+
+  /** Returns the memory that {@code entries} occupy, for flow control. */
+  public static long sumSizes(List<Entry> entries) {
+    long byteCount = 0;
+    for (Entry entry : entries) {
+      byteCount += OVERHEAD_BYTES + entry.payload.length;
+    }
+    return byteCount;
   }
 }

@@ -25,8 +25,8 @@ public interface ReplicaListener {
   void onCheckpointNeeded(long index);
 
   /**
-   * Delivers a new estimate of the time, at least every heartbeat interval while a majority of the
-   * replicas is reachable.
+   * Delivers a new estimate of the time to the leader: after {@link #onElected}, and then every
+   * heartbeat interval while a majority of the replicas is reachable.
    */
   void onClockUpdated(ClockBounds bounds);
 }

@@ -1,0 +1,39 @@
+package dev.dockslip.engine.replication;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** This node's recent boots, against which it checks what peers remember of its disk. */
+final class BootHistory {
+  private static final int MAX_BOOT_COUNT = 64;
+
+  /** Where each boot started, which is also where the previous one ended. */
+  private final List<DiskPosition> starts;
+
+  /** Records a new boot, which continues after the store's {@code startPosition}. */
+  BootHistory(NodeMetadata metadata, long bootId, long startPosition) {
+    starts = new ArrayList<>(metadata.getBootStarts());
+    long bootNumber = starts.isEmpty() ? 1 : starts.getLast().bootNumber() + 1;
+    starts.add(new DiskPosition(bootNumber, bootId, startPosition));
+    if (starts.size() > MAX_BOOT_COUNT) {
+      starts.removeFirst();
+    }
+    metadata.putBootStarts(starts);
+  }
+
+  DiskPosition getCurrentBoot() {
+    return starts.getLast();
+  }
+
+  /** Returns whether a peer that remembers {@code seen} has seen writes that this store lacks. */
+  boolean isRolledBack(DiskPosition seen) {
+    long offset = seen.bootNumber() - starts.getFirst().bootNumber();
+    if (offset < 0) {
+      return false;
+    }
+    if (offset >= starts.size() || starts.get((int) offset).bootId() != seen.bootId()) {
+      return true;
+    }
+    return offset + 1 < starts.size() && seen.position() > starts.get((int) offset + 1).position();
+  }
+}

@@ -1,0 +1,101 @@
+package dev.dockslip.engine.replication;
+
+import dev.dockslip.raft.Entry;
+import dev.dockslip.raft.RaftStorage;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/** Hands out a partition's committed entries in order, within a window that applying reopens. */
+final class CommitQueue {
+  private static final int MAX_BATCH_BYTES = 1 << 20;
+  private static final long MAX_UNAPPLIED_BYTES = 8 << 20;
+
+  /** The state machine lags if an entry is still unapplied this many ticks after its commit. */
+  private static final int MAX_LAG_TICKS = 10;
+
+  private record Batch(long lastIndex, long byteCount) {}
+
+  private final RaftStorage storage;
+  private final Runnable readListener;
+  private final ArrayDeque<Batch> unappliedBatches = new ArrayDeque<>();
+  private long unappliedBytes;
+  private long deliveredIndex;
+  private long appliedIndex;
+  private boolean isReading;
+  private List<Entry> entriesRead = List.of();
+  private long lagTargetIndex;
+  private int lagTicks;
+
+  /** Creates a queue that runs {@code readListener} when entries have arrived from the disk. */
+  CommitQueue(RaftStorage storage, Runnable readListener) {
+    this.storage = storage;
+    this.readListener = readListener;
+  }
+
+  void restartAfter(long index) {
+    if (index < storage.getBaseIndex()) {
+      throw new IllegalStateException(
+          "cannot deliver after index %d: the log's base index is %d"
+              .formatted(index, storage.getBaseIndex()));
+    }
+    deliveredIndex = index;
+    appliedIndex = index;
+    unappliedBatches.clear();
+    unappliedBytes = 0;
+  }
+
+  void acknowledgeApplied(long index) {
+    appliedIndex = Math.max(appliedIndex, Math.min(index, deliveredIndex));
+    while (!unappliedBatches.isEmpty() && unappliedBatches.getFirst().lastIndex() <= appliedIndex) {
+      unappliedBytes -= unappliedBatches.removeFirst().byteCount();
+    }
+  }
+
+  /** Returns the next entries up to {@code commitIndex}, or none if they must wait. */
+  List<Entry> pollEntries(long commitIndex) {
+    if (isReading || deliveredIndex >= commitIndex || unappliedBytes >= MAX_UNAPPLIED_BYTES) {
+      return List.of();
+    }
+    List<Entry> entries = entriesRead;
+    entriesRead = List.of();
+    if (entries.isEmpty() || entries.getFirst().index() != deliveredIndex + 1) {
+      entries = storage.readCached(deliveredIndex + 1, commitIndex, MAX_BATCH_BYTES);
+    }
+    if (entries.isEmpty()) {
+      isReading = true;
+      storage.read(deliveredIndex + 1, commitIndex, MAX_BATCH_BYTES, this::onEntriesRead);
+      return entries;
+    }
+    long byteCount = Entry.sumSizes(entries);
+    deliveredIndex = entries.getLast().index();
+    unappliedBytes += byteCount;
+    unappliedBatches.addLast(new Batch(deliveredIndex, byteCount));
+    return entries;
+  }
+
+  void tick(long commitIndex) {
+    lagTicks++;
+    if (appliedIndex >= lagTargetIndex) {
+      lagTargetIndex = commitIndex;
+      lagTicks = 0;
+    }
+  }
+
+  boolean isLagging() {
+    return lagTicks > MAX_LAG_TICKS;
+  }
+
+  long getDeliveredIndex() {
+    return deliveredIndex;
+  }
+
+  long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  private void onEntriesRead(List<Entry> entries) {
+    isReading = false;
+    entriesRead = entries;
+    readListener.run();
+  }
+}

@@ -1,0 +1,97 @@
+package dev.dockslip.engine.replication;
+
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.raft.HardState;
+import dev.dockslip.storage.log.LogStore;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The named values that replication keeps in the log store, each prefixed by a format version. */
+final class NodeMetadata {
+  private static final int FORMAT_VERSION = 1;
+  private static final String IDENTITY = "replication/identity";
+  private static final String BOOTS = "replication/boots";
+  private static final String HARD_STATE_PREFIX = "replication/partition/";
+  private static final String PEER_PREFIX = "replication/peer/";
+
+  private final LogStore logStore;
+
+  NodeMetadata(LogStore logStore) {
+    this.logStore = logStore;
+  }
+
+  /** Records the store's owner, or checks it if one is recorded. */
+  void claimStore(UUID clusterId, int nodeId) {
+    String expected = "node " + nodeId + " of cluster " + clusterId;
+    ByteReader stored = read(IDENTITY);
+    if (stored == null) {
+      write(IDENTITY, writer -> writer.writeString(expected));
+      return;
+    }
+    String owner = stored.readString();
+    if (!owner.equals(expected)) {
+      throw new IllegalStateException("the log belongs to " + owner + ", not to " + expected);
+    }
+  }
+
+  /** Returns the stored state. Without one, the replica cannot know what it has promised. */
+  HardState getHardState(int partition) {
+    ByteReader stored = read(HARD_STATE_PREFIX + partition);
+    return stored == null
+        ? HardState.LOST
+        : new HardState(stored.readVarint(), stored.readVarintAsInt(), stored.readBoolean());
+  }
+
+  void putHardState(int partition, HardState state) {
+    write(
+        HARD_STATE_PREFIX + partition,
+        writer ->
+            writer
+                .writeVarint(state.term())
+                .writeVarint(state.votedFor())
+                .writeBoolean(state.recovering()));
+  }
+
+  /** Returns the positions at which this node's recent boots started, oldest first. */
+  List<DiskPosition> getBootStarts() {
+    ByteReader stored = read(BOOTS);
+    return stored == null ? List.of() : stored.readList(DiskPosition::read);
+  }
+
+  void putBootStarts(List<DiskPosition> starts) {
+    write(BOOTS, writer -> writer.writeList(starts, DiskPosition::write));
+  }
+
+  DiskPosition getPeerPosition(int peerId) {
+    ByteReader stored = read(PEER_PREFIX + peerId);
+    return stored == null ? DiskPosition.UNKNOWN : DiskPosition.read(stored);
+  }
+
+  void putPeerPosition(int peerId, DiskPosition position) {
+    write(PEER_PREFIX + peerId, position::write);
+  }
+
+  private @Nullable ByteReader read(String name) {
+    byte[] value = logStore.getMetadata(name);
+    if (value == null) {
+      return null;
+    }
+    ByteReader reader = new ByteReader(value);
+    int version = reader.readByte();
+    if (version != FORMAT_VERSION) {
+      throw new IllegalStateException(
+          "metadata %s has format version %d, expected %d"
+              .formatted(name, version, FORMAT_VERSION));
+    }
+    return reader;
+  }
+
+  private void write(String name, Consumer<ByteWriter> encoder) {
+    ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION);
+    encoder.accept(writer);
+    logStore.putMetadata(name, writer.toByteArray());
+  }
+}

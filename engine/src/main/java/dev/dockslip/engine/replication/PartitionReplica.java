@@ -1,0 +1,346 @@
+package dev.dockslip.engine.replication;
+
+import dev.dockslip.engine.replication.PeerMessage.SnapshotOffer;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.transport.Connection;
+import dev.dockslip.raft.Entry;
+import dev.dockslip.raft.EntryId;
+import dev.dockslip.raft.Health;
+import dev.dockslip.raft.Message;
+import dev.dockslip.raft.RaftNode;
+import dev.dockslip.raft.RaftStorage;
+import dev.dockslip.raft.RaftTransport;
+import dev.dockslip.storage.log.PartitionLog;
+import dev.dockslip.storage.state.Checkpoint;
+import dev.dockslip.storage.state.PartitionStore;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Connects one partition's Raft replica to the log, the peers and the state machine. */
+final class PartitionReplica implements Replica, RaftTransport {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PartitionReplica.class);
+
+  private final HostContext host;
+  private final Placement.Partition partition;
+  private final PartitionLog log;
+  private final RaftStorage storage;
+  private final RaftNode raft;
+  private final CommitQueue commitQueue;
+  private final Executor snapshotExecutor;
+  private final Map<Integer, SnapshotSender> snapshotSenders = new TreeMap<>();
+  private final ReplicaListener listener;
+  private @Nullable SnapshotReceiver snapshotReceiver;
+  private PartitionStore store;
+
+  /** The checkpoint index at which {@link #store} was passed to the listener. */
+  private long openedIndex;
+
+  private long checkpointIndex;
+
+  /** The term of the last {@code onElected} that no {@code onSteppedDown} has followed, or 0. */
+  private long announcedTerm;
+
+  private boolean isClockUpdateDue;
+  private boolean isFlushScheduled;
+
+  PartitionReplica(
+      HostContext host,
+      Placement.Partition partition,
+      Function<Replica, ReplicaListener> listenerFactory) {
+    this.host = host;
+    this.partition = partition;
+    this.log = host.logStore.getLog(partition.id());
+    this.storage = new PartitionRaftStorage(host, partition);
+    this.store = host.environment.stateStore().openPartition(partition.id());
+    EntryId checkpoint = toEntryId(store.getCheckpoint());
+    if (checkpoint.index() < log.getBaseIndex() && partition.replicas().size() == 1) {
+      store.close();
+      throw new IllegalStateException(
+          "partition %d has no other replica, and its state ends at index %d while its log starts after index %d; restore the state store"
+              .formatted(partition.id(), checkpoint.index(), log.getBaseIndex()));
+    }
+    RaftNode.Options options =
+        new RaftNode.Options(
+            host.nodeId, partition.replicas().getFirst(), host.environment.random());
+    this.raft = new RaftNode(options, storage, this, checkpoint, host.loop.getNanoTime());
+    this.commitQueue = new CommitQueue(storage, this::scheduleFlush);
+    this.snapshotExecutor = host.createSerialExecutor();
+    this.listener = listenerFactory.apply(this);
+  }
+
+  static EntryId toEntryId(Checkpoint checkpoint) {
+    return new EntryId(checkpoint.index(), checkpoint.term());
+  }
+
+  /** Passes the current store to the listener, and delivers the entries after its checkpoint. */
+  void announceStore() {
+    openedIndex = store.getCheckpoint().index();
+    checkpointIndex = openedIndex;
+    commitQueue.restartAfter(openedIndex);
+    releaseLog();
+    listener.onStoreOpened(store);
+    scheduleFlush();
+  }
+
+  void tick(long now, boolean isDiskStalled) {
+    commitQueue.tick(raft.getCommitIndex());
+    Health applyHealth = commitQueue.isLagging() ? Health.LAGGING : Health.HEALTHY;
+    raft.tick(now, isDiskStalled ? Health.STALLED : applyHealth);
+    if (snapshotReceiver != null) {
+      snapshotReceiver.tick();
+    }
+    if (!snapshotSenders.isEmpty()) {
+      snapshotSenders
+          .values()
+          .forEach(
+              sender ->
+                  sender.tick(raft.getFollowerIndex(sender.getFollowerId()), checkpointIndex));
+      snapshotSenders.values().removeIf(SnapshotSender::isFinished);
+      releaseLog();
+    }
+    isClockUpdateDue = true;
+    scheduleFlush();
+  }
+
+  void handleMessage(int senderId, Message message) {
+    raft.handleMessage(host.loop.getNanoTime(), senderId, message);
+    scheduleFlush();
+  }
+
+  void onDurable(long now, long position) {
+    long commitIndex = raft.getCommitIndex();
+    boolean wasLeader = raft.isLeader();
+    boolean wasRecovering = raft.isRecovering();
+    raft.onDurable(now, position);
+    if (raft.getCommitIndex() != commitIndex || raft.isLeader() != wasLeader) {
+      scheduleFlush();
+    }
+    if (wasRecovering && !raft.isRecovering()) {
+      LOGGER.info(
+          "Node {} has recovered partition {} and votes again", host.nodeId, partition.id());
+    }
+  }
+
+  void onCheckpointNeeded(long index) {
+    if (index > checkpointIndex) {
+      listener.onCheckpointNeeded(index);
+    }
+  }
+
+  void scheduleFlush() {
+    if (!isFlushScheduled) {
+      isFlushScheduled = true;
+      host.scheduleFlush(this);
+    }
+  }
+
+  /** Sends new entries and calls the listener with everything that has changed. */
+  void flush() {
+    isFlushScheduled = false;
+    long now = host.loop.getNanoTime();
+    raft.flush(now);
+    announceRole();
+    if (isClockUpdateDue && announcedTerm != 0) {
+      ClockBounds bounds = host.clockEstimator.estimateBounds(partition.replicas(), now);
+      if (bounds != null) {
+        isClockUpdateDue = false;
+        listener.onClockUpdated(bounds);
+      }
+    }
+    List<Entry> entries = commitQueue.pollEntries(raft.getCommitIndex());
+    if (!entries.isEmpty()) {
+      listener.onCommitted(entries);
+      scheduleDelivery();
+    }
+  }
+
+  /** Returns the receiver of an offered snapshot, or null if the snapshot is not needed now. */
+  @Nullable SnapshotReceiver acceptSnapshot(Connection connection, SnapshotOffer offer) {
+    if (isInstallingSnapshot() || !canInstallSnapshot(offer)) {
+      return null;
+    }
+    if (snapshotReceiver != null) {
+      snapshotReceiver.close();
+    }
+    snapshotReceiver = new SnapshotReceiver(host, this, snapshotExecutor, connection, offer);
+    return snapshotReceiver;
+  }
+
+  boolean canInstallSnapshot(SnapshotOffer offer) {
+    return raft.canInstallSnapshot(offer.term(), offer.checkpoint());
+  }
+
+  void onSnapshotInstalled(PartitionStore newStore) {
+    LOGGER.info(
+        "Node {} installed {} of partition {}",
+        host.nodeId,
+        newStore.getCheckpoint(),
+        partition.id());
+    snapshotReceiver = null;
+    store = newStore;
+    raft.restoreSnapshot(toEntryId(newStore.getCheckpoint()));
+    announceRole();
+    announceStore();
+  }
+
+  boolean isReplicatedOn(int nodeId) {
+    return partition.replicas().contains(nodeId);
+  }
+
+  boolean isRecovering() {
+    return raft.isRecovering();
+  }
+
+  void startRecovery() {
+    raft.startRecovery();
+    scheduleFlush();
+  }
+
+  void transferLeadership(int nodeId) {
+    raft.transferLeadership(nodeId);
+    scheduleFlush();
+  }
+
+  PartitionStatus getStatus() {
+    return new PartitionStatus(
+        partition.id(),
+        raft.getTerm(),
+        raft.getLeaderId(),
+        raft.getHealth(),
+        log.getLastIndex(),
+        raft.getCommitIndex(),
+        commitQueue.getAppliedIndex(),
+        checkpointIndex);
+  }
+
+  @Override
+  public void propose(long term, byte[] command) {
+    ReplicationHost.checkPayloadSize("command", command);
+    if (!host.loop.isStopped() && raft.propose(term, command)) {
+      scheduleFlush();
+    }
+  }
+
+  @Override
+  public void acknowledgeApplied(long index) {
+    commitQueue.acknowledgeApplied(index);
+    scheduleDelivery();
+  }
+
+  @Override
+  public void redeliverAfter(long index) {
+    // A lower index refers to a store that a snapshot has replaced since.
+    commitQueue.restartAfter(Math.max(index, openedIndex));
+    scheduleDelivery();
+  }
+
+  @Override
+  public void onCheckpointWritten(PartitionStore checkpointedStore) {
+    // During an installation, the old store's checkpoint may pass the one that will replace it.
+    if (checkpointedStore.equals(store) && !isInstallingSnapshot() && !host.loop.isStopped()) {
+      checkpointIndex = store.getCheckpoint().index();
+      releaseLog();
+    }
+  }
+
+  @Override
+  public void readCommitted(long firstIndex, int maxBytes, Consumer<List<Entry>> callback) {
+    if (host.loop.isStopped()) {
+      return;
+    }
+    if (firstIndex <= log.getBaseIndex() || firstIndex > raft.getCommitIndex()) {
+      host.loop.execute(() -> callback.accept(List.of()));
+    } else {
+      storage.read(firstIndex, raft.getCommitIndex(), maxBytes, callback);
+    }
+  }
+
+  @Override
+  public boolean hasLease(long term) {
+    return term == raft.getTerm()
+        && !host.loop.isStopped()
+        && raft.hasLease(host.loop.getNanoTime());
+  }
+
+  @Override
+  public int getLeaderId() {
+    return raft.getLeaderId();
+  }
+
+  @Override
+  public long getTerm() {
+    return raft.getTerm();
+  }
+
+  @Override
+  public void send(int nodeId, Message message) {
+    host.getOutboundLink(nodeId).send(new PeerMessage.Raft(partition.id(), message));
+  }
+
+  @Override
+  public boolean isWritable(int nodeId) {
+    return host.getOutboundLink(nodeId).checkWritable();
+  }
+
+  @Override
+  public void requestSnapshot(int nodeId) {
+    long transferCount =
+        host.replicas.values().stream()
+            .flatMap(replica -> replica.snapshotSenders.values().stream())
+            .filter(SnapshotSender::isTransferring)
+            .count();
+    SnapshotSender previous = snapshotSenders.get(nodeId);
+    if (transferCount < SnapshotSender.MAX_CONCURRENT_TRANSFERS
+        && (previous == null || previous.canRetry())) {
+      snapshotSenders.put(
+          nodeId, new SnapshotSender(host, partition.id(), raft.getTerm(), nodeId, store));
+      releaseLog();
+    }
+  }
+
+  private void announceRole() {
+    long leadingTerm = raft.isLeader() ? raft.getTerm() : 0;
+    if (leadingTerm == announcedTerm) {
+      return;
+    }
+    if (announcedTerm != 0) {
+      LOGGER.info("Node {} no longer leads partition {}", host.nodeId, partition.id());
+      snapshotSenders.values().forEach(SnapshotSender::close);
+      snapshotSenders.clear();
+      releaseLog();
+      listener.onSteppedDown();
+    }
+    announcedTerm = leadingTerm;
+    if (leadingTerm != 0) {
+      LOGGER.info(
+          "Node {} leads partition {} in term {}", host.nodeId, partition.id(), leadingTerm);
+      isClockUpdateDue = true;
+      listener.onElected(leadingTerm);
+    }
+  }
+
+  private void scheduleDelivery() {
+    if (commitQueue.getDeliveredIndex() < raft.getCommitIndex()) {
+      scheduleFlush();
+    }
+  }
+
+  private boolean isInstallingSnapshot() {
+    return snapshotReceiver != null && snapshotReceiver.isInstalling();
+  }
+
+  private void releaseLog() {
+    long index = checkpointIndex;
+    for (SnapshotSender sender : snapshotSenders.values()) {
+      index = Math.min(index, sender.getRetainedIndex());
+    }
+    log.release(index);
+  }
+}

@@ -1,0 +1,173 @@
+package dev.dockslip.engine.replication;
+
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.MalformedDataException;
+import dev.dockslip.raft.EntryId;
+import dev.dockslip.raft.Message;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * What nodes send each other. A frame is a sequence of messages, each a tag and its fields.
+ *
+ * <pre>
+ * link:      dialer    Hello           Progress, then any of Raft, Application, Ping
+ *            acceptor        Welcome                                                 Pong
+ * snapshot:  dialer    Hello, SnapshotOffer    SnapshotChunk ...      SnapshotEnd
+ *            acceptor                      SnapshotCredit ...                     (closes)
+ * </pre>
+ */
+sealed interface PeerMessage {
+  int PROTOCOL_VERSION = 1;
+
+  /** The ordinal is sent. {@code HELLO} and its leading version field never change. */
+  enum Tag {
+    HELLO,
+    WELCOME,
+    PROGRESS,
+    RAFT,
+    APPLICATION,
+    PING,
+    PONG,
+    SNAPSHOT_OFFER,
+    SNAPSHOT_CHUNK,
+    SNAPSHOT_END,
+    SNAPSHOT_CREDIT;
+
+    private static final Tag[] VALUES = values();
+  }
+
+  /** Opens a connection. */
+  record Hello(UUID clusterId, int senderId, int receiverId, long bootId) implements PeerMessage {}
+
+  /** Accepts a link, and reports what the acceptor remembers of the dialer's disk. */
+  record Welcome(long bootId, DiskPosition rememberedPosition) implements PeerMessage {}
+
+  /** Reports the sender's durable position. It starts every frame that a link's dialer sends. */
+  record Progress(DiskPosition position) implements PeerMessage {}
+
+  /** A message for the receiver's replica of {@code partition}. */
+  record Raft(int partition, Message message) implements PeerMessage {}
+
+  /** A message of {@link ReplicationHost#sendToNode}. */
+  record Application(byte[] payload) implements PeerMessage {}
+
+  /** Carries the sender's monotonic time. */
+  record Ping(long timestamp) implements PeerMessage {}
+
+  /** Returns a ping's timestamp with the responder's wall clock. */
+  record Pong(long timestamp, long wallClockNanos) implements PeerMessage {}
+
+  /** The leader of {@code term} offers its rows as of the entry {@code checkpoint}. */
+  record SnapshotOffer(int partition, long term, EntryId checkpoint) implements PeerMessage {}
+
+  /** One chunk of a {@code SnapshotReader}. */
+  record SnapshotChunk(byte[] chunk) implements PeerMessage {}
+
+  /** Follows the last chunk. */
+  record SnapshotEnd() implements PeerMessage {}
+
+  /** Permits {@code chunkCount} more chunks. */
+  record SnapshotCredit(int chunkCount) implements PeerMessage {}
+
+  /** Returns a frame that holds {@code messages}. */
+  static byte[] encodeFrame(PeerMessage... messages) {
+    ByteWriter writer = new ByteWriter();
+    for (PeerMessage message : messages) {
+      message.write(writer);
+    }
+    return writer.toByteArray();
+  }
+
+  /**
+   * Returns all messages of {@code frame}, so that none of a malformed frame takes effect.
+   *
+   * @throws MalformedDataException if the frame is malformed or has another protocol version
+   */
+  static List<PeerMessage> decodeFrame(byte[] frame) {
+    ByteReader reader = new ByteReader(frame);
+    List<PeerMessage> messages = new ArrayList<>();
+    do {
+      messages.add(read(reader));
+    } while (reader.hasRemaining());
+    return messages;
+  }
+
+  /** Returns the error for a well-formed message that the protocol does not allow at this point. */
+  default MalformedDataException createUnexpectedError() {
+    return new MalformedDataException("unexpected " + getClass().getSimpleName() + " message");
+  }
+
+  default void write(ByteWriter writer) {
+    switch (this) {
+      case Hello hello ->
+          writer
+              .writeEnum(Tag.HELLO)
+              .writeVarint(PROTOCOL_VERSION)
+              .writeLong(hello.clusterId().getMostSignificantBits())
+              .writeLong(hello.clusterId().getLeastSignificantBits())
+              .writeVarint(hello.senderId())
+              .writeVarint(hello.receiverId())
+              .writeLong(hello.bootId());
+      case Welcome welcome ->
+          welcome
+              .rememberedPosition()
+              .write(writer.writeEnum(Tag.WELCOME).writeLong(welcome.bootId()));
+      case Progress progress -> progress.position().write(writer.writeEnum(Tag.PROGRESS));
+      case Raft raft ->
+          RaftMessageCodec.writeMessage(
+              raft.message(), writer.writeEnum(Tag.RAFT).writeVarint(raft.partition()));
+      case Application application ->
+          writer.writeEnum(Tag.APPLICATION).writeBytes(application.payload());
+      case Ping ping -> writer.writeEnum(Tag.PING).writeLong(ping.timestamp());
+      case Pong pong ->
+          writer.writeEnum(Tag.PONG).writeLong(pong.timestamp()).writeLong(pong.wallClockNanos());
+      case SnapshotOffer offer ->
+          RaftMessageCodec.writeEntryId(
+              offer.checkpoint(),
+              writer
+                  .writeEnum(Tag.SNAPSHOT_OFFER)
+                  .writeVarint(offer.partition())
+                  .writeVarint(offer.term()));
+      case SnapshotChunk chunk -> writer.writeEnum(Tag.SNAPSHOT_CHUNK).writeBytes(chunk.chunk());
+      case SnapshotEnd _ -> writer.writeEnum(Tag.SNAPSHOT_END);
+      case SnapshotCredit credit ->
+          writer.writeEnum(Tag.SNAPSHOT_CREDIT).writeVarint(credit.chunkCount());
+    }
+  }
+
+  private static PeerMessage read(ByteReader reader) {
+    return switch (reader.readEnum(Tag.VALUES)) {
+      case HELLO -> readHello(reader);
+      case WELCOME -> new Welcome(reader.readLong(), DiskPosition.read(reader));
+      case PROGRESS -> new Progress(DiskPosition.read(reader));
+      case RAFT -> new Raft(reader.readVarintAsInt(), RaftMessageCodec.readMessage(reader));
+      case APPLICATION -> new Application(reader.readBytes());
+      case PING -> new Ping(reader.readLong());
+      case PONG -> new Pong(reader.readLong(), reader.readLong());
+      case SNAPSHOT_OFFER -> {
+        int partition = reader.readVarintAsInt();
+        long term = reader.readVarint();
+        yield new SnapshotOffer(partition, term, RaftMessageCodec.readEntryId(reader, term));
+      }
+      case SNAPSHOT_CHUNK -> new SnapshotChunk(reader.readBytes());
+      case SNAPSHOT_END -> new SnapshotEnd();
+      case SNAPSHOT_CREDIT -> new SnapshotCredit(reader.readVarintAsInt());
+    };
+  }
+
+  private static Hello readHello(ByteReader reader) {
+    long version = reader.readVarint();
+    if (version != PROTOCOL_VERSION) {
+      throw new MalformedDataException(
+          "peer protocol version is %d, expected %d".formatted(version, PROTOCOL_VERSION));
+    }
+    return new Hello(
+        new UUID(reader.readLong(), reader.readLong()),
+        reader.readVarintAsInt(),
+        reader.readVarintAsInt(),
+        reader.readLong());
+  }
+}

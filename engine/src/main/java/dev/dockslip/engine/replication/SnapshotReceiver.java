@@ -1,0 +1,138 @@
+package dev.dockslip.engine.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.engine.replication.PeerMessage.SnapshotChunk;
+import dev.dockslip.engine.replication.PeerMessage.SnapshotCredit;
+import dev.dockslip.engine.replication.PeerMessage.SnapshotEnd;
+import dev.dockslip.engine.replication.PeerMessage.SnapshotOffer;
+import dev.dockslip.protocol.MalformedDataException;
+import dev.dockslip.protocol.transport.Connection;
+import dev.dockslip.storage.state.Checkpoint;
+import dev.dockslip.storage.state.PartitionStore;
+import dev.dockslip.storage.state.SnapshotWriter;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Writes the chunks of one snapshot off the event loop, and installs it after the last one. */
+final class SnapshotReceiver implements PeerConnections.Handler {
+  /** The number of chunks that may be sent but not yet written. */
+  static final int WINDOW_CHUNKS = 4;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotReceiver.class);
+
+  private final HostContext host;
+  private final PartitionReplica replica;
+  private final Executor executor;
+  private final Connection connection;
+  private final SnapshotOffer offer;
+  private int credit;
+  private int silentTicks;
+  private boolean isInstalling;
+  private boolean isClosed;
+
+  /** Used by {@link #executor} only. Null before it is created and after it is closed. */
+  private @Nullable SnapshotWriter writer;
+
+  /** Starts to receive. {@code executor} is serial and shared by the partition's receivers. */
+  SnapshotReceiver(
+      HostContext host,
+      PartitionReplica replica,
+      Executor executor,
+      Connection connection,
+      SnapshotOffer offer) {
+    this.host = host;
+    this.replica = replica;
+    this.executor = executor;
+    this.connection = connection;
+    this.offer = offer;
+    executor.execute(
+        () -> writer = host.environment.stateStore().createSnapshotWriter(offer.partition()));
+    grantCredit(WINDOW_CHUNKS);
+  }
+
+  boolean isInstalling() {
+    return isInstalling;
+  }
+
+  void tick() {
+    if (!isClosed && ++silentTicks > SnapshotSender.SILENCE_TIMEOUT_TICKS) {
+      close();
+    }
+  }
+
+  /** Closes the connection. An installation that has started still completes. */
+  void close() {
+    host.connections.close(connection);
+  }
+
+  @Override
+  public void handleMessage(PeerMessage message) {
+    silentTicks = 0;
+    if (credit-- == 0) {
+      throw new MalformedDataException(
+          "snapshot exceeds the window of " + WINDOW_CHUNKS + " chunks");
+    }
+    switch (message) {
+      case SnapshotChunk chunk -> executor.execute(() -> writeChunk(chunk.chunk()));
+      // The detour through the executor waits for the preceding chunks.
+      case SnapshotEnd _ -> executor.execute(() -> host.loop.execute(this::startInstallation));
+      default -> throw message.createUnexpectedError();
+    }
+  }
+
+  @Override
+  public void onClose() {
+    isClosed = true;
+    executor.execute(this::closeWriter);
+  }
+
+  private void grantCredit(int chunkCount) {
+    credit += chunkCount;
+    connection.send(PeerMessage.encodeFrame(new SnapshotCredit(chunkCount)));
+  }
+
+  private void writeChunk(byte[] chunk) {
+    if (writer == null) {
+      return;
+    }
+    try {
+      writer.writeChunk(chunk);
+      host.loop.execute(() -> grantCredit(1));
+    } catch (IllegalArgumentException cause) {
+      LOGGER.warn(
+          "Discarding a snapshot of partition {}: {}", offer.partition(), cause.getMessage());
+      closeWriter();
+      host.loop.execute(this::close);
+    }
+  }
+
+  private void startInstallation() {
+    if (isClosed || isInstalling || !replica.canInstallSnapshot(offer)) {
+      close();
+      return;
+    }
+    isInstalling = true;
+    executor.execute(this::install);
+  }
+
+  private void install() {
+    PartitionStore store =
+        requireNonNull(writer)
+            .install(new Checkpoint(offer.checkpoint().index(), offer.checkpoint().term()));
+    host.loop.execute(
+        () -> {
+          replica.onSnapshotInstalled(store);
+          close();
+        });
+  }
+
+  private void closeWriter() {
+    if (writer != null) {
+      writer.close();
+      writer = null;
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package dev.dockslip.raft;
+
+import dev.dockslip.raft.Message.Append;
+import dev.dockslip.raft.Message.AppendAccepted;
+import dev.dockslip.raft.Message.AppendRejected;
+import dev.dockslip.raft.Message.VoteKind;
+import java.util.List;
+
+/** Appends the leader's entries, acknowledges them once durable, and campaigns after a timeout. */
+final class Follower implements Role {
+  private final RaftContext context;
+  private int leaderId;
+  private long leaderTimestamp;
+
+  /** The log is known to equal the leader's up to this index. */
+  private long matchIndex;
+
+  private long acknowledgedIndex;
+
+  Follower(RaftContext context) {
+    this.context = context;
+  }
+
+  @Override
+  public int getLeaderId() {
+    return leaderId;
+  }
+
+  @Override
+  public void tick() {
+    boolean isSoleVoter = context.log.getMembership().voters().equals(List.of(context.nodeId));
+    if (context.timer.isExpired(context.getHealth())
+        || (isSoleVoter && leaderId == 0 && context.log.isMembershipCommitted())) {
+      leaderId = 0;
+      if (context.canCampaign() && context.isHardStateDurable()) {
+        context.becomeCandidate(VoteKind.PRE_VOTE);
+      }
+    }
+  }
+
+  @Override
+  public void onDurable() {
+    if (leaderId != 0 && getDurableMatchIndex() > acknowledgedIndex) {
+      acknowledge();
+    }
+  }
+
+  void handleAppend(int senderId, Append append) {
+    leaderId = senderId;
+    leaderTimestamp = append.timestamp();
+    context.timer.onLeaderContact();
+
+    RaftLog log = context.log;
+    EntryId previous = append.previous();
+    if (!log.contains(previous.index(), previous.term())) {
+      EntryId hint = log.getId(Math.max(log.findLastPossibleMatch(previous), log.getBaseIndex()));
+      context.transport.send(
+          leaderId,
+          new AppendRejected(
+              context.getTerm(), hint, append.epoch(), leaderTimestamp, context.getHealth()));
+      return;
+    }
+    for (Entry entry : append.entries()) {
+      if (!log.contains(entry.index(), entry.term())) {
+        if (entry.index() <= log.getCommitIndex() && context.getHardState().recovering()) {
+          return; // A deposed leader, which this replica cannot recognize because it lost its term.
+        }
+        log.append(entry);
+      }
+    }
+    matchIndex = Math.max(matchIndex, previous.index() + append.entries().size());
+    // A checkpoint must not outlive the term that committed it: after a crash, a deposed leader
+    // could otherwise replace checkpointed entries.
+    if (context.isHardStateDurable()) {
+      log.commitUpTo(Math.min(append.commitIndex(), matchIndex));
+    }
+    if (append.entries().isEmpty() || getDurableMatchIndex() == matchIndex) {
+      acknowledge();
+    }
+  }
+
+  private long getDurableMatchIndex() {
+    return Math.min(matchIndex, context.log.getDurableIndex());
+  }
+
+  private void acknowledge() {
+    acknowledgedIndex = getDurableMatchIndex();
+    context.transport.send(
+        leaderId,
+        new AppendAccepted(
+            context.getTerm(),
+            matchIndex,
+            acknowledgedIndex,
+            leaderTimestamp,
+            context.getHealth()));
+  }
+}

@@ -1,0 +1,172 @@
+package dev.dockslip.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.raft.Message.AppendAccepted;
+import dev.dockslip.raft.Message.AppendRejected;
+import dev.dockslip.raft.Message.TimeoutNow;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Appends and replicates entries, advances the commit index, and transfers leadership. */
+final class Leader implements Role {
+  private final RaftContext context;
+  private final long noOpIndex;
+  private final List<Replicator> replicators = new ArrayList<>();
+  private int transferTargetId;
+  private long transferDeadline;
+
+  Leader(RaftContext context) {
+    this.context = context;
+    this.noOpIndex = context.log.getLastIndex() + 1;
+    updateReplicators();
+  }
+
+  @Override
+  public int getLeaderId() {
+    return context.nodeId;
+  }
+
+  @Override
+  public void tick() {
+    long time = context.timer.getRunningTime();
+    if (time - getQuorumValue(time, Replicator::getContactTime) > Timeouts.CHECK_QUORUM) {
+      context.becomeFollower(context.getTerm());
+      return;
+    }
+    replicators.forEach(Replicator::tick);
+    if (time > transferDeadline) {
+      transferTargetId = 0;
+    }
+    Replicator preferred = findReplicator(context.preferredLeaderId);
+    if (context.getHealth() == Health.STALLED) {
+      replicators.stream()
+          .filter(replicator -> isVoter(replicator) && replicator.canTakeOver())
+          .min(Comparator.comparing(Replicator::getHealth))
+          .ifPresent(replicator -> startTransfer(replicator.followerId));
+    } else if (transferTargetId == 0
+        && preferred != null
+        && preferred.getReadyDuration() >= Timeouts.PREFERRED_LEADER_DELAY) {
+      startTransfer(preferred.followerId);
+    }
+  }
+
+  @Override
+  public void onDurable() {
+    advanceCommitIndex();
+  }
+
+  void append(Entry.Type type, byte[] payload) {
+    context.log.append(new Entry(context.log.getLastIndex() + 1, context.getTerm(), type, payload));
+  }
+
+  /** See {@link RaftNode#changeMembership}. */
+  boolean changeMembership(Membership membership) {
+    Membership current = context.log.getMembership();
+    if (current.countChangedVoters(membership) > 1) {
+      throw new IllegalArgumentException(
+          "voters %s differ from the current voters %s by more than one node"
+              .formatted(membership.voters(), current.voters()));
+    }
+    // Until the no-op commits, an earlier leader's uncommitted change could still take effect.
+    if (context.log.getCommitIndex() < noOpIndex || !context.log.isMembershipCommitted()) {
+      return false;
+    }
+    append(Entry.Type.MEMBERSHIP, membership.encode());
+    updateReplicators();
+    return true;
+  }
+
+  void startTransfer(int targetId) {
+    transferTargetId = targetId;
+    transferDeadline = context.timer.getRunningTime() + Timeouts.TRANSFER;
+  }
+
+  /** Sends new entries, and completes a transfer whose target has been sent all of them. */
+  void flush() {
+    replicators.forEach(Replicator::sendEntries);
+    Replicator target = findReplicator(transferTargetId);
+    if (target != null && isVoter(target) && target.canTakeOver()) {
+      // TimeoutNow overrides stickiness and may arrive at any later time, so the lease ends for
+      // good.
+      context.transport.send(target.followerId, new TimeoutNow(context.getTerm()));
+      context.becomeFollower(context.getTerm());
+    }
+  }
+
+  void handleAccepted(int senderId, AppendAccepted response) {
+    Replicator replicator = findReplicator(senderId);
+    if (replicator != null && response.matchIndex() <= context.log.getLastIndex()) {
+      replicator.handleAccepted(response);
+      advanceCommitIndex();
+    }
+  }
+
+  void handleRejected(int senderId, AppendRejected response) {
+    Replicator replicator = findReplicator(senderId);
+    if (replicator != null) {
+      replicator.handleRejected(response);
+    }
+  }
+
+  boolean hasLease() {
+    return getQuorumValue(Timeouts.LEASE, Replicator::getRemainingLease) > 0;
+  }
+
+  @Nullable Replicator findReplicator(int followerId) {
+    for (Replicator replicator : replicators) {
+      if (replicator.followerId == followerId) {
+        return replicator;
+      }
+    }
+    return null;
+  }
+
+  private void advanceCommitIndex() {
+    RaftLog log = context.log;
+    if (log.getCommitIndex() == log.getLastIndex()) {
+      return;
+    }
+    long quorumIndex = getQuorumValue(log.getDurableIndex(), Replicator::getQuorumIndex);
+    // Entries of earlier terms commit only together with one of this term.
+    if (quorumIndex >= noOpIndex) {
+      log.commitUpTo(quorumIndex);
+      if (log.isMembershipCommitted() && !log.getMembership().isVoter(context.nodeId)) {
+        context.becomeFollower(context.getTerm());
+      }
+    }
+  }
+
+  /** Returns the highest value that a quorum of the voters has reached. */
+  private long getQuorumValue(long ownValue, ToLongFunction<Replicator> followerValue) {
+    Membership membership = context.log.getMembership();
+    long[] values = new long[membership.voters().size()];
+    for (int rank = 0; rank < values.length; rank++) {
+      int voterId = membership.voters().get(rank);
+      values[rank] =
+          voterId == context.nodeId
+              ? ownValue
+              : followerValue.applyAsLong(requireNonNull(findReplicator(voterId)));
+    }
+    Arrays.sort(values);
+    return values[values.length - membership.getQuorumSize()];
+  }
+
+  private boolean isVoter(Replicator replicator) {
+    return context.log.getMembership().isVoter(replicator.followerId);
+  }
+
+  private void updateReplicators() {
+    List<Integer> members = context.log.getMembership().getMembers();
+    replicators.removeIf(replicator -> !members.contains(replicator.followerId));
+    for (int memberId : members) {
+      if (memberId != context.nodeId && findReplicator(memberId) == null) {
+        replicators.add(new Replicator(context, this, memberId, context.log.getLastIndex() + 1));
+      }
+    }
+  }
+}

@@ -1,0 +1,130 @@
+package dev.dockslip.raft;
+
+import dev.dockslip.raft.Message.VoteKind;
+import java.util.ArrayDeque;
+
+/** The state that a replica keeps across roles, and the transitions between roles. */
+final class RaftContext {
+  /** Bounds the messages that wait for a stalled disk. Their receivers ask again. */
+  private static final int MAX_DEFERRED_MESSAGES = 64;
+
+  private record DeferredMessage(long position, int nodeId, Message message) {}
+
+  final int nodeId;
+  final int preferredLeaderId;
+  final RaftStorage storage;
+  final RaftTransport transport;
+  final RaftLog log;
+  final ElectionTimer timer;
+
+  private final ArrayDeque<DeferredMessage> deferredMessages = new ArrayDeque<>();
+  private HardState hardState;
+  private long hardStatePosition;
+  private long durablePosition;
+  private Health hostHealth = Health.HEALTHY;
+  private Role role;
+
+  RaftContext(RaftNode.Options options, RaftStorage storage, RaftTransport transport, long now) {
+    this.nodeId = options.nodeId();
+    this.preferredLeaderId = options.preferredLeaderId();
+    this.storage = storage;
+    this.transport = transport;
+    this.log = new RaftLog(storage);
+    this.timer = new ElectionTimer(options.random(), now, nodeId == preferredLeaderId);
+    this.hardState = storage.getHardState();
+    this.role = new Follower(this);
+  }
+
+  Role getRole() {
+    return role;
+  }
+
+  long getTerm() {
+    return hardState.term();
+  }
+
+  HardState getHardState() {
+    return hardState;
+  }
+
+  void saveHardState(HardState newState) {
+    if (!newState.equals(hardState)) {
+      hardState = newState;
+      storage.saveHardState(newState);
+      hardStatePosition = storage.getWrittenPosition();
+    }
+  }
+
+  boolean isHardStateDurable() {
+    return hardStatePosition <= durablePosition;
+  }
+
+  Health getHealth() {
+    return hardState.recovering() ? Health.RECOVERING : hostHealth;
+  }
+
+  void setHostHealth(Health health) {
+    hostHealth = health;
+  }
+
+  /** Sends {@code message} once everything written so far is durable. */
+  void sendWhenDurable(int receiverId, Message message) {
+    long position = storage.getWrittenPosition();
+    if (position <= durablePosition) {
+      transport.send(receiverId, message);
+    } else if (deferredMessages.size() < MAX_DEFERRED_MESSAGES) {
+      deferredMessages.addLast(new DeferredMessage(position, receiverId, message));
+    }
+  }
+
+  void onDurable(long position) {
+    if (!isHardStateDurable() && position >= hardStatePosition) {
+      // A vote leaves only now, so the time spent on its fsync must not count against the election.
+      timer.restart(0);
+    }
+    durablePosition = position;
+    log.onDurable(position);
+    while (!deferredMessages.isEmpty() && deferredMessages.getFirst().position() <= position) {
+      DeferredMessage deferred = deferredMessages.removeFirst();
+      transport.send(deferred.nodeId(), deferred.message());
+    }
+    role.onDurable();
+  }
+
+  boolean canCampaign() {
+    // A voter whose removal is uncommitted may hold the only log that can win.
+    return getHealth().compareTo(Health.STALLED) < 0
+        && (log.getMembership().isVoter(nodeId)
+            || (!log.isMembershipCommitted()
+                && log.getMembershipAt(log.getCommitIndex()).isVoter(nodeId)));
+  }
+
+  /** Becomes a follower in {@code term}, which is at least the current term. */
+  Follower becomeFollower(long term) {
+    if (term > getTerm()) {
+      saveHardState(new HardState(term, 0, hardState.recovering()));
+    }
+    if (role instanceof Leader) {
+      timer.restart(0);
+    }
+    Follower follower = new Follower(this);
+    role = follower;
+    return follower;
+  }
+
+  void becomeCandidate(VoteKind kind) {
+    if (kind != VoteKind.PRE_VOTE) {
+      saveHardState(new HardState(getTerm() + 1, nodeId, false));
+    }
+    timer.restart(0);
+    Candidate candidate = new Candidate(this, kind);
+    role = candidate;
+    candidate.requestVotes();
+  }
+
+  void becomeLeader() {
+    Leader leader = new Leader(this);
+    role = leader;
+    leader.append(Entry.Type.NO_OP, new byte[0]);
+  }
+}

@@ -1,0 +1,288 @@
+package dev.dockslip.raft;
+
+import dev.dockslip.raft.Message.Append;
+import dev.dockslip.raft.Message.AppendAccepted;
+import dev.dockslip.raft.Message.AppendRejected;
+import dev.dockslip.raft.Message.RecoveryRequest;
+import dev.dockslip.raft.Message.RecoveryResponse;
+import dev.dockslip.raft.Message.TermOutdated;
+import dev.dockslip.raft.Message.TimeoutNow;
+import dev.dockslip.raft.Message.VoteKind;
+import dev.dockslip.raft.Message.VoteRequest;
+import dev.dockslip.raft.Message.VoteResponse;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of a Raft group. It is single-threaded and deterministic, and {@code now} is always
+ * the host's monotonic time in nanoseconds.
+ *
+ * <p>The host calls {@link #tick} every {@link Timeouts#TICK}, {@link #handleMessage} for each
+ * message, and {@link #onDurable} after each fsync. After any number of these calls and proposals,
+ * it calls {@link #flush}, starts an fsync, and applies the entries up to {@link #getCommitIndex}.
+ */
+public final class RaftNode {
+  /**
+   * A replica's identity and source of randomness.
+   *
+   * @param preferredLeaderId the node that should lead whenever it can, or 0
+   */
+  public record Options(int nodeId, int preferredLeaderId, RandomGenerator random) {}
+
+  private final RaftContext context;
+  private final RandomGenerator random;
+
+  /** Present from the start of a recovery until its end is durable. */
+  private @Nullable Recovery recovery;
+
+  /**
+   * Starts as a follower. What {@code storage} holds must be durable.
+   *
+   * @param checkpoint the last entry that the state machine holds durably
+   */
+  public RaftNode(
+      Options options, RaftStorage storage, RaftTransport transport, EntryId checkpoint, long now) {
+    this.context = new RaftContext(options, storage, transport, now);
+    this.random = options.random();
+    // Without the entries between the checkpoint and the base, the whole log has to be replaced.
+    if (context.getHardState().recovering() || checkpoint.index() < storage.getBaseIndex()) {
+      startRecovery();
+    }
+    restoreSnapshot(checkpoint);
+  }
+
+  /** Sends heartbeats and checks timeouts. {@code health} is any value but {@code RECOVERING}. */
+  public void tick(long now, Health health) {
+    context.timer.advanceTo(now);
+    context.setHostHealth(health);
+    context.getRole().tick();
+    if (recovery != null && context.getHardState().recovering()) {
+      recovery.tick();
+    }
+  }
+
+  /** Reports that the storage's writes up to {@code position} are durable. */
+  public void onDurable(long now, long position) {
+    context.timer.advanceTo(now);
+    context.onDurable(position);
+    if (!context.getHardState().recovering() && context.isHardStateDurable()) {
+      recovery = null;
+    }
+  }
+
+  /** Processes a message from another replica. */
+  public void handleMessage(long now, int senderId, Message message) {
+    context.timer.advanceTo(now);
+    if (message instanceof VoteRequest request && !isOpenTo(request)) {
+      return;
+    }
+    if (message.term() > getTerm() && !isTermHypothetical(message)) {
+      context.becomeFollower(message.term());
+    }
+    Role role = context.getRole();
+    boolean isCurrent = message.term() == getTerm();
+    switch (message) {
+      case Append append -> handleAppend(senderId, append);
+      case AppendAccepted response -> {
+        if (isCurrent && role instanceof Leader leader) {
+          leader.handleAccepted(senderId, response);
+        }
+      }
+      case AppendRejected response -> {
+        if (isCurrent && role instanceof Leader leader) {
+          leader.handleRejected(senderId, response);
+        }
+      }
+      case VoteRequest request -> handleVoteRequest(senderId, request);
+      case VoteResponse response -> {
+        if (role instanceof Candidate candidate) {
+          candidate.handleVoteResponse(senderId, response);
+        }
+      }
+      case TermOutdated _ -> {}
+      case TimeoutNow _ -> {
+        if (isCurrent && context.canCampaign()) {
+          context.becomeCandidate(VoteKind.TRANSFER);
+        }
+      }
+      case RecoveryRequest request ->
+          context.sendWhenDurable(
+              senderId,
+              new RecoveryResponse(
+                  getTerm(),
+                  request.nonce(),
+                  context.log.getLastId(),
+                  context.getHardState().recovering()));
+      case RecoveryResponse response -> {
+        if (recovery != null) {
+          recovery.handleResponse(senderId, response);
+        }
+      }
+    }
+  }
+
+  /** Appends {@code command} if this replica leads in {@code term}, and returns whether it did. */
+  public boolean propose(long term, byte[] command) {
+    if (term == getTerm() && context.getRole() instanceof Leader leader) {
+      leader.append(Entry.Type.COMMAND, command);
+      return true;
+    }
+    return false;
+  }
+
+  /** Sends the entries that followers lack, without waiting for this replica's fsync. */
+  public void flush(long now) {
+    context.timer.advanceTo(now);
+    if (context.getRole() instanceof Leader leader) {
+      leader.flush();
+    }
+  }
+
+  /**
+   * Proposes {@code membership}. Returns false if this replica does not lead, has committed nothing
+   * in its term, or has another change in progress.
+   *
+   * @throws IllegalArgumentException if more than one voter is added or removed
+   */
+  public boolean changeMembership(Membership membership) {
+    return context.getRole() instanceof Leader leader && leader.changeMembership(membership);
+  }
+
+  /**
+   * If this replica leads, hands over to the voter {@code targetId}, unless that cannot catch up.
+   */
+  public void transferLeadership(int targetId) {
+    if (context.getRole() instanceof Leader leader) {
+      leader.startTransfer(targetId);
+    }
+  }
+
+  /**
+   * Returns whether the host should install a snapshot sent by the leader of {@code leaderTerm}.
+   */
+  public boolean canInstallSnapshot(long leaderTerm, EntryId snapshot) {
+    return leaderTerm == getTerm()
+        && context.isHardStateDurable()
+        && snapshot.index() > getCommitIndex();
+  }
+
+  /** Continues after {@code snapshot}, which the state machine has installed durably. */
+  public void restoreSnapshot(EntryId snapshot) {
+    if (snapshot.term() > getTerm() || !context.log.contains(snapshot.index(), snapshot.term())) {
+      context.becomeFollower(Math.max(getTerm(), snapshot.term()));
+    }
+    context.log.restore(snapshot);
+  }
+
+  /**
+   * Stops voting, because the storage turned out to be older than what other replicas have seen.
+   */
+  public void startRecovery() {
+    context.becomeFollower(getTerm());
+    context.saveHardState(context.getHardState().withRecovering(true));
+    recovery = new Recovery(context, random);
+  }
+
+  /** Returns whether this replica is a non-voter that recovers, or would be one after a crash. */
+  public boolean isRecovering() {
+    return recovery != null;
+  }
+
+  /** Returns whether this replica leads and no other can have been elected. */
+  public boolean hasLease(long now) {
+    context.timer.advanceTo(now);
+    return context.getRole() instanceof Leader leader && leader.hasLease();
+  }
+
+  public boolean isLeader() {
+    return context.getRole() instanceof Leader;
+  }
+
+  /** Returns the node id of the known leader, or 0. */
+  public int getLeaderId() {
+    return context.getRole().getLeaderId();
+  }
+
+  public long getTerm() {
+    return context.getTerm();
+  }
+
+  public Health getHealth() {
+    return isRecovering() ? Health.RECOVERING : context.getHealth();
+  }
+
+  public long getCommitIndex() {
+    return context.log.getCommitIndex();
+  }
+
+  /** Returns the latest membership in the log, whether or not it is committed. */
+  public Membership getMembership() {
+    return context.log.getMembership();
+  }
+
+  /** Returns the index up to which a follower holds this leader's log durably, or 0 if unknown. */
+  public long getFollowerIndex(int followerId) {
+    Replicator replicator =
+        context.getRole() instanceof Leader leader ? leader.findReplicator(followerId) : null;
+    return replicator == null ? 0 : replicator.getDurableIndex();
+  }
+
+  private void handleAppend(int senderId, Append append) {
+    if (append.term() < getTerm()) {
+      context.transport.send(senderId, new TermOutdated(getTerm()));
+      return;
+    }
+    Follower follower =
+        switch (context.getRole()) {
+          case Follower current -> current;
+          case Candidate _ -> context.becomeFollower(getTerm());
+          case Leader _ ->
+              throw new IllegalStateException(
+                  "nodes %d and %d both lead in term %d"
+                      .formatted(context.nodeId, senderId, getTerm()));
+        };
+    follower.handleAppend(senderId, append);
+  }
+
+  /** A request that fails this test does not even raise the term, so it cannot disturb a leader. */
+  private boolean isOpenTo(VoteRequest request) {
+    return !context.getHardState().recovering()
+        && (request.kind() == VoteKind.TRANSFER || !(isLeader() || context.timer.isSticky()));
+  }
+
+  private static boolean isTermHypothetical(Message message) {
+    return switch (message) {
+      case VoteRequest request -> request.kind() == VoteKind.PRE_VOTE;
+      case VoteResponse response -> response.kind() == VoteKind.PRE_VOTE && response.granted();
+      default -> false;
+    };
+  }
+
+  private void handleVoteRequest(int senderId, VoteRequest request) {
+    boolean isPreVote = request.kind() == VoteKind.PRE_VOTE;
+    int votedFor = context.getHardState().votedFor();
+    boolean isVoteAvailable =
+        isPreVote
+            ? request.term() > getTerm()
+            : request.term() == getTerm() && (votedFor == 0 || votedFor == senderId);
+    int logOrder = request.last().compareTo(context.log.getLastId());
+    if (!isVoteAvailable || logOrder < 0) {
+      context.transport.send(senderId, new VoteResponse(getTerm(), request.kind(), false));
+      return;
+    }
+    VoteResponse grant = new VoteResponse(request.term(), request.kind(), true);
+    if (isPreVote) {
+      context.transport.send(senderId, grant);
+      // Of two simultaneous pre-candidates one withdraws, so that the vote is not split.
+      if (context.getRole() instanceof Candidate candidate
+          && candidate.isPreVote()
+          && (logOrder > 0 || senderId < context.nodeId)) {
+        context.becomeFollower(getTerm());
+      }
+    } else {
+      context.becomeFollower(getTerm());
+      context.saveHardState(new HardState(getTerm(), senderId, false));
+      context.sendWhenDurable(senderId, grant);
+    }
+  }
+}

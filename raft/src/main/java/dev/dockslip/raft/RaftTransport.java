@@ -1,0 +1,16 @@
+package dev.dockslip.raft;
+
+/** How a replica reaches the others. No method calls back into the {@link RaftNode}. */
+public interface RaftTransport {
+  /** Sends {@code message} on a best-effort basis. */
+  void send(int nodeId, Message message);
+
+  /** Returns whether entries may be sent. If not, a later {@link RaftNode#flush} tries again. */
+  boolean isWritable(int nodeId);
+
+  /**
+   * Reports that a follower needs entries that are no longer retained. This repeats with every
+   * heartbeat until the follower's host has called {@link RaftNode#restoreSnapshot}.
+   */
+  void requestSnapshot(int nodeId);
+}

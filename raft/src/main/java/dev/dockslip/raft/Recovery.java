@@ -1,0 +1,89 @@
+package dev.dockslip.raft;
+
+import dev.dockslip.raft.Message.RecoveryRequest;
+import dev.dockslip.raft.Message.RecoveryResponse;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+
+/**
+ * Decides when a replica that may have lost votes and entries can vote again.
+ *
+ * <p>The replica polls <em>every</em> other voter. A majority would not do: a candidate or leader
+ * outside it could still hold a forgotten vote or acknowledgement and use it later. If fewer than a
+ * quorum of the voters are recovering, every past quorum has a member that remembers, so
+ *
+ * <ul>
+ *   <li>the highest term reported is at least that of any forgotten vote that can matter, and
+ *   <li>the most up-to-date log reported holds every entry that is or will be committed with a
+ *       forgotten acknowledgement.
+ * </ul>
+ *
+ * <p>The poll runs twice, because a candidate could use a forgotten vote and then lose its own disk
+ * between two responses of the first round. Its other voters report that term in the second.
+ * Recovery ends when the replica has caught up with a leader of at least that term and with that
+ * log. It gives up its vote in that term. journal/disk-loss.md has the full argument.
+ */
+final class Recovery {
+  private static final int ROUND_COUNT = 2;
+
+  private final RaftContext context;
+  private final RandomGenerator random;
+  private final Set<Integer> pendingIds = new TreeSet<>();
+  private Membership membership;
+  private int completedRoundCount;
+  private long nonce;
+  private int recoveringVoterCount;
+  private EntryId requiredLastId = EntryId.NONE;
+
+  Recovery(RaftContext context, RandomGenerator random) {
+    this.context = context;
+    this.random = random;
+    this.membership = context.log.getMembership();
+    startRound();
+  }
+
+  void tick() {
+    if (!membership.equals(context.log.getMembership())) {
+      membership = context.log.getMembership();
+      completedRoundCount = 0;
+      startRound();
+    }
+    if (completedRoundCount < ROUND_COUNT && pendingIds.isEmpty()) {
+      completedRoundCount =
+          recoveringVoterCount < membership.getQuorumSize() ? completedRoundCount + 1 : 0;
+      startRound();
+    }
+    if (completedRoundCount < ROUND_COUNT) {
+      for (int voterId : pendingIds) {
+        context.transport.send(voterId, new RecoveryRequest(context.getTerm(), nonce));
+      }
+    } else if (isCaughtUp()) {
+      context.saveHardState(new HardState(context.getTerm(), context.nodeId, false));
+    }
+  }
+
+  /** Records {@code response}, whose term the replica has already adopted. */
+  void handleResponse(int senderId, RecoveryResponse response) {
+    if (response.nonce() == nonce && pendingIds.remove(senderId)) {
+      recoveringVoterCount += response.recovering() ? 1 : 0;
+      if (response.last().compareTo(requiredLastId) > 0) {
+        requiredLastId = response.last();
+      }
+    }
+  }
+
+  private boolean isCaughtUp() {
+    RaftLog log = context.log;
+    return context.getRole().getLeaderId() != 0
+        && log.getId(log.getCommitIndex()).term() == context.getTerm()
+        && log.getLastId().compareTo(requiredLastId) >= 0;
+  }
+
+  private void startRound() {
+    nonce = random.nextLong();
+    pendingIds.clear();
+    pendingIds.addAll(membership.voters());
+    recoveringVoterCount = pendingIds.remove(context.nodeId) ? 1 : 0;
+  }
+}

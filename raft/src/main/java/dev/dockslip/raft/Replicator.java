@@ -1,0 +1,216 @@
+package dev.dockslip.raft;
+
+import dev.dockslip.raft.Message.Append;
+import dev.dockslip.raft.Message.AppendAccepted;
+import dev.dockslip.raft.Message.AppendRejected;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/**
+ * A leader's stream of entries to one follower.
+ *
+ * <p>Appends are pipelined within a window, which the follower's fsync reopens. After a rejection
+ * the stream <em>probes</em>: it sends only heartbeats until one is accepted. Every heartbeat names
+ * the last entry sent, so it also detects lost appends and a follower that lost its log.
+ */
+final class Replicator {
+  static final int MAX_APPEND_BYTES = 1 << 20;
+  static final int MAX_IN_FLIGHT_BYTES = 8 << 20;
+
+  private record InFlightAppend(long lastIndex, long byteCount) {}
+
+  final int followerId;
+
+  private final RaftContext context;
+  private final Leader leader;
+  private final ArrayDeque<InFlightAppend> inFlightAppends = new ArrayDeque<>();
+  private long inFlightBytes;
+  private long nextIndex;
+  private long epoch;
+  private boolean isProbing;
+  private boolean isReading;
+  private Health health = Health.HEALTHY;
+  private long durableIndex;
+
+  // What counts toward quorums. Responses of a recovering follower never advance these.
+  private long quorumIndex;
+  private long leaseEnd;
+  private long contactTime;
+
+  // The follower is ready while it is healthy and keeps reaching the leader's recent last index.
+  private long catchUpIndex;
+  private long catchUpTime;
+  private long notReadyTime;
+
+  Replicator(RaftContext context, Leader leader, int followerId, long nextIndex) {
+    this.context = context;
+    this.leader = leader;
+    this.followerId = followerId;
+    this.nextIndex = nextIndex;
+    this.leaseEnd = context.timer.getNow();
+    this.contactTime = context.timer.getRunningTime();
+    this.catchUpTime = contactTime;
+    this.notReadyTime = contactTime;
+  }
+
+  void tick() {
+    sendHeartbeat();
+    long time = context.timer.getRunningTime();
+    if (health != Health.HEALTHY || isProbing || time - catchUpTime > Timeouts.MAX_FOLLOWER_LAG) {
+      notReadyTime = time;
+    }
+  }
+
+  void sendEntries() {
+    long lastIndex = context.log.getLastIndex();
+    while (nextIndex <= lastIndex && canSendEntries()) {
+      if (nextIndex <= context.log.getBaseIndex()) {
+        rewindTo(context.log.getBaseIndex());
+        return;
+      }
+      List<Entry> entries = context.storage.readCached(nextIndex, lastIndex, MAX_APPEND_BYTES);
+      if (entries.isEmpty()) {
+        isReading = true;
+        context.storage.read(nextIndex, lastIndex, MAX_APPEND_BYTES, this::onEntriesRead);
+      } else {
+        sendAppend(entries);
+      }
+    }
+  }
+
+  void handleAccepted(AppendAccepted response) {
+    recordResponse(response.timestamp(), response.health());
+    durableIndex = Math.max(durableIndex, response.durableIndex());
+    if (health != Health.RECOVERING) {
+      quorumIndex = Math.max(quorumIndex, response.durableIndex());
+    }
+    if (isProbing || response.matchIndex() >= nextIndex) {
+      isProbing = false;
+      nextIndex = response.matchIndex() + 1;
+    }
+    while (!inFlightAppends.isEmpty()
+        && inFlightAppends.getFirst().lastIndex() <= response.durableIndex()) {
+      inFlightBytes -= inFlightAppends.removeFirst().byteCount();
+    }
+    if (durableIndex >= catchUpIndex) {
+      catchUpIndex = context.log.getLastIndex();
+      catchUpTime = context.timer.getRunningTime();
+    }
+  }
+
+  void handleRejected(AppendRejected response) {
+    recordResponse(response.timestamp(), response.health());
+    if (response.epoch() != epoch) {
+      return;
+    }
+    long index = context.log.findLastPossibleMatch(response.hint());
+    // These decrease only if the follower lost its log, or if the response was reordered.
+    durableIndex = Math.min(durableIndex, response.hint().index());
+    quorumIndex = Math.min(quorumIndex, durableIndex);
+    boolean isRepeatedProbe = isProbing && index == nextIndex - 1;
+    rewindTo(index);
+    if (index < context.log.getBaseIndex()) {
+      context.transport.requestSnapshot(followerId);
+    } else if (!isRepeatedProbe) {
+      sendHeartbeat();
+    }
+  }
+
+  Health getHealth() {
+    return health;
+  }
+
+  long getDurableIndex() {
+    return durableIndex;
+  }
+
+  long getQuorumIndex() {
+    return quorumIndex;
+  }
+
+  long getRemainingLease() {
+    return leaseEnd - context.timer.getNow();
+  }
+
+  /** Returns the running time of the last response that showed a working voter. */
+  long getContactTime() {
+    return contactTime;
+  }
+
+  /** Returns for how long the follower has been healthy and caught up. */
+  long getReadyDuration() {
+    return context.timer.getRunningTime() - notReadyTime;
+  }
+
+  /** Returns whether the follower responds, can campaign and has been sent the whole log. */
+  boolean canTakeOver() {
+    return getRemainingLease() > 0
+        && health.compareTo(Health.STALLED) < 0
+        && !isProbing
+        && nextIndex > context.log.getLastIndex();
+  }
+
+  private boolean canSendEntries() {
+    return !isProbing
+        && !isReading
+        && health != Health.STALLED
+        && inFlightBytes < MAX_IN_FLIGHT_BYTES
+        && context.transport.isWritable(followerId);
+  }
+
+  private void onEntriesRead(List<Entry> entries) {
+    isReading = false;
+    if (!leader.equals(context.getRole()) || entries.isEmpty()) {
+      return;
+    }
+    if (!isProbing
+        && entries.getFirst().index() == nextIndex
+        && nextIndex > context.log.getBaseIndex()) {
+      sendAppend(entries);
+    }
+    sendEntries();
+  }
+
+  private void sendHeartbeat() {
+    if (nextIndex <= context.log.getBaseIndex()) {
+      rewindTo(context.log.getBaseIndex());
+    }
+    sendAppend(List.of());
+  }
+
+  private void sendAppend(List<Entry> entries) {
+    context.transport.send(
+        followerId,
+        new Append(
+            context.getTerm(),
+            context.log.getId(nextIndex - 1),
+            entries,
+            context.log.getCommitIndex(),
+            context.timer.getNow(),
+            epoch));
+    if (!entries.isEmpty()) {
+      long byteCount = Entry.sumSizes(entries);
+      nextIndex += entries.size();
+      inFlightBytes += byteCount;
+      inFlightAppends.addLast(new InFlightAppend(nextIndex - 1, byteCount));
+    }
+  }
+
+  private void rewindTo(long previousIndex) {
+    nextIndex = previousIndex + 1;
+    isProbing = true;
+    epoch++;
+    inFlightAppends.clear();
+    inFlightBytes = 0;
+  }
+
+  private void recordResponse(long timestamp, Health reportedHealth) {
+    health = reportedHealth;
+    if (health != Health.RECOVERING && timestamp + Timeouts.LEASE - leaseEnd > 0) {
+      leaseEnd = timestamp + Timeouts.LEASE;
+    }
+    if (health.compareTo(Health.STALLED) < 0) {
+      contactTime = context.timer.getRunningTime();
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package dev.dockslip.raft;
+
+/** The protocol's durations, in nanoseconds. All replicas of a group must use the same values. */
+public final class Timeouts {
+  private static final long MILLISECOND = 1_000_000;
+
+  /** The interval between calls of {@link RaftNode#tick}, each of which sends heartbeats. */
+  public static final long TICK = 50 * MILLISECOND;
+
+  /** After hearing from a leader, and after starting, a replica refuses to vote for this long. */
+  static final long STICKINESS = 300 * MILLISECOND;
+
+  /** The lease that a heartbeat earns. Its margin to {@link #STICKINESS} covers clock drift. */
+  static final long LEASE = 250 * MILLISECOND;
+
+  static final long MIN_ELECTION = 350 * MILLISECOND;
+  static final long MAX_ELECTION = 500 * MILLISECOND;
+
+  /** Added to the election timeout of a replica that should let another one win. */
+  static final long ELECTION_PENALTY = 400 * MILLISECOND;
+
+  /** A leader steps down when no quorum has responded for this long. */
+  static final long CHECK_QUORUM = 600 * MILLISECOND;
+
+  /** A longer gap between calls is a pause of this process, which timeouts do not count. */
+  static final long MAX_CALL_GAP = 2 * TICK;
+
+  /** A follower that trails the leader's log by more than this is not caught up. */
+  static final long MAX_FOLLOWER_LAG = 500 * MILLISECOND;
+
+  /** The preferred leader must be healthy and caught up for this long before it takes over. */
+  static final long PREFERRED_LEADER_DELAY = 3_000 * MILLISECOND;
+
+  /** A leadership transfer is abandoned if its target has not caught up after this long. */
+  static final long TRANSFER = 1_000 * MILLISECOND;
+
+  private Timeouts() {}
+}
