@@ -10,12 +10,17 @@ public interface PartitionStore extends RowReader, AutoCloseable {
   /** Returns the last checkpoint, without blocking. */
   Checkpoint getCheckpoint();
 
-  /** Applies {@code changes} and sets the checkpoint, atomically and durably. */
+  /**
+   * Applies {@code changes} and sets the checkpoint, atomically and durably.
+   *
+   * @throws IllegalArgumentException if {@code checkpoint} precedes the stored one
+   */
   void writeCheckpoint(Checkpoint checkpoint, RowChanges changes);
 
   /** Opens a consistent view of all rows at the last checkpoint. */
   SnapshotReader openSnapshot();
 
+  /** Makes later reads, writes and snapshots throw {@link IllegalStateException}. */
   @Override
   void close();
 }

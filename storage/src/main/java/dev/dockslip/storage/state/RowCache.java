@@ -1,53 +1,93 @@
 package dev.dockslip.storage.state;
 
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A partition's current rows: its uncheckpointed changes in memory, over its {@link
- * PartitionStore}. One thread uses it at a time.
+ * PartitionStore}. One thread uses it at a time. It holds only heap memory, and may be dropped at
+ * any time, even while its frozen changes are being written.
  *
  * <p>Keys that start with {@link #POINT_ROW_TAG} are point rows, the per-event path. They are held
- * in a hash table, and are never scanned or deleted by prefix. All other rows are ordered.
+ * in a hash table, and are never scanned or deleted by prefix. All other rows are ordered. A key
+ * must not be empty or consist of that tag alone.
+ *
+ * <p>A read consults the active changes, the frozen changes, the point rows of the last checkpoint
+ * if they were kept, and then the store. Each layer is the immediate predecessor of the one before
+ * it, so none can be stale. Point row tables rotate through these roles and are then reused, so a
+ * cache in a steady state allocates nothing for them and holds three tables at most.
  */
 public final class RowCache implements RowReader {
   /** The first key byte of point rows. */
   public static final byte POINT_ROW_TAG = 0;
 
-  public RowCache(PartitionStore store) {}
+  private final PartitionStore store;
+  private RowChanges active = new RowChanges(new PointRowTable());
+  private @Nullable RowChanges frozen;
+  private @Nullable PointRowTable keptTable;
+  private @Nullable PointRowTable spareTable;
+
+  public RowCache(PartitionStore store) {
+    this.store = store;
+  }
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    throw new UnsupportedOperationException();
+    return RowKeys.isPointKey(key, 0, key.length) ? getPointRow(key) : getOrderedRow(key);
   }
 
   @Override
   public void scan(byte[] prefix, byte[] startKey, RowVisitor visitor) {
-    throw new UnsupportedOperationException();
+    checkOrderedPrefix(prefix);
+    RowScanner olderRows = frozen == null ? store::scan : frozen.orderedRows.layerOver(store::scan);
+    active.orderedRows.layerOver(olderRows).scan(prefix, startKey, visitor);
   }
 
   /** Sets a row. The cache may keep both arrays. */
   public void put(byte[] key, byte[] value) {
-    throw new UnsupportedOperationException();
+    if (RowKeys.isPointKey(key, 0, key.length)) {
+      active.pointRows.put(key, 0, key.length, value, 0, value.length);
+    } else {
+      active.orderedRows.put(key, value);
+    }
   }
 
   /** Sets a row from two ranges of {@code source}, which the cache does not keep. */
   public void put(byte[] source, int keyOffset, int keyLength, int valueOffset, int valueLength) {
-    throw new UnsupportedOperationException();
+    Objects.checkFromIndexSize(keyOffset, keyLength, source.length);
+    Objects.checkFromIndexSize(valueOffset, valueLength, source.length);
+    if (RowKeys.isPointKey(source, keyOffset, keyLength)) {
+      active.pointRows.put(source, keyOffset, keyLength, source, valueOffset, valueLength);
+    } else {
+      active.orderedRows.put(
+          Arrays.copyOfRange(source, keyOffset, keyOffset + keyLength),
+          Arrays.copyOfRange(source, valueOffset, valueOffset + valueLength));
+    }
   }
 
-  /** Deletes a row without reading it. */
+  /** Deletes a row without reading it. The cache may keep {@code key}. */
   public void delete(byte[] key) {
-    throw new UnsupportedOperationException();
+    if (RowKeys.isPointKey(key, 0, key.length)) {
+      active.pointRows.delete(key);
+    } else {
+      active.orderedRows.delete(key);
+    }
   }
 
-  /** Deletes the ordered rows whose key starts with {@code prefix}, without reading the store. */
+  /**
+   * Deletes the ordered rows whose key starts with {@code prefix}, without reading the store. The
+   * cache may keep {@code prefix}.
+   */
   public void deletePrefix(byte[] prefix) {
-    throw new UnsupportedOperationException();
+    checkOrderedPrefix(prefix);
+    active.orderedRows.deletePrefix(prefix);
   }
 
   /** Returns the memory that the changes since the last {@link #freezeChanges} occupy. */
   public long getDirtyBytes() {
-    throw new UnsupportedOperationException();
+    return active.pointRows.getUsedBytes() + active.orderedRows.getUsedBytes();
   }
 
   /**
@@ -56,7 +96,13 @@ public final class RowCache implements RowReader {
    * must have been released.
    */
   public RowChanges freezeChanges() {
-    throw new UnsupportedOperationException();
+    if (frozen != null) {
+      throw new IllegalStateException("the previous frozen changes have not been released");
+    }
+    frozen = active;
+    active = new RowChanges(spareTable != null ? spareTable : new PointRowTable());
+    spareTable = null;
+    return frozen;
   }
 
   /**
@@ -65,6 +111,48 @@ public final class RowCache implements RowReader {
    * @param keepForReads whether their point rows serve as a read cache until the next checkpoint
    */
   public void releaseFrozenChanges(boolean keepForReads) {
-    throw new UnsupportedOperationException();
+    if (frozen == null) {
+      throw new IllegalStateException("there are no frozen changes to release");
+    }
+    frozen.release();
+    spareTable = keepForReads ? keptTable : frozen.pointRows;
+    keptTable = keepForReads ? frozen.pointRows : null;
+    frozen = null;
+    if (spareTable != null) {
+      spareTable.clear();
+    }
+  }
+
+  private byte @Nullable [] getPointRow(byte[] key) {
+    int hash = PointRowTable.hashKey(key, 0, key.length);
+    PointRowTable table = active.pointRows;
+    long row = table.findRow(key, hash);
+    if (row == PointRowTable.NOT_FOUND && frozen != null) {
+      table = frozen.pointRows;
+      row = table.findRow(key, hash);
+    }
+    if (row == PointRowTable.NOT_FOUND && keptTable != null) {
+      table = keptTable;
+      row = table.findRow(key, hash);
+    }
+    return row == PointRowTable.NOT_FOUND ? store.get(key) : table.copyValue(row);
+  }
+
+  private byte @Nullable [] getOrderedRow(byte[] key) {
+    if (active.orderedRows.covers(key)) {
+      return active.orderedRows.get(key);
+    }
+    if (frozen != null && frozen.orderedRows.covers(key)) {
+      return frozen.orderedRows.get(key);
+    }
+    return store.get(key);
+  }
+
+  private static void checkOrderedPrefix(byte[] prefix) {
+    if (prefix.length == 0 || prefix[0] == POINT_ROW_TAG) {
+      throw new IllegalArgumentException(
+          "prefix must not be empty or start with POINT_ROW_TAG, but is [%s]"
+              .formatted(HexFormat.of().formatHex(prefix)));
+    }
   }
 }

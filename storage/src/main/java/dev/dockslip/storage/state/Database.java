@@ -1,0 +1,198 @@
+package dev.dockslip.storage.state;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+
+/**
+ * An open RocksDB instance. Using a closed native object crashes the JVM, so every use runs inside
+ * {@link #call}, which excludes {@link #close}.
+ */
+final class Database implements AutoCloseable {
+  /** Work on native objects. */
+  interface Operation<T extends @Nullable Object> {
+    T call(RocksDB rocksDb) throws RocksDBException, IOException;
+  }
+
+  /** An {@link Operation} without a result. */
+  interface Action {
+    void run(RocksDB rocksDb) throws RocksDBException, IOException;
+  }
+
+  final StoreDirectory directory;
+  final RocksDbOptions options;
+
+  /** The column families that existed on opening, without the unused default one. */
+  final List<ColumnFamilyHandle> initialColumnFamilies = new ArrayList<>();
+
+  private final RocksDB rocksDb;
+  private final ReentrantReadWriteLock lifecycleLock = new ReentrantReadWriteLock();
+  private final Set<AbstractNativeReference> resources = ConcurrentHashMap.newKeySet();
+  private boolean closed;
+
+  private Database(StoreDirectory directory, RocksDbOptions options) throws RocksDBException {
+    this.directory = directory;
+    this.options = options;
+    String path = directory.database.toString();
+    List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
+    descriptors.add(describeColumnFamily(RocksDB.DEFAULT_COLUMN_FAMILY));
+    if (!options.database.createIfMissing()) {
+      for (byte[] name : RocksDB.listColumnFamilies(options.tableFile, path)) {
+        if (!Arrays.equals(name, RocksDB.DEFAULT_COLUMN_FAMILY)) {
+          descriptors.add(describeColumnFamily(name));
+        }
+      }
+    }
+    List<ColumnFamilyHandle> handles = new ArrayList<>();
+    rocksDb = RocksDB.open(options.database, path, descriptors, handles);
+    initialColumnFamilies.addAll(handles.subList(1, handles.size()));
+  }
+
+  static Database open(StoreDirectory directory, StateStoreSettings settings) {
+    boolean isNew;
+    try {
+      isNew = directory.prepare();
+      // Given a directory, RocksDB extracts its library under a fixed name. By default it uses a
+      // new temporary file, which every killed process would leave behind.
+      NativeLibraryLoader.getInstance().loadLibrary(directory.scratch.toString());
+    } catch (IOException e) {
+      throw createFailure(directory, "open", e);
+    }
+    RocksDbOptions options = new RocksDbOptions(settings, isNew);
+    Database database;
+    try {
+      database = new Database(directory, options);
+    } catch (RocksDBException e) {
+      options.close();
+      throw isCorruption(e) || isMissingFile(e)
+          ? directory.createCorruptionException(e.toString(), e)
+          : createFailure(directory, "open", e);
+    }
+    try {
+      directory.clearScratch();
+      if (isNew) {
+        directory.writeFormatVersion();
+      }
+    } catch (IOException e) {
+      database.close();
+      throw createFailure(directory, "open", e);
+    }
+    return database;
+  }
+
+  /**
+   * Runs {@code operation} while the database stays open.
+   *
+   * @param description a verb phrase for error messages
+   */
+  <T extends @Nullable Object> T call(String description, Operation<T> operation) {
+    lifecycleLock.readLock().lock();
+    try {
+      if (closed) {
+        throw new IllegalStateException(
+            "cannot %s: state store %s is closed".formatted(description, directory.root));
+      }
+      return operation.call(rocksDb);
+    } catch (RocksDBException e) {
+      throw translateFailure(description, e);
+    } catch (IOException e) {
+      throw createFailure(directory, description, e);
+    } finally {
+      lifecycleLock.readLock().unlock();
+    }
+  }
+
+  void run(String description, Action action) {
+    call(
+        description,
+        db -> {
+          action.run(db);
+          return true;
+        });
+  }
+
+  /** Runs {@code action} unless the database is closed, in which case reopening cleans up. */
+  void runCleanup(String description, Action action) {
+    lifecycleLock.readLock().lock();
+    try {
+      if (!closed) {
+        run(description, action);
+      }
+    } finally {
+      lifecycleLock.readLock().unlock();
+    }
+  }
+
+  /** Registers a native object that outlives one operation, so that {@link #close} frees it. */
+  <T extends AbstractNativeReference> T registerResource(T resource) {
+    resources.add(resource);
+    return resource;
+  }
+
+  /** Frees a registered object. Must run inside an operation. */
+  void closeResource(AbstractNativeReference resource) {
+    resources.remove(resource);
+    resource.close();
+  }
+
+  ColumnFamilyDescriptor describeColumnFamily(byte[] name) {
+    return new ColumnFamilyDescriptor(name, options.columnFamily);
+  }
+
+  /** Waits for running operations, and then frees all native objects. */
+  @Override
+  public void close() {
+    lifecycleLock.writeLock().lock();
+    try {
+      if (!closed) {
+        closed = true;
+        resources.forEach(AbstractNativeReference::close);
+        rocksDb.close();
+        options.close();
+      }
+    } finally {
+      lifecycleLock.writeLock().unlock();
+    }
+  }
+
+  StateStoreException translateFailure(String description, RocksDBException e) {
+    return isCorruption(e) ? recordCorruption(e) : createFailure(directory, description, e);
+  }
+
+  private CorruptStateStoreException recordCorruption(RocksDBException cause) {
+    var exception = directory.createCorruptionException(cause.toString(), cause);
+    try {
+      directory.recordCorruption(cause.toString());
+    } catch (IOException e) {
+      exception.addSuppressed(e);
+    }
+    return exception;
+  }
+
+  private static boolean isCorruption(RocksDBException e) {
+    return e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption;
+  }
+
+  /** RocksDB's Java API has no status code for a missing file. */
+  private static boolean isMissingFile(RocksDBException e) {
+    return e.toString().contains("No such file or directory");
+  }
+
+  private static StateStoreException createFailure(
+      StoreDirectory directory, String description, Exception cause) {
+    return new StateStoreException(
+        "state store %s failed to %s: %s".formatted(directory.root, description, cause), cause);
+  }
+}

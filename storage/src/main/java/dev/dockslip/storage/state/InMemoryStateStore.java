@@ -1,0 +1,169 @@
+package dev.dockslip.storage.state;
+
+import java.nio.ByteBuffer;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A deterministic {@link StateStore} on the heap, for simulations and tests. It stands for the disk
+ * itself: its rows outlive {@link #close}, so a restarted node can open the same instance.
+ */
+public final class InMemoryStateStore implements StateStore {
+  private final Map<Integer, Generation> generations = new TreeMap<>();
+
+  /** Returns an independent store with the current rows, as a backup of the disk would have. */
+  public synchronized InMemoryStateStore copy() {
+    InMemoryStateStore copy = new InMemoryStateStore();
+    generations.forEach(
+        (partition, generation) ->
+            copy.generations.put(partition, new Generation(generation.version)));
+    return copy;
+  }
+
+  @Override
+  public synchronized PartitionStore openPartition(int partition) {
+    return new Handle(
+        generations.computeIfAbsent(
+            partition,
+            _ -> new Generation(new Version(Checkpoint.EMPTY, new TreeMap<>(RowKeys.ORDER)))));
+  }
+
+  @Override
+  public SnapshotWriter createSnapshotWriter(int partition) {
+    NavigableMap<byte[], byte[]> stagedRows = new TreeMap<>(RowKeys.ORDER);
+    return new ChunkedSnapshotWriter() {
+      @Override
+      void stageRows(Checkpoint checkpoint, List<Row> rows) {
+        rows.forEach(row -> stagedRows.put(row.key(), row.value()));
+      }
+
+      @Override
+      PartitionStore installStagedRows(Checkpoint checkpoint) {
+        return installVersion(partition, new Version(checkpoint, stagedRows));
+      }
+
+      @Override
+      void discardStagedRows() {}
+    };
+  }
+
+  @Override
+  public void close() {}
+
+  private synchronized PartitionStore installVersion(int partition, Version version) {
+    generations.put(partition, new Generation(version));
+    return openPartition(partition);
+  }
+
+  /** The rows at one checkpoint. They are never modified, so snapshots and copies share them. */
+  private record Version(Checkpoint checkpoint, NavigableMap<byte[], byte[]> rows) {}
+
+  /** The rows of a partition from one snapshot installation to the next. */
+  private static final class Generation {
+    volatile Version version;
+
+    Generation(Version version) {
+      this.version = version;
+    }
+  }
+
+  private static final class Handle implements PartitionStore {
+    private final Generation generation;
+    private volatile boolean closed;
+
+    Handle(Generation generation) {
+      this.generation = generation;
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      return getVersion().rows().get(key);
+    }
+
+    @Override
+    public void scan(byte[] prefix, byte[] startKey, RowVisitor visitor) {
+      scanRows(getVersion().rows(), prefix, startKey, visitor);
+    }
+
+    @Override
+    public Checkpoint getCheckpoint() {
+      return generation.version.checkpoint();
+    }
+
+    @Override
+    public void writeCheckpoint(Checkpoint checkpoint, RowChanges changes) {
+      synchronized (generation) {
+        Version stored = getVersion();
+        checkpoint.checkNotBefore(stored.checkpoint());
+        NavigableMap<byte[], byte[]> rows = new TreeMap<>(stored.rows());
+        changes.writeTo(
+            (prefix, startKey, visitor) -> scanRows(stored.rows(), prefix, startKey, visitor),
+            new MapSink(rows));
+        generation.version = new Version(checkpoint, rows);
+      }
+    }
+
+    @Override
+    public SnapshotReader openSnapshot() {
+      Version version = getVersion();
+      Iterator<Map.Entry<byte[], byte[]>> iterator = version.rows().entrySet().iterator();
+      return new ChunkedSnapshotReader(version.checkpoint()) {
+        @Override
+        @Nullable Row readRow() {
+          if (!iterator.hasNext()) {
+            return null;
+          }
+          var entry = iterator.next();
+          return new Row(entry.getKey(), entry.getValue());
+        }
+
+        @Override
+        public void close() {}
+      };
+    }
+
+    @Override
+    public void close() {
+      closed = true;
+    }
+
+    private Version getVersion() {
+      if (closed) {
+        throw new IllegalStateException("partition store is closed");
+      }
+      return generation.version;
+    }
+
+    private static void scanRows(
+        NavigableMap<byte[], byte[]> rows, byte[] prefix, byte[] startKey, RowVisitor visitor) {
+      for (var entry : rows.tailMap(RowKeys.getGreaterKey(prefix, startKey)).entrySet()) {
+        if (!RowKeys.startsWith(entry.getKey(), prefix)
+            || !visitor.visitRow(entry.getKey(), entry.getValue())) {
+          return;
+        }
+      }
+    }
+  }
+
+  private record MapSink(Map<byte[], byte[]> rows) implements RowSink {
+    @Override
+    public void putRow(ByteBuffer key, ByteBuffer value) {
+      rows.put(readRemaining(key), readRemaining(value));
+    }
+
+    @Override
+    public void deleteRow(byte[] key) {
+      rows.remove(key);
+    }
+
+    private static byte[] readRemaining(ByteBuffer buffer) {
+      byte[] bytes = new byte[buffer.remaining()];
+      buffer.get(bytes);
+      return bytes;
+    }
+  }
+}

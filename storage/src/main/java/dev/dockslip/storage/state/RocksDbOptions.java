@@ -1,0 +1,81 @@
+package dev.dockslip.storage.state;
+
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.EnvOptions;
+import org.rocksdb.IndexType;
+import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+
+/** RocksDB's configuration and its native objects. journal/state-store.md has the measurements. */
+final class RocksDbOptions implements AutoCloseable {
+  /** The number of checkpoints that one compaction merges. */
+  static final int LEVEL0_COMPACTION_FILE_COUNT = 8;
+
+  /** One flush thread, which stays idle, and at most two compaction threads. */
+  private static final int BACKGROUND_JOB_COUNT = 3;
+
+  private static final int MAX_OPEN_FILE_COUNT = 4096;
+  private static final int BLOOM_BITS_PER_KEY = 10;
+
+  /** Writes compaction output back steadily, so that the log's fsyncs never queue behind it. */
+  private static final long WRITEBACK_INTERVAL_BYTES = 1L << 20;
+
+  private static final long MAX_INFO_LOG_BYTES = 8L << 20;
+  private static final int MAX_INFO_LOG_COUNT = 4;
+
+  final DBOptions database;
+  final ColumnFamilyOptions columnFamily;
+  final Options tableFile;
+  final EnvOptions tableFileEnvironment;
+  final IngestExternalFileOptions ingestion;
+  private final LRUCache blockCache;
+  private final BloomFilter bloomFilter;
+
+  RocksDbOptions(StateStoreSettings settings, boolean createDatabase) {
+    blockCache = new LRUCache(settings.blockCacheBytes(), -1, false, 0.5);
+    bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
+    database =
+        new DBOptions()
+            .setCreateIfMissing(createDatabase)
+            .setMaxBackgroundJobs(BACKGROUND_JOB_COUNT)
+            .setMaxOpenFiles(MAX_OPEN_FILE_COUNT)
+            .setBytesPerSync(WRITEBACK_INTERVAL_BYTES)
+            .setAvoidUnnecessaryBlockingIO(true)
+            .setMaxLogFileSize(MAX_INFO_LOG_BYTES)
+            .setKeepLogFileNum(MAX_INFO_LOG_COUNT);
+    // Partitioned indexes and filters are paged through the cache, so state may outgrow it.
+    BlockBasedTableConfig tableFormat =
+        new BlockBasedTableConfig()
+            .setBlockCache(blockCache)
+            .setFilterPolicy(bloomFilter)
+            .setIndexType(IndexType.kTwoLevelIndexSearch)
+            .setPartitionFilters(true)
+            .setCacheIndexAndFilterBlocks(true)
+            .setCacheIndexAndFilterBlocksWithHighPriority(true)
+            .setPinTopLevelIndexAndFilter(true);
+    columnFamily =
+        new ColumnFamilyOptions()
+            .setTableFormatConfig(tableFormat)
+            .setCompressionType(CompressionType.LZ4_COMPRESSION)
+            .setLevel0FileNumCompactionTrigger(LEVEL0_COMPACTION_FILE_COUNT);
+    tableFile = new Options(database, columnFamily);
+    tableFileEnvironment = new EnvOptions().setBytesPerSync(WRITEBACK_INTERVAL_BYTES);
+    ingestion = new IngestExternalFileOptions().setMoveFiles(true).setWriteGlobalSeqno(false);
+  }
+
+  @Override
+  public void close() {
+    ingestion.close();
+    tableFileEnvironment.close();
+    tableFile.close();
+    columnFamily.close();
+    database.close();
+    bloomFilter.close();
+    blockCache.close();
+  }
+}

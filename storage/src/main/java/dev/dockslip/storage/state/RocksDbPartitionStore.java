@@ -1,0 +1,73 @@
+package dev.dockslip.storage.state;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/** A reference to a {@link Generation}. Each running operation holds another one. */
+final class RocksDbPartitionStore implements PartitionStore {
+  private final Generation generation;
+  private final AtomicBoolean closed = new AtomicBoolean();
+
+  RocksDbPartitionStore(Generation generation) {
+    this.generation = generation;
+    retainGeneration();
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    retainGeneration();
+    try {
+      return generation.get(key);
+    } finally {
+      generation.release();
+    }
+  }
+
+  @Override
+  public void scan(byte[] prefix, byte[] startKey, RowVisitor visitor) {
+    retainGeneration();
+    try {
+      generation.scan(prefix, startKey, visitor);
+    } finally {
+      generation.release();
+    }
+  }
+
+  @Override
+  public Checkpoint getCheckpoint() {
+    return generation.getCheckpoint();
+  }
+
+  @Override
+  public void writeCheckpoint(Checkpoint checkpoint, RowChanges changes) {
+    retainGeneration();
+    try {
+      generation.writeCheckpoint(checkpoint, changes);
+    } finally {
+      generation.release();
+    }
+  }
+
+  @Override
+  public SnapshotReader openSnapshot() {
+    retainGeneration();
+    try {
+      return generation.openSnapshot();
+    } finally {
+      generation.release();
+    }
+  }
+
+  @Override
+  public void close() {
+    if (closed.compareAndSet(false, true)) {
+      generation.release();
+    }
+  }
+
+  private void retainGeneration() {
+    if (closed.get() || !generation.tryRetain()) {
+      throw new IllegalStateException("partition store is closed");
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package dev.dockslip.storage.state;
+
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A {@link StateStore} in one RocksDB instance, with a column family per partition.
+ *
+ * <p>Rows enter only by ingestion of sorted table files, so RocksDB's write-ahead log and memtables
+ * stay empty, and each checkpoint or snapshot becomes durable in one atomic step together with its
+ * checkpoint row. A snapshot is ingested into a new {@link Generation}. After a crash, a
+ * partition's current generation is the one with the highest number that has a checkpoint row.
+ *
+ * <p>Methods of the store and its handles throw {@link StateStoreException} if the disk fails.
+ */
+public final class RocksDbStateStore implements StateStore {
+  private final Database database;
+
+  /** Holds one reference to each generation. */
+  private final Map<Integer, Generation> currentGenerations = new HashMap<>();
+
+  private long lastGenerationNumber;
+
+  private RocksDbStateStore(Database database) {
+    this.database = database;
+  }
+
+  /**
+   * Opens the store in {@code directory}, or creates it.
+   *
+   * @throws CorruptStateStoreException if its files are damaged or some are missing
+   * @throws StateStoreException if it is in use, has an unknown format version or cannot be read
+   */
+  public static RocksDbStateStore open(Path directory, StateStoreSettings settings) {
+    RocksDbStateStore store =
+        new RocksDbStateStore(Database.open(new StoreDirectory(directory), settings));
+    try {
+      store.recoverGenerations();
+    } catch (RuntimeException e) {
+      store.close();
+      throw e;
+    }
+    return store;
+  }
+
+  @Override
+  public synchronized PartitionStore openPartition(int partition) {
+    return new RocksDbPartitionStore(
+        currentGenerations.computeIfAbsent(partition, this::createGeneration));
+  }
+
+  @Override
+  public SnapshotWriter createSnapshotWriter(int partition) {
+    return new RocksDbSnapshotWriter(
+        database, (files, checkpoint) -> installFiles(partition, files, checkpoint));
+  }
+
+  /** Waits for running operations. Handles and snapshots then refuse all calls but their close. */
+  @Override
+  public void close() {
+    database.close();
+  }
+
+  private synchronized void recoverGenerations() {
+    List<Generation> generations =
+        database.initialColumnFamilies.stream()
+            .map(columnFamily -> Generation.open(database, columnFamily))
+            .sorted(Comparator.comparingLong(generation -> generation.number))
+            .toList();
+    for (Generation generation : generations) {
+      lastGenerationNumber = generation.number;
+      if (generation.loadCheckpoint()) {
+        makeCurrent(generation);
+      } else {
+        generation.release();
+      }
+    }
+  }
+
+  private synchronized PartitionStore installFiles(
+      int partition, List<Path> files, Checkpoint checkpoint) {
+    Generation generation = createGeneration(partition);
+    generation.ingestFiles(files, checkpoint);
+    makeCurrent(generation);
+    return new RocksDbPartitionStore(generation);
+  }
+
+  private Generation createGeneration(int partition) {
+    return Generation.create(database, partition, ++lastGenerationNumber);
+  }
+
+  private void makeCurrent(Generation generation) {
+    Generation replaced = currentGenerations.put(generation.partition, generation);
+    if (replaced != null) {
+      replaced.release();
+    }
+  }
+}

@@ -1,0 +1,4 @@
+package dev.dockslip.storage.state;
+
+/** A key and its value. */
+record Row(byte[] key, byte[] value) {}

@@ -1,0 +1,132 @@
+package dev.dockslip.storage.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of a {@link RocksDbStateStore}.
+ *
+ * <pre>
+ * FORMAT    the format version, written once the database exists
+ * CORRUPT   present if the running store has found corruption, which it describes
+ * rocksdb/  the database
+ * scratch/  table files being written and the extracted native library; emptied on opening
+ * </pre>
+ */
+final class StoreDirectory {
+  private static final int FORMAT_VERSION = 1;
+  private static final String FORMAT_PREFIX = "dockslip state store format ";
+  private static final Pattern FORMAT_PATTERN = Pattern.compile(FORMAT_PREFIX + "(\\d{1,9})\\s*");
+
+  final Path root;
+  final Path database;
+  final Path scratch;
+  private final Path formatFile;
+  private final Path corruptionFile;
+  private final AtomicLong scratchFileCount = new AtomicLong();
+
+  StoreDirectory(Path root) {
+    this.root = root.toAbsolutePath();
+    database = this.root.resolve("rocksdb");
+    scratch = this.root.resolve("scratch");
+    formatFile = this.root.resolve("FORMAT");
+    corruptionFile = this.root.resolve("CORRUPT");
+  }
+
+  /**
+   * Checks the format version, and returns whether the database must be created. RocksDB alone
+   * would take a database that has lost its CURRENT file for a new one.
+   */
+  boolean prepare() throws IOException {
+    Files.createDirectories(database);
+    Files.createDirectories(scratch);
+    if (Files.exists(corruptionFile)) {
+      throw createCorruptionException(readText(corruptionFile), null);
+    }
+    if (Files.notExists(formatFile)) {
+      try (DirectoryStream<Path> tableFiles = Files.newDirectoryStream(database, "*.sst")) {
+        if (tableFiles.iterator().hasNext()) {
+          throw createCorruptionException("it has table files but no FORMAT file", null);
+        }
+      }
+      return true;
+    }
+    checkFormatVersion();
+    if (Files.notExists(database.resolve("CURRENT"))) {
+      throw createCorruptionException("rocksdb/CURRENT is missing", null);
+    }
+    return false;
+  }
+
+  void writeFormatVersion() throws IOException {
+    writeDurably(formatFile, FORMAT_PREFIX + FORMAT_VERSION + "\n");
+    sync(requireNonNull(root.getParent()));
+  }
+
+  /** Makes every later {@link #prepare} fail, because opening does not read every block. */
+  void recordCorruption(String description) throws IOException {
+    writeDurably(corruptionFile, description);
+  }
+
+  /** Deletes the leftovers of earlier processes. The caller must hold the database's lock. */
+  void clearScratch() throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(scratch)) {
+      for (Path file : files) {
+        Files.delete(file);
+      }
+    }
+  }
+
+  Path createScratchPath() {
+    return scratch.resolve(scratchFileCount.incrementAndGet() + ".tmp");
+  }
+
+  CorruptStateStoreException createCorruptionException(
+      String description, @Nullable Throwable cause) {
+    return new CorruptStateStoreException(
+        "state store %s is corrupt: %s".formatted(root, description), cause);
+  }
+
+  private void checkFormatVersion() throws IOException {
+    Matcher matcher = FORMAT_PATTERN.matcher(readText(formatFile));
+    if (!matcher.matches()) {
+      throw createCorruptionException("the FORMAT file holds no format version", null);
+    }
+    int version = Integer.parseInt(matcher.group(1));
+    if (version != FORMAT_VERSION) {
+      throw new StateStoreException(
+          "state store %s has format version %d, but this release supports only version %d"
+              .formatted(root, version, FORMAT_VERSION),
+          null);
+    }
+  }
+
+  /** Decodes leniently, because the file may be damaged. */
+  private static String readText(Path file) throws IOException {
+    return new String(Files.readAllBytes(file), UTF_8);
+  }
+
+  private void writeDurably(Path file, String text) throws IOException {
+    Path temporaryFile = Files.writeString(createScratchPath(), text);
+    sync(temporaryFile);
+    Files.move(temporaryFile, file, ATOMIC_MOVE);
+    sync(root);
+  }
+
+  private static void sync(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
+  }
+}

@@ -1,0 +1,234 @@
+package dev.dockslip.storage.state;
+
+import static dev.dockslip.storage.state.TestRows.POINT;
+import static dev.dockslip.storage.state.TestRows.createChunks;
+import static dev.dockslip.storage.state.TestRows.getValue;
+import static dev.dockslip.storage.state.TestRows.installRows;
+import static dev.dockslip.storage.state.TestRows.readAllRows;
+import static dev.dockslip.storage.state.TestRows.toBytes;
+import static dev.dockslip.storage.state.TestRows.toText;
+import static dev.dockslip.storage.state.TestRows.writeRows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class RocksDbStateStoreTest extends StateStoreContractTest {
+  @TempDir Path directory;
+
+  @Override
+  StateStore openStore() {
+    return RocksDbStateStore.open(directory, new StateStoreSettings(1 << 20));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"FORMAT", "rocksdb/CURRENT", "rocksdb/MANIFEST-*", "rocksdb/*.sst"})
+  void missingFileIsCorruption(String glob) throws IOException {
+    Files.delete(writeRowsAndFindFile(glob));
+
+    assertThatThrownBy(this::openStore).isInstanceOf(CorruptStateStoreException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"FORMAT", "rocksdb/CURRENT", "rocksdb/MANIFEST-*", "rocksdb/*.sst"})
+  void emptiedFileIsCorruption(String glob) throws IOException {
+    Files.write(writeRowsAndFindFile(glob), new byte[0]);
+
+    assertThatThrownBy(this::openStore).isInstanceOf(CorruptStateStoreException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"FORMAT", "rocksdb/CURRENT", "rocksdb/MANIFEST-*", "rocksdb/*.sst"})
+  void damagedFileIsCorruption(String glob) throws IOException {
+    invertByte(writeRowsAndFindFile(glob), 10);
+
+    assertThatThrownBy(this::openStore)
+        .isInstanceOf(CorruptStateStoreException.class)
+        .hasMessageContaining(directory.toString());
+  }
+
+  @Test
+  void corruptionFoundByReadingFailsTheNextOpening() throws IOException {
+    writeRows(store.openPartition(0), 1, createRandomRows(1000, 100));
+    store.close();
+    invertByte(findFiles("rocksdb/*.sst").getFirst(), 50_000);
+    store = openStore();
+
+    assertThatThrownBy(() -> readAllRows(store.openPartition(0)))
+        .isInstanceOf(CorruptStateStoreException.class);
+    assertThatThrownBy(this::reopenStore).isInstanceOf(CorruptStateStoreException.class);
+  }
+
+  @Test
+  void corruptionFoundByCompactionFailsLaterCheckpoints() throws IOException {
+    Map<String, String> rows = createRandomRows(1000, 100);
+    writeRows(store.openPartition(0), 1, rows);
+    invertByte(findFiles("rocksdb/*.sst").getFirst(), 50_000);
+
+    assertThatThrownBy(
+            () -> {
+              for (int index = 2; index < 100; index++) {
+                writeRows(store.openPartition(0), index, rows);
+              }
+            })
+        .isInstanceOf(CorruptStateStoreException.class);
+  }
+
+  @Test
+  void unknownFormatVersionIsRefusedButIsNotCorruption() throws IOException {
+    Files.writeString(writeRowsAndFindFile("FORMAT"), "dockslip state store format 2\n");
+
+    assertThatThrownBy(this::openStore)
+        .isExactlyInstanceOf(StateStoreException.class)
+        .hasMessageContaining("format version 2");
+  }
+
+  @Test
+  void secondOpeningIsRefusedAndLeavesStagedSnapshotIntact() {
+    try (SnapshotWriter writer = store.createSnapshotWriter(0)) {
+      createChunks(1, ROWS).forEach(writer::writeChunk);
+      assertThatThrownBy(this::openStore).isExactlyInstanceOf(StateStoreException.class);
+
+      assertThat(readAllRows(writer.install(new Checkpoint(1, 1)))).isEqualTo(ROWS);
+    }
+  }
+
+  @Test
+  void reopeningDeletesReplacedRowsAndStagedSnapshots() throws Exception {
+    writeRows(store.openPartition(0), 1, Map.of("old", ""));
+    installRows(store, 0, 2, ROWS);
+    store.createSnapshotWriter(0).writeChunk(createChunks(3, ROWS).getFirst());
+    assertThat(findFiles("rocksdb/*.sst")).hasSize(2);
+    assertThat(findFiles("scratch/*")).hasSize(1);
+    reopenStore();
+
+    assertThat(findFiles("scratch/*")).isEmpty();
+    waitUntilTableFileCountIsAtMost(1);
+  }
+
+  @Test
+  void closingTheLastHandleDeletesReplacedRows() throws Exception {
+    PartitionStore old = store.openPartition(0);
+    writeRows(old, 1, Map.of("old", ""));
+    installRows(store, 0, 2, ROWS);
+    old.close();
+
+    waitUntilTableFileCountIsAtMost(1);
+    assertThat(findFiles("scratch/*")).isEmpty();
+  }
+
+  @Test
+  void compactionMergesCheckpoints() throws Exception {
+    PartitionStore partition = store.openPartition(0);
+    for (int index = 1; index <= 60; index++) {
+      writeRows(partition, index, Map.of(POINT + "a", "value " + index));
+    }
+
+    waitUntilTableFileCountIsAtMost(RocksDbOptions.LEVEL0_COMPACTION_FILE_COUNT);
+    assertThat(getValue(partition, POINT + "a")).isEqualTo("value 60");
+  }
+
+  @Test
+  void readsRowsThatExceedTheBlockCache() {
+    Map<String, String> rows = createRandomRows(20_000, 500);
+    PartitionStore partition = store.openPartition(0);
+    writeRows(partition, 1, rows);
+
+    rows.forEach((key, value) -> assertThat(getValue(partition, key)).isEqualTo(value));
+  }
+
+  @Test
+  void installsSnapshotThatSpansSeveralTableFiles() throws IOException {
+    int rowCount = 150;
+    byte[] value = new byte[1 << 20];
+    Checkpoint checkpoint = new Checkpoint(1, 1);
+    try (SnapshotWriter writer = store.createSnapshotWriter(0)) {
+      for (int index = 0; index < rowCount; index++) {
+        List<Row> rows = List.of(new Row(toBytes("k%03d".formatted(index)), value));
+        writer.writeChunk(
+            new SnapshotChunk(checkpoint, index, index == rowCount - 1, rows).encode());
+      }
+      writer.install(checkpoint).close();
+    }
+    reopenStore();
+
+    assertThat(findFiles("rocksdb/*.sst")).hasSize(2);
+    for (int index = 0; index < rowCount; index++) {
+      assertThat(store.openPartition(0).get(toBytes("k%03d".formatted(index)))).isEqualTo(value);
+    }
+  }
+
+  @Test
+  void objectsOfClosedStoreThrowInsteadOfUsingFreedMemory() {
+    PartitionStore partition = store.openPartition(0);
+    writeRows(partition, 1, ROWS);
+    try (partition;
+        SnapshotReader reader = partition.openSnapshot();
+        SnapshotWriter writer = store.createSnapshotWriter(0)) {
+      List<byte[]> chunks = createChunks(2, ROWS);
+      writer.writeChunk(chunks.get(0));
+      store.close();
+
+      assertThatIllegalStateException().isThrownBy(() -> getValue(partition, "a"));
+      assertThatIllegalStateException().isThrownBy(() -> writeRows(partition, 2, ROWS));
+      assertThatIllegalStateException().isThrownBy(() -> reader.readChunk(1));
+      assertThatIllegalStateException().isThrownBy(() -> writer.writeChunk(chunks.get(1)));
+    }
+  }
+
+  private Path writeRowsAndFindFile(String glob) throws IOException {
+    writeRows(store.openPartition(0), 1, ROWS);
+    store.close();
+    return findFiles(glob).getFirst();
+  }
+
+  private List<Path> findFiles(String glob) throws IOException {
+    Path pattern = directory.resolve(glob);
+    List<Path> files = new ArrayList<>();
+    try (DirectoryStream<Path> stream =
+        Files.newDirectoryStream(pattern.getParent(), pattern.getFileName().toString())) {
+      stream.forEach(files::add);
+    }
+    return files;
+  }
+
+  /** RocksDB deletes files in the background. */
+  private void waitUntilTableFileCountIsAtMost(int maxFileCount) throws Exception {
+    Instant deadline = Instant.now().plusSeconds(60);
+    while (findFiles("rocksdb/*.sst").size() > maxFileCount) {
+      assertThat(Instant.now()).as("time spent waiting for file deletion").isBefore(deadline);
+      Thread.sleep(10);
+    }
+  }
+
+  private static void invertByte(Path file, int offset) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[offset] ^= (byte) 0xFF;
+    Files.write(file, bytes);
+  }
+
+  private static Map<String, String> createRandomRows(int rowCount, int valueLength) {
+    SplittableRandom random = new SplittableRandom(1);
+    Map<String, String> rows = new HashMap<>();
+    for (int index = 0; index < rowCount; index++) {
+      byte[] value = new byte[valueLength];
+      random.nextBytes(value);
+      rows.put(POINT + index, toText(value));
+    }
+    return rows;
+  }
+}
