@@ -1,0 +1,149 @@
+package dev.dockslip.storage.log;
+
+import dev.dockslip.storage.log.LogStore.Condition;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Verifies the batches of a manifest's segments, and applies their records to a {@link
+ * LogContents}.
+ *
+ * <p>Replay ends at the first invalid batch. That batch is a torn tail, unless there is proof that
+ * it was durable: it lies before the manifest's sealed address, or a later batch exists.
+ */
+final class LogReplayer {
+  /** The most that one request reads, unless a single batch is longer. */
+  private static final int WINDOW_BYTES = 32 << 20;
+
+  private final Manifest manifest;
+  private final LogContents contents;
+  private final int blockBytes;
+  private final Arena arena;
+  private long position;
+  private Condition condition;
+
+  /** Holds the log's bytes from {@link #windowAddress} on, within one segment. */
+  private ByteBuffer window = ByteBuffer.allocate(0);
+
+  private long windowAddress;
+
+  /** The offset up to which the current segment's file is read. */
+  private long readableBytes;
+
+  LogReplayer(Manifest manifest, LogContents contents, int blockBytes, Arena arena) {
+    this.manifest = manifest;
+    this.contents = contents;
+    this.blockBytes = blockBytes;
+    this.arena = arena;
+    position = manifest.position();
+    condition = manifest.condition();
+  }
+
+  long getPosition() {
+    return position;
+  }
+
+  Condition getCondition() {
+    return condition;
+  }
+
+  /** Replays {@code segments} and sets their end addresses. */
+  void replaySegments(List<Segment> segments) throws IOException {
+    for (int i = 0; i < segments.size(); i++) {
+      Segment segment = segments.get(i);
+      boolean isHead = i == segments.size() - 1;
+      long durableAddress = isHead ? manifest.sealedAddress() : segments.get(i + 1).startAddress;
+      long fileBytes = segment.file.writtenBytes();
+      readableBytes =
+          isHead ? fileBytes : Math.min(fileBytes, durableAddress - segment.startAddress);
+      window.limit(0);
+      replayBatches(segment);
+      if (segment.endAddress < durableAddress || (isHead && hasLaterBatch(segment))) {
+        throw new CorruptLogException(
+            "the durable batch at offset %d of %s is damaged"
+                .formatted(segment.getUsedBytes(), segment.file.getName()));
+      }
+    }
+    for (PartitionIndex partition : contents.getPartitions()) {
+      partition.finishRecovery();
+    }
+  }
+
+  private void replayBatches(Segment segment) throws IOException {
+    for (BatchHeader header; (header = readHeader(segment, segment.endAddress)) != null; ) {
+      ByteBuffer batch = readBytes(segment, header.address(), header.batchBytes());
+      if (!header.matchesRecords(batch)) {
+        return;
+      }
+      for (int start = BatchHeader.BYTES; start < header.batchBytes(); ) {
+        int encodedBytes = LogRecord.readEncodedBytes(batch, start);
+        LogRecord record = LogRecord.decode(batch, start, /* skipCommand= */ true);
+        record.address = header.address() + start;
+        applyRecord(record, encodedBytes, segment);
+        start += encodedBytes;
+      }
+      position = Math.max(position, header.position());
+      segment.endAddress += Blocks.roundUp(header.batchBytes(), blockBytes);
+    }
+  }
+
+  private void applyRecord(LogRecord record, int encodedBytes, Segment segment) {
+    switch (record.kind) {
+      case APPEND, RELOCATE -> {
+        contents.getPartition(record.partition).putEntry(record, encodedBytes);
+        segment.includeEntry(record.partition, record.entry.index());
+      }
+      case RESET, BASE -> contents.getPartition(record.partition).setBase(record);
+      case METADATA -> contents.metadataRecords.put(record.getMetadataName(), record);
+      case INTACT -> {
+        if (record.address >= manifest.sealedAddress()) {
+          condition = Condition.INTACT;
+        }
+      }
+    }
+  }
+
+  private boolean hasLaterBatch(Segment head) throws IOException {
+    for (long offset = head.getUsedBytes() + blockBytes;
+        offset < readableBytes;
+        offset += blockBytes) {
+      if (readHeader(head, head.startAddress + offset) != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the header that was written at {@code address}, or null if none or a stale one was. */
+  private @Nullable BatchHeader readHeader(Segment segment, long address) throws IOException {
+    BatchHeader header = BatchHeader.decode(readBytes(segment, address, BatchHeader.BYTES));
+    boolean isCurrent =
+        header != null
+            && header.address() == address
+            && (address < manifest.sealedAddress() || header.nonce() == manifest.nonce());
+    return isCurrent ? header : null;
+  }
+
+  /** Returns {@code byteCount} bytes from a block's {@code address}, or none if the file ends. */
+  private ByteBuffer readBytes(Segment segment, long address, int byteCount) throws IOException {
+    long offset = address - segment.startAddress;
+    if (byteCount < 0 || offset + byteCount > readableBytes) {
+      return ByteBuffer.allocate(0);
+    }
+    if (address < windowAddress || address + byteCount > windowAddress + window.limit()) {
+      int readBytes = (int) Math.min(readableBytes - offset, Math.max(byteCount, WINDOW_BYTES));
+      if (window.capacity() < readBytes) {
+        int capacity = Math.max(readBytes, Integer.highestOneBit(readBytes - 1) * 2);
+        window = Blocks.allocateBuffer(arena, capacity, blockBytes);
+      }
+      window.clear().limit(Blocks.roundUp(readBytes, blockBytes));
+      segment.file.handle().read(offset, window);
+      window.flip();
+      windowAddress = address;
+    }
+    return window.slice((int) (address - windowAddress), byteCount);
+  }
+}

@@ -1,0 +1,238 @@
+package dev.dockslip.storage.log;
+
+import dev.dockslip.storage.disk.DiskFile;
+import dev.dockslip.storage.log.LogStore.Condition;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Group commit. The event loop queues records and assigns their addresses; the sync thread copies,
+ * checksums, writes and syncs them.
+ *
+ * <p>One batch or manifest is in flight at a time. Recovery depends on this: a valid batch proves
+ * that every batch before it was durable.
+ */
+final class LogWriter {
+  /** A batch is longer only if it holds a single record. */
+  private static final int MAX_BATCH_BYTES = 4 << 20;
+
+  private record Batch(List<LogRecord> records, Segment segment, long address, int paddedBytes) {}
+
+  private final IoScheduler scheduler;
+  private final SegmentChain segments;
+  private final ManifestStore manifestStore;
+  private final EntryCache cache;
+  private final int blockBytes;
+  private final int maxBatchBytes;
+  private final long nonce;
+  private final Deque<LogRecord> queuedRecords = new ArrayDeque<>();
+  private Runnable batchHandler = () -> {};
+  private Manifest manifest;
+  private Condition durableCondition;
+  private boolean isWriting;
+  private long writtenPosition;
+  private long durablePosition;
+  private long unsyncedBytes;
+
+  // Counts of records since the log was opened, including those that do not advance the position.
+  private long addedCount;
+  private long flushedCount;
+  private long durableCount;
+  private long barrierCount;
+
+  private @Nullable Runnable barrierCallback;
+  private @Nullable Runnable manifestCallback;
+
+  /** Used by the sync thread only. */
+  private ByteBuffer writeBuffer = ByteBuffer.allocate(0);
+
+  LogWriter(
+      RecoveredLog log,
+      IoScheduler scheduler,
+      SegmentChain segments,
+      EntryCache cache,
+      int blockBytes,
+      int segmentBytes) {
+    this.scheduler = scheduler;
+    this.segments = segments;
+    this.cache = cache;
+    this.blockBytes = blockBytes;
+    maxBatchBytes = Math.min(MAX_BATCH_BYTES, segmentBytes / 4);
+    manifestStore = log.manifestStore();
+    manifest = log.manifest();
+    nonce = manifest.nonce();
+    durableCondition = manifest.condition();
+    writtenPosition = manifest.position();
+    durablePosition = manifest.position();
+  }
+
+  /** Sets what runs on the event loop after each batch has become durable. */
+  void setBatchHandler(Runnable handler) {
+    batchHandler = handler;
+  }
+
+  long getWrittenPosition() {
+    return writtenPosition;
+  }
+
+  long getDurablePosition() {
+    return durablePosition;
+  }
+
+  long getUnsyncedBytes() {
+    return unsyncedBytes;
+  }
+
+  /** Queues a caller's write, which advances the position. */
+  void addWrite(LogRecord record) {
+    writtenPosition++;
+    addRecord(record);
+  }
+
+  /** Queues {@code record} without advancing the position. */
+  void addRecord(LogRecord record) {
+    record.position = writtenPosition;
+    queuedRecords.add(record);
+    unsyncedBytes += record.getEncodedBytes();
+    addedCount++;
+  }
+
+  void flush() {
+    flushedCount = addedCount;
+    startNextWrite();
+  }
+
+  /** Flushes, and runs {@code callback} once all records are durable. One may wait at a time. */
+  void flushAndRun(Runnable callback) {
+    if (durableCount == addedCount) {
+      scheduler.runOnEventLoop(callback);
+      return;
+    }
+    barrierCount = addedCount;
+    barrierCallback = callback;
+    flush();
+  }
+
+  /** Writes the current list of segments, then runs {@code callback}. One may wait at a time. */
+  void writeManifestAndRun(Runnable callback) {
+    manifestCallback = callback;
+    startNextWrite();
+  }
+
+  /** Records on the calling thread, if no write is in flight, that the last batch is not torn. */
+  void sealIfIdle() throws IOException {
+    long endAddress = segments.getHead().endAddress;
+    if (!isWriting && endAddress != manifest.sealedAddress()) {
+      manifestStore.write(createManifest(endAddress));
+    }
+  }
+
+  private void startNextWrite() {
+    if (isWriting) {
+      return;
+    }
+    if (manifestCallback != null) {
+      startManifest(manifestCallback);
+    } else if (durableCount < flushedCount) {
+      startBatch();
+    }
+  }
+
+  private void startManifest(Runnable callback) {
+    isWriting = true;
+    manifestCallback = null;
+    Manifest newManifest = createManifest(segments.getHead().endAddress);
+    scheduler.runOnSyncThread(
+        () -> {
+          manifestStore.write(newManifest);
+          scheduler.runOnEventLoop(
+              () -> {
+                isWriting = false;
+                startNextWrite();
+                callback.run();
+              });
+        });
+  }
+
+  private void startBatch() {
+    isWriting = true;
+    long address = segments.getHead().endAddress;
+    List<LogRecord> records = new ArrayList<>();
+    int batchBytes = BatchHeader.BYTES;
+    do {
+      LogRecord record = queuedRecords.remove();
+      record.address = address + batchBytes;
+      batchBytes += record.getEncodedBytes();
+      records.add(record);
+    } while (!queuedRecords.isEmpty()
+        && batchBytes + queuedRecords.element().getEncodedBytes() <= maxBatchBytes);
+    int paddedBytes = Blocks.roundUp(batchBytes, blockBytes);
+    // A segment is listed before it is written, so that recovery notices if its file is missing.
+    Manifest newManifest = segments.rollIfFull(paddedBytes) ? createManifest(address) : null;
+    Batch batch = new Batch(records, segments.getHead(), address, paddedBytes);
+    batch.segment().endAddress += paddedBytes;
+    segments.prepareSpareIfNeeded();
+    scheduler.runOnSyncThread(
+        () -> {
+          if (newManifest != null) {
+            manifestStore.write(newManifest);
+          }
+          writeBatch(batch);
+        });
+  }
+
+  private Manifest createManifest(long sealedAddress) {
+    manifest =
+        manifest.createSuccessor(
+            sealedAddress,
+            durablePosition,
+            durableCondition,
+            Segment.toReferences(segments.getSegments()));
+    return manifest;
+  }
+
+  private void writeBatch(Batch batch) throws IOException {
+    if (writeBuffer.capacity() < batch.paddedBytes()) {
+      int capacity =
+          Math.max(batch.paddedBytes(), Math.min(2 * batch.paddedBytes(), maxBatchBytes));
+      writeBuffer = Blocks.allocateBuffer(Arena.ofAuto(), capacity, blockBytes);
+    }
+    writeBuffer.clear().limit(batch.paddedBytes());
+    BatchHeader.encodeBatch(writeBuffer, batch.records(), nonce, batch.address());
+    DiskFile file = batch.segment().file.handle();
+    file.write(batch.address() - batch.segment().startAddress, writeBuffer);
+    // The fsync is its own task, so that a simulator can crash between the two.
+    scheduler.runOnSyncThread(
+        () -> {
+          file.sync();
+          scheduler.runOnEventLoop(() -> completeBatch(batch));
+        });
+  }
+
+  private void completeBatch(Batch batch) {
+    for (LogRecord record : batch.records()) {
+      unsyncedBytes -= record.getEncodedBytes();
+      if (record.kind == LogRecord.Kind.APPEND) {
+        cache.onDurable(record, batch.segment());
+      } else if (record.kind == LogRecord.Kind.INTACT) {
+        durableCondition = Condition.INTACT;
+      }
+    }
+    durableCount += batch.records().size();
+    durablePosition = batch.records().getLast().position;
+    isWriting = false;
+    Runnable callback = barrierCallback;
+    if (callback != null && durableCount >= barrierCount) {
+      barrierCallback = null;
+      callback.run();
+    }
+    batchHandler.run();
+    startNextWrite();
+  }
+}
