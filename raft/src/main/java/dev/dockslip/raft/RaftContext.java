@@ -32,6 +32,7 @@ final class RaftContext {
     this.log = new RaftLog(storage);
     this.timer = new ElectionTimer(options.random(), now, nodeId == preferredLeaderId);
     this.hardState = storage.getHardState();
+    this.durablePosition = storage.getWrittenPosition();
     this.role = new Follower(this);
   }
 
@@ -82,7 +83,7 @@ final class RaftContext {
       // A vote leaves only now, so the time spent on its fsync must not count against the election.
       timer.restart(0);
     }
-    durablePosition = position;
+    durablePosition = Math.max(durablePosition, position);
     log.onDurable(position);
     while (!deferredMessages.isEmpty() && deferredMessages.getFirst().position() <= position) {
       DeferredMessage deferred = deferredMessages.removeFirst();

@@ -1,0 +1,136 @@
+package dev.dockslip.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+final class ElectionTest extends GroupScenario {
+  @Test
+  void failsOverWithin700Milliseconds() {
+    for (int seed = 0; seed < 300; seed++) {
+      SimulatedNode leader = startGroup(new SimulatedGroup(seed, 3, 3, 0));
+      group.runFor(group.random.nextInt(50));
+      long commitIndex = group.checker.getCommitIndex();
+      leader.crash();
+      group.runUntil(
+          "a new leader commits, seed " + seed,
+          700,
+          () -> group.checker.getCommitIndex() > commitIndex);
+    }
+  }
+
+  @Test
+  void preferredLeaderWinsFirstElectionAndReturnsAfterRestart() {
+    SimulatedNode preferred = startGroup(new SimulatedGroup(1, 3, 3, 2));
+    assertThat(preferred.id).isEqualTo(2);
+    preferred.crash();
+    group.runFor(1_000);
+    preferred.start();
+    group.runFor(2_500);
+    assertThat(preferred.isLeader()).isFalse();
+    group.runUntil("the preferred node leads", 1_000, preferred::isLeader);
+  }
+
+  @Test
+  void laggingReplicaIsNotPreferred() {
+    SimulatedNode preferred = startGroup(new SimulatedGroup(1, 3, 3, 2));
+    preferred.crash();
+    preferred.health = Health.LAGGING;
+    preferred.start();
+    group.runFor(10_000);
+    assertThat(group.findLeader().orElseThrow().id).isNotEqualTo(2);
+    assertThat(group.checker.getElectionCount()).isEqualTo(2);
+  }
+
+  @Test
+  void isolatedOrPausedFollowerRejoinsWithoutElection() {
+    SimulatedNode leader = startGroup(3, 3);
+    SimulatedNode follower = getFollowers().getFirst();
+    group.isolateNode(follower.id);
+    group.runFor(5_000);
+    group.unblockRoutes();
+    follower.pause(30_000);
+    group.runFor(31_000);
+    assertThat(follower.raft.getTerm()).isEqualTo(1);
+    assertThat(follower.raft.getLeaderId()).isEqualTo(leader.id);
+  }
+
+  @Test
+  void pauseOfAllNodesCausesNoElection() {
+    SimulatedNode leader = startGroup(3, 3);
+    group.nodes.forEach(node -> node.pause(5_000));
+    group.runFor(7_000);
+    assertThat(leader.hasLease()).isTrue();
+    assertThat(leader.raft.getTerm()).isEqualTo(1);
+  }
+
+  @Test
+  void leaderThatCannotReceiveStepsDown() {
+    SimulatedNode leader = startGroup(3, 3);
+    getFollowers().forEach(follower -> group.blockRoute(follower.id, leader.id));
+    group.runFor(Timeouts.LEASE / 1_000_000 + 1);
+    assertThat(leader.hasLease()).isFalse();
+    group.runUntil("another node leads", 1_200, () -> group.checker.getElectionCount() == 2);
+    assertThat(leader.isLeader()).isFalse();
+  }
+
+  @Test
+  void restartedFollowerHonoursLease() {
+    SimulatedNode leader = startGroup(3, 3);
+    SimulatedNode candidate = getFollowers().getFirst();
+    SimulatedNode voter = getFollowers().getLast();
+    group.blockRoute(leader.id, candidate.id);
+    group.runFor(2_000);
+    group.isolateNode(leader.id);
+    voter.crash();
+    voter.start();
+    group.runFor(150);
+    assertThat(leader.hasLease()).isTrue();
+    assertThat(group.checker.getElectionCount()).isEqualTo(1);
+  }
+
+  @Test
+  void transferEndsLeaseAndElectsTargetAtOnce() {
+    SimulatedNode leader = startGroup(3, 3);
+    SimulatedNode target = getFollowers().getFirst();
+    leader.propose(COMMAND);
+    leader.schedule(0, () -> leader.raft.transferLeadership(target.id));
+    group.runFor(0);
+    assertThat(leader.hasLease()).isFalse();
+    group.runUntil(
+        "the target commits the command and its no-op",
+        20,
+        () -> target.raft.getCommitIndex() == 3);
+    assertThat(target.isLeader()).isTrue();
+  }
+
+  @Test
+  void transferToUnreachableNodeIsAbandoned() {
+    SimulatedNode leader = startGroup(3, 3);
+    SimulatedNode target = getFollowers().getFirst();
+    group.isolateNode(target.id);
+    group.runFor(500);
+    leader.schedule(0, () -> leader.raft.transferLeadership(target.id));
+    group.runFor(1_500);
+    group.unblockRoutes();
+    group.runFor(1_000);
+    assertThat(leader.hasLease()).isTrue();
+  }
+
+  @Test
+  void stalledLeaderHandsOverAndDoesNotCampaign() {
+    SimulatedNode leader = startGroup(new SimulatedGroup(1, 3, 3, 1));
+    leader.health = Health.STALLED;
+    group.runUntil("another node leads", 100, () -> group.checker.getElectionCount() == 2);
+    group.findLeader().orElseThrow().crash();
+    group.runFor(10_000);
+    assertThat(leader.isLeader()).isFalse();
+  }
+
+  @Test
+  void electsLeaderWhenFsyncOutlastsElectionTimeout() {
+    SimulatedGroup slowGroup = new SimulatedGroup(1, 3, 3, 1);
+    slowGroup.nodes.forEach(node -> node.fsyncMillis = 600);
+    commitCommand(startGroup(slowGroup));
+  }
+}
