@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -40,12 +39,12 @@ final class SafetyChecker {
     return initialMembership;
   }
 
-  /** Election safety: one process leads each term. Returns whether the election is news. */
+  /** Election safety: one process leads each term. Returns whether the term is new. */
   boolean checkElectionSafety(String process, long term) {
     String previous = leadersByTerm.putIfAbsent(term, process);
     require(
         previous == null || previous.equals(process),
-        "%s and %s both lead term %d",
+        "election safety (process, process, term)",
         previous,
         process,
         term);
@@ -60,7 +59,7 @@ final class SafetyChecker {
               && log.getTerm(index) == committedEntries.get(index - 1).term();
       require(
           isPresent || commitTerms.get(index - 1) > term,
-          "the leader of term %d lacks committed entry %d",
+          "leader completeness (term, index)",
           term,
           index);
     }
@@ -70,7 +69,7 @@ final class SafetyChecker {
   void checkLease(long term) {
     require(
         leadersByTerm.lastKey() == term,
-        "the lease of term %d outlasts the election of term %d",
+        "lease exclusivity (lease term, later term)",
         term,
         leadersByTerm.lastKey());
   }
@@ -83,7 +82,7 @@ final class SafetyChecker {
     String previous = entryContents.putIfAbsent(new EntryId(index, entry.term()), contents);
     require(
         previous == null || previous.equals(contents),
-        "entry %d of term %d has two values",
+        "log matching (index, term)",
         index,
         entry.term());
   }
@@ -96,13 +95,13 @@ final class SafetyChecker {
     }
     require(
         committedEntries.get((int) entry.index() - 1).equals(entry),
-        "two entries are committed at index %d",
+        "state machine safety (index)",
         entry.index());
   }
 
-  private static void require(boolean condition, String format, Object... arguments) {
+  private static void require(boolean condition, String property, Object... values) {
     if (!condition) {
-      throw new AssertionError(String.format(Locale.ROOT, format, arguments));
+      throw new AssertionError(property + " is violated: " + Arrays.toString(values));
     }
   }
 }
