@@ -9,7 +9,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -135,7 +137,7 @@ final class RaftSimulationTest {
       switch (fault) {
         case CRASH -> {
           node.crash();
-          group.schedule(random.nextInt(2) * random.nextInt(2_000), () -> restart(node));
+          group.schedule(random.nextLong(2) * random.nextInt(2_000), () -> restart(node));
         }
         case CRASH_ALL -> {
           if (random.nextInt(4) == 0) {
@@ -189,16 +191,16 @@ final class RaftSimulationTest {
 
     /** Moves one node a step between voter, learner and non-member, and keeps three voters. */
     private void changeMembership(RaftNode raft) {
-      List<Integer> voters = new ArrayList<>(raft.getMembership().voters());
-      List<Integer> learners = new ArrayList<>(raft.getMembership().learners());
-      Integer id = chooseNode().id;
+      Set<Integer> voters = new TreeSet<>(raft.getMembership().voters());
+      Set<Integer> learners = new TreeSet<>(raft.getMembership().learners());
+      int id = chooseNode().id;
       if (learners.remove(id)) {
         voters.add(id);
       } else if (!voters.remove(id) || random.nextBoolean()) {
         learners.add(id);
       }
       if (changesMembership && voters.size() >= 3) {
-        raft.changeMembership(new Membership(voters, learners));
+        raft.changeMembership(new Membership(List.copyOf(voters), List.copyOf(learners)));
       }
     }
 

@@ -53,6 +53,7 @@ final class InboundLink implements PeerConnections.Handler {
 
   @Override
   public void handleMessage(PeerMessage message) {
+    outboundLink.resumeBlockedReplicas();
     switch (message) {
       case Progress progress -> handleProgress(progress.position());
       case Raft raft ->
@@ -79,6 +80,5 @@ final class InboundLink implements PeerConnections.Handler {
     if (position.bootId() != savedPeerPosition.bootId()) {
       savePeerPosition();
     }
-    outboundLink.resumeBlockedReplicas();
   }
 }

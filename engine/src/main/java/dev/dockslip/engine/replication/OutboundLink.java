@@ -54,6 +54,7 @@ final class OutboundLink implements PeerConnections.Handler {
   /** The position that must be durable before the link is used. */
   private long requiredPosition;
 
+  private long reportedPosition;
   private int silentTicks;
   private int ticksSincePing;
 
@@ -129,10 +130,11 @@ final class OutboundLink implements PeerConnections.Handler {
     if (!isEstablished()) {
       return;
     }
-    if (frame.getSize() == 0) {
-      new Progress(
-              host.bootHistory.getCurrentBoot().withPosition(host.logStore.getDurablePosition()))
-          .write(frame);
+    // The peer must know of every write that a message relies on, in case the write is lost later.
+    long position = host.logStore.getDurablePosition();
+    if (position != reportedPosition) {
+      reportedPosition = position;
+      new Progress(host.bootHistory.getCurrentBoot().withPosition(position)).write(frame);
     }
     message.write(frame);
     if (frame.getSize() >= TARGET_FRAME_BYTES) {
@@ -154,6 +156,7 @@ final class OutboundLink implements PeerConnections.Handler {
   public void handleMessage(PeerMessage message) {
     silentTicks = 0;
     long now = host.loop.getNanoTime();
+    resumeBlockedReplicas();
     switch (message) {
       case Welcome welcome when state == State.AWAITING_WELCOME -> handleWelcome(welcome);
       case Pong pong when now - pong.timestamp() >= 0 ->
@@ -171,6 +174,7 @@ final class OutboundLink implements PeerConnections.Handler {
     connection = null;
     frame.clear();
     backlogBytes = 0;
+    reportedPosition = 0;
     silentTicks = 0;
   }
 

@@ -43,6 +43,7 @@ final class PartitionReplica implements Replica, RaftTransport {
   private long openedIndex;
 
   private long checkpointIndex;
+  private long releasedIndex;
 
   /** The term of the last {@code onElected} that no {@code onSteppedDown} has followed, or 0. */
   private long announcedTerm;
@@ -103,8 +104,8 @@ final class PartitionReplica implements Replica, RaftTransport {
               sender ->
                   sender.tick(raft.getFollowerIndex(sender.getFollowerId()), checkpointIndex));
       snapshotSenders.values().removeIf(SnapshotSender::isFinished);
-      releaseLog();
     }
+    releaseLog();
     isClockUpdateDue = true;
     scheduleFlush();
   }
@@ -238,6 +239,7 @@ final class PartitionReplica implements Replica, RaftTransport {
   public void redeliverAfter(long index) {
     // A lower index refers to a store that a snapshot has replaced since.
     commitQueue.restartAfter(Math.max(index, openedIndex));
+    releaseLog();
     scheduleDelivery();
   }
 
@@ -337,10 +339,13 @@ final class PartitionReplica implements Replica, RaftTransport {
   }
 
   private void releaseLog() {
-    long index = checkpointIndex;
+    long index = Math.min(checkpointIndex, commitQueue.getDeliveredIndex());
     for (SnapshotSender sender : snapshotSenders.values()) {
       index = Math.min(index, sender.getRetainedIndex());
     }
-    log.release(index);
+    if (index != releasedIndex) {
+      releasedIndex = index;
+      log.release(index);
+    }
   }
 }

@@ -45,7 +45,7 @@ sealed interface PeerMessage {
   /** Accepts a link, and reports what the acceptor remembers of the dialer's disk. */
   record Welcome(long bootId, DiskPosition rememberedPosition) implements PeerMessage {}
 
-  /** Reports the sender's durable position. It starts every frame that a link's dialer sends. */
+  /** Reports the sender's durable position. It precedes the first message after each fsync. */
   record Progress(DiskPosition position) implements PeerMessage {}
 
   /** A message for the receiver's replica of {@code partition}. */

@@ -30,6 +30,11 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Create the host, add each partition that the placement assigns to the node, and start it. All
  * of this, and every other method, runs on the event loop.
+ *
+ * <p>A replica whose disk is empty, corrupt, copied or rolled back does not vote until it has
+ * recovered, which needs a majority of intact replicas. A rollback that the log store cannot see is
+ * detected on connecting to a peer that has seen a later position. It goes unnoticed only if the
+ * node first forms a majority with peers that have not, which takes a second fault.
  */
 public final class ReplicationHost {
   /** The size limit of a command or node message. A frame has room for one, besides a batch. */

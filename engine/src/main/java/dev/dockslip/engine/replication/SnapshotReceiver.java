@@ -30,6 +30,7 @@ final class SnapshotReceiver implements PeerConnections.Handler {
   private final SnapshotOffer offer;
   private int credit;
   private int silentTicks;
+  private boolean isEndReceived;
   private boolean isInstalling;
   private boolean isClosed;
 
@@ -71,6 +72,10 @@ final class SnapshotReceiver implements PeerConnections.Handler {
   @Override
   public void handleMessage(PeerMessage message) {
     silentTicks = 0;
+    if (isEndReceived) {
+      throw message.createUnexpectedError();
+    }
+    isEndReceived = message instanceof SnapshotEnd;
     if (credit-- == 0) {
       throw new MalformedDataException(
           "snapshot exceeds the window of " + WINDOW_CHUNKS + " chunks");
@@ -102,15 +107,12 @@ final class SnapshotReceiver implements PeerConnections.Handler {
       writer.writeChunk(chunk);
       host.loop.execute(() -> grantCredit(1));
     } catch (IllegalArgumentException cause) {
-      LOGGER.warn(
-          "Discarding a snapshot of partition {}: {}", offer.partition(), cause.getMessage());
-      closeWriter();
-      host.loop.execute(this::close);
+      discard(cause);
     }
   }
 
   private void startInstallation() {
-    if (isClosed || isInstalling || !replica.canInstallSnapshot(offer)) {
+    if (isClosed || !replica.canInstallSnapshot(offer)) {
       close();
       return;
     }
@@ -119,12 +121,26 @@ final class SnapshotReceiver implements PeerConnections.Handler {
   }
 
   private void install() {
-    PartitionStore store =
-        requireNonNull(writer)
-            .install(new Checkpoint(offer.checkpoint().index(), offer.checkpoint().term()));
+    Checkpoint checkpoint = new Checkpoint(offer.checkpoint().index(), offer.checkpoint().term());
+    try {
+      PartitionStore store = requireNonNull(writer).install(checkpoint);
+      host.loop.execute(
+          () -> {
+            replica.onSnapshotInstalled(store);
+            close();
+          });
+    } catch (IllegalArgumentException | IllegalStateException cause) {
+      discard(cause);
+    }
+  }
+
+  /** Abandons a snapshot whose chunks are malformed, incomplete or not the offered ones. */
+  private void discard(RuntimeException cause) {
+    LOGGER.warn("Discarding a snapshot of partition {}: {}", offer.partition(), cause.getMessage());
+    closeWriter();
     host.loop.execute(
         () -> {
-          replica.onSnapshotInstalled(store);
+          isInstalling = false;
           close();
         });
   }

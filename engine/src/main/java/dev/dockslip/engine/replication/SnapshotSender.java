@@ -121,15 +121,7 @@ final class SnapshotSender implements PeerConnections.Handler {
     }
     SnapshotOffer offer =
         new SnapshotOffer(partition, term, PartitionReplica.toEntryId(reader.getCheckpoint()));
-    host.environment
-        .eventLoop()
-        .execute(
-            () -> {
-              if (host.loop.isStopped()) {
-                onClose();
-              }
-              host.loop.runGuarded(() -> connect(offer));
-            });
+    host.loop.execute(() -> connect(offer));
   }
 
   private void connect(SnapshotOffer offer) {

@@ -1,0 +1,42 @@
+package dev.dockslip.engine.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class ClockEstimatorTest {
+  private static final List<Integer> REPLICAS = List.of(1, 2, 3);
+  private static final long MINUTE = 60_000_000_000L;
+
+  private final ClockEstimator estimator = new ClockEstimator();
+
+  @Test
+  void needsMajorityOfRecentSamples() {
+    estimator.addSample(1, 0, 0, 0);
+    assertThat(estimator.estimateBounds(REPLICAS, 0)).isNull();
+    estimator.addSample(2, 0, 0, 0);
+    assertThat(estimator.estimateBounds(REPLICAS, 1_000_000))
+        .isEqualTo(new ClockBounds(-1_000, 1_000));
+    assertThat(estimator.estimateBounds(REPLICAS, 600_000_000)).isNull();
+  }
+
+  @Test
+  void spansDisagreementUntilThirdClockDecides() {
+    estimator.addSample(1, 0, MINUTE, 0);
+    estimator.addSample(2, -10, 0, 0);
+    assertThat(estimator.estimateBounds(REPLICAS, 0)).isEqualTo(new ClockBounds(0, MINUTE));
+    estimator.addSample(3, -20, 5, 0);
+    assertThat(estimator.estimateBounds(REPLICAS, 0)).isEqualTo(new ClockBounds(5, 25));
+  }
+
+  @Test
+  void keepsTighterSampleUnlessClockJumps() {
+    estimator.addSample(1, 0, 5, 10);
+    estimator.addSample(1, 100, 300, 500);
+    assertThat(estimator.estimateBounds(List.of(1), 500)).isEqualTo(new ClockBounds(-5, 5));
+    estimator.addSample(1, 600, MINUTE, 900);
+    assertThat(estimator.estimateBounds(List.of(1), 900))
+        .isEqualTo(new ClockBounds(MINUTE - 900, MINUTE - 600));
+  }
+}

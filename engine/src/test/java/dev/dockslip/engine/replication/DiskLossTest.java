@@ -1,0 +1,139 @@
+package dev.dockslip.engine.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.dockslip.storage.state.InMemoryStateStore;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+final class DiskLossTest extends ClusterScenario {
+  enum Damage {
+    WIPED,
+    LOG_LOST,
+    STATE_LOST,
+    COPY_RESTORED,
+    ROLLED_BACK,
+    ROLLED_BACK_ACROSS_RESTARTS
+  }
+
+  @ParameterizedTest
+  @EnumSource(Damage.class)
+  void damagedNodeWaitsWhileOnlyOtherCopyIsDown(Damage damage) {
+    startCluster(3, 2);
+    TestNode damaged = getNode(2);
+    TestNode stale = getNode(3);
+    commitCommand(1, 10);
+    FakeLogStore oldLog = damaged.logStore.reopen();
+    InMemoryStateStore oldState = damaged.stateStore.copy();
+    if (damage == Damage.ROLLED_BACK_ACROSS_RESTARTS) {
+      damaged.crash();
+      damaged.start();
+    }
+    clock.runFor(2_500);
+    stale.crash();
+    commitCommand(2, 10);
+    clock.runFor(60);
+    getNode(1).getListener().writeCheckpoint();
+    damaged.getListener().writeCheckpoint();
+    clock.runFor(100);
+    getNode(1).crash();
+    damaged.crash();
+
+    damaged.logStore =
+        switch (damage) {
+          case WIPED, LOG_LOST -> new FakeLogStore(clock);
+          case STATE_LOST -> damaged.logStore;
+          case COPY_RESTORED -> oldLog.reopenAsCopy();
+          case ROLLED_BACK, ROLLED_BACK_ACROSS_RESTARTS -> oldLog;
+        };
+    damaged.stateStore = damage == Damage.LOG_LOST ? damaged.stateStore : oldState;
+    // Alone, the node passes the position and boot number that its peers remember.
+    for (int count = 0; count < 10; count++) {
+      damaged.start();
+      clock.runFor(20);
+      damaged.crash();
+    }
+    stale.start();
+    for (int count = 0; count < 2; count++) {
+      damaged.start();
+      clock.runFor(3_000);
+      assertThat(damaged.host.isRecovering()).isTrue();
+      assertThat(findLeader()).isEmpty();
+      damaged.crash();
+    }
+
+    damaged.start();
+    getNode(1).start();
+    awaitCommands(List.of(1, 2));
+    getNode(1).crash();
+    commitCommand(3, 10);
+  }
+
+  @Test
+  void recoveredNodeIsNotSuspectedAgain() {
+    startCluster(3, 1);
+    commitCommand(1, 10);
+    getNode(2).wipe();
+    getNode(2).start();
+    awaitCommands(List.of(1));
+    nodes.forEach(TestNode::crash);
+    getNode(2).start();
+    getNode(3).start();
+    commitCommand(2, 10);
+  }
+
+  @Test
+  void emptyNodesNeverFormCluster() {
+    createCluster(3, 1);
+    nodes.forEach(TestNode::start);
+    clock.runFor(5_000);
+    assertThat(findLeader()).isEmpty();
+  }
+
+  @Test
+  void copiedClusterWaitsUntilOperatorTrustsMajority() {
+    startCluster(3, 1);
+    commitCommand(1, 10);
+    for (TestNode node : nodes) {
+      node.crash();
+      node.logStore = node.logStore.reopenAsCopy();
+    }
+    nodes.forEach(TestNode::start);
+    clock.runFor(5_000);
+    assertThat(findLeader()).isEmpty();
+
+    for (TestNode node : nodes.subList(1, 3)) {
+      node.crash();
+      ReplicationHost.trustStore(node.logStore, node.id, placement);
+      node.logStore.syncUpTo(node.logStore.getWrittenPosition());
+      node.logStore = node.logStore.reopen();
+      node.start();
+    }
+    awaitCommands(List.of(1));
+  }
+
+  @Test
+  void soleReplicaKeepsItsLogWhenStateIsLost() {
+    startCluster(1, 1);
+    TestNode node = getNode(1);
+    node.getListener().writeCheckpoint();
+    commitCommand(1, 10);
+    node.crash();
+    node.stateStore = new InMemoryStateStore();
+    assertThatThrownBy(node::start).hasMessageContaining("restore the state store");
+    assertThat(node.logStore.getLog(0).getLastIndex()).isEqualTo(2);
+  }
+
+  @Test
+  void refusesStoreOfAnotherNodeAndSecondBootstrap() {
+    startCluster(3, 1);
+    nodes.forEach(TestNode::crash);
+    getNode(1).logStore = getNode(2).logStore;
+    assertThatThrownBy(getNode(1)::start).hasMessageContaining("belongs to node 2");
+    assertThatThrownBy(() -> ReplicationHost.bootstrap(getNode(3).logStore, 3, placement))
+        .hasMessageContaining("INTACT");
+  }
+}

@@ -1,0 +1,73 @@
+package dev.dockslip.engine.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.protocol.transport.Connection;
+import dev.dockslip.protocol.transport.ConnectionListener;
+
+/** One end of a connection with a latency of one millisecond. */
+final class FakeConnection implements Connection {
+  private static final int MAX_QUEUED_BYTES = 2 << 20;
+
+  private final FakeClock clock;
+  private final ConnectionListener listener;
+  private FakeConnection remote;
+  private long queuedBytes;
+  private boolean isSilent;
+  boolean isClosed;
+  int sentFrameCount;
+
+  private FakeConnection(FakeClock clock, ConnectionListener listener) {
+    this.clock = clock;
+    this.listener = listener;
+  }
+
+  /** Returns the dialer's end of a new connection. */
+  static FakeConnection connect(
+      FakeClock clock, ConnectionListener dialer, ConnectionListener acceptor) {
+    FakeConnection local = new FakeConnection(clock, dialer);
+    local.remote = new FakeConnection(clock, acceptor);
+    local.remote.remote = local;
+    return local;
+  }
+
+  /** Loses all further frames and the close notification, in both directions. */
+  void silence() {
+    isSilent = true;
+    remote.isSilent = true;
+  }
+
+  @Override
+  public void send(byte[] frame) {
+    assertThat(frame.length).isLessThanOrEqualTo(MAX_FRAME_BYTES);
+    if (isClosed) {
+      return;
+    }
+    sentFrameCount++;
+    queuedBytes += frame.length;
+    clock.schedule(
+        FakeClock.MILLISECOND,
+        () -> {
+          if (!isSilent && !remote.isClosed) {
+            queuedBytes -= frame.length;
+            remote.listener.onFrame(remote, frame);
+          }
+        });
+  }
+
+  @Override
+  public boolean isWritable() {
+    return !isClosed && queuedBytes < MAX_QUEUED_BYTES;
+  }
+
+  @Override
+  public void close() {
+    if (!isClosed) {
+      isClosed = true;
+      clock.schedule(0, () -> listener.onClose(this));
+      if (!isSilent) {
+        clock.schedule(FakeClock.MILLISECOND, remote::close);
+      }
+    }
+  }
+}

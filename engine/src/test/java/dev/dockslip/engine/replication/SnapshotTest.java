@@ -1,0 +1,82 @@
+package dev.dockslip.engine.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class SnapshotTest extends ClusterScenario {
+  private final List<Integer> commandIds = new ArrayList<>();
+  private TestNode follower;
+
+  /** Leaves node 3 stopped, and 12 MiB behind the start of the other nodes' logs. */
+  @BeforeEach
+  void truncateLogsWhileFollowerIsDown() {
+    startCluster(3, 1);
+    follower = getNode(3);
+    follower.crash();
+    for (int count = 0; count < 12; count++) {
+      commitAndCheckpoint(1 << 20);
+    }
+  }
+
+  @Test
+  void oneSnapshotSufficesWhileLeaderKeepsTruncating() {
+    follower.backgroundDelayMillis = 200;
+    follower.start();
+    for (int count = 0; count < 40; count++) {
+      commitAndCheckpoint(10);
+    }
+    awaitCommands(commandIds);
+    assertThat(follower.getListener().openCount).isEqualTo(2);
+    clock.runFor(1_000);
+    assertThat(getNode(1).logStore.getLog(0).getBaseIndex()).isEqualTo(53);
+  }
+
+  @Test
+  void recoversFromCrashBetweenInstallationAndLogReset() {
+    follower.start();
+    follower.getListener().storeOpenedAction = () -> follower.logStore.isStalled = true;
+    clock.runUntil("the snapshot is installed", 1_000, () -> follower.getListener().openCount == 2);
+    follower.crash();
+    assertThat(follower.logStore.getLog(0).getLastIndex()).isEqualTo(1);
+    follower.start();
+    commitAndCheckpoint(10);
+    awaitCommands(commandIds);
+    assertThat(follower.getListener().openCount).isEqualTo(1);
+  }
+
+  @Test
+  void nextLeaderRepeatsInterruptedTransfer() {
+    getNode(1).backgroundDelayMillis = 200;
+    follower.start();
+    clock.runFor(500);
+    assertThat(follower.getListener().openCount).isEqualTo(1);
+    getNode(1).crash();
+    clock.runUntil("the snapshot is installed", 2_000, () -> follower.getListener().openCount == 2);
+    assertThat(follower.getListener().getCommandIds()).isEqualTo(commandIds);
+  }
+
+  @Test
+  void logIsReleasedWhenFollowerFailsDuringTransfer() {
+    follower.backgroundDelayMillis = 200;
+    follower.start();
+    clock.runFor(300);
+    commitAndCheckpoint(10);
+    assertThat(getNode(1).logStore.getLog(0).getBaseIndex()).isEqualTo(13);
+    follower.crash();
+    clock.runFor(1_000);
+    assertThat(getNode(1).logStore.getLog(0).getBaseIndex()).isEqualTo(14);
+  }
+
+  private void commitAndCheckpoint(int byteCount) {
+    commandIds.add(commandIds.size());
+    commitCommand(commandIds.getLast(), byteCount);
+    clock.runFor(60);
+    getNode(1).getListener().writeCheckpoint();
+    getNode(2).getListener().writeCheckpoint();
+    clock.runFor(1);
+  }
+}
