@@ -1,31 +1,264 @@
 package dev.dockslip.engine;
 
 import dev.dockslip.api.Application;
+import dev.dockslip.engine.call.CallScheduler;
+import dev.dockslip.engine.invocation.InvocationEnvironment;
+import dev.dockslip.engine.leader.Caller;
+import dev.dockslip.engine.leader.Leader;
+import dev.dockslip.engine.leader.OutboxRoute;
+import dev.dockslip.engine.leader.Session;
+import dev.dockslip.engine.partition.NodeServices;
+import dev.dockslip.engine.partition.Partition;
+import dev.dockslip.engine.replication.ReplicationHost;
+import dev.dockslip.protocol.MalformedDataException;
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.ErrorCode;
+import dev.dockslip.protocol.message.Frame;
+import dev.dockslip.protocol.message.FrameCodec;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import dev.dockslip.protocol.transport.Connection;
 import dev.dockslip.protocol.transport.ConnectionListener;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** One member of a cluster. Every method is called on the environment's event loop. */
+/**
+ * One member of a cluster. Every method is called on the environment's event loop.
+ *
+ * <p>An event passes from here through {@link Partition} to its partition's {@link Leader}, which
+ * runs the handler and proposes the record. {@link ReplicationHost} replicates it, and its commit
+ * releases the acknowledgement and the emits.
+ */
 public final class Node {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private final int nodeId;
+  private final Placement placement;
+  private final Application application;
+  private final NodeEnvironment environment;
+  private final ReplicationHost replication;
+  private final CallScheduler callScheduler;
+  private final Previews previews;
+  private final Map<Integer, Partition> partitions = new LinkedHashMap<>();
+  private final Map<Connection, ClientSession> sessions = new LinkedHashMap<>();
+  private boolean isClosed;
+
   public Node(
       int nodeId,
       Placement placement,
       Application application,
       NodeSettings settings,
-      NodeEnvironment environment) {}
+      NodeEnvironment environment) {
+    this.nodeId = nodeId;
+    this.placement = placement;
+    this.application = application;
+    this.environment = environment;
+    replication =
+        new ReplicationHost(
+            nodeId,
+            placement,
+            new ReplicationHost.Environment(
+                environment.eventLoop(),
+                environment.network(),
+                environment.wallClockNanos(),
+                environment.random(),
+                environment.logStore(),
+                environment.stateStore(),
+                environment.backgroundExecutor(),
+                environment.fatalErrorHandler()));
+    replication.setNodeMessageHandler(this::handlePeerMessage);
+    callScheduler =
+        new CallScheduler(
+            application,
+            placement.members().size(),
+            environment.eventLoop(),
+            environment.serviceTransport(),
+            environment.random());
+    previews = new Previews(environment.eventLoop());
+    List<Integer> localIds =
+        placement.partitions().stream()
+            .filter(partition -> partition.replicas().contains(nodeId))
+            .map(Placement.Partition::id)
+            .toList();
+    NodeServices services =
+        new NodeServices(
+            nodeId,
+            placement,
+            settings,
+            Math.ceilDiv(settings.maxDirtyBytes(), Math.max(1, localIds.size())),
+            environment,
+            new InvocationEnvironment(placement.clusterId(), application, previews),
+            callScheduler,
+            replication::sendToNode,
+            this::notifyClients);
+    for (int id : localIds) {
+      replication.addPartition(
+          id,
+          replica -> {
+            Partition partition = new Partition(id, replica, services);
+            partitions.put(id, partition);
+            return partition;
+          });
+    }
+  }
 
   /** Starts replication and recovery. */
-  public void start() {}
+  public void start() {
+    replication.start();
+    tick();
+  }
 
   /** Returns the listener for connections that clients open. */
   public ConnectionListener getClientListener() {
-    throw new UnsupportedOperationException();
+    return new ConnectionListener() {
+      @Override
+      public void onFrame(Connection connection, byte[] frame) {
+        handleClientFrame(connection, frame);
+      }
+
+      @Override
+      public void onClose(Connection connection) {
+        ClientSession session = sessions.remove(connection);
+        if (session != null) {
+          session.markClosed();
+          previews.removeSession(session);
+        }
+      }
+    };
   }
 
   /** Returns the listener for connections that other nodes open. */
   public ConnectionListener getPeerListener() {
-    throw new UnsupportedOperationException();
+    return replication.getPeerListener();
+  }
+
+  /** Returns whether every local replica votes and has a leader that serves. */
+  public boolean isReady() {
+    return !replication.isRecovering() && partitions.values().stream().allMatch(Partition::isReady);
+  }
+
+  /** Returns the replication layer, for its status and for leadership transfers. */
+  public ReplicationHost getReplication() {
+    return replication;
   }
 
   /** Stops the node. The caller then stops its executors and closes the stores. */
-  public void close() {}
+  public void close() {
+    isClosed = true;
+    replication.close();
+    partitions.values().forEach(Partition::close);
+    List.copyOf(sessions.keySet()).forEach(Connection::close);
+  }
+
+  private void tick() {
+    if (isClosed) {
+      return;
+    }
+    long nowNanos = environment.eventLoop().getNanoTime();
+    boolean isDiskSpaceLow = environment.isDiskSpaceLow().getAsBoolean();
+    partitions.values().forEach(partition -> partition.tick(nowNanos, isDiskSpaceLow));
+    callScheduler.tick();
+    environment.eventLoop().schedule(TICK_NANOS, this::tick);
+  }
+
+  private void handleClientFrame(Connection connection, byte[] bytes) {
+    ClientSession session = sessions.computeIfAbsent(connection, ClientSession::new);
+    if (!session.isOpen()) {
+      return;
+    }
+    try {
+      Frame frame = FrameCodec.decode(bytes);
+      if (!(frame.message() instanceof Request request)) {
+        throw new MalformedDataException(
+            "expected a request, found " + frame.message().getClass().getSimpleName());
+      }
+      Caller caller = new Caller(session, frame.requestId());
+      switch (request) {
+        case Request.ToPartition partitionRequest ->
+            routeRequest(caller, partitionRequest, bytes.length);
+        case Request.Ping _ -> caller.respond(new Response.Done());
+        case Request.GetMetadata _ -> caller.respond(getMetadata());
+        case Request.WatchPreviews watch ->
+            caller.respond(
+                application.outputs().containsKey(watch.output())
+                    ? previews.updateWatch(session, watch)
+                    : new Response.Failure(
+                        ErrorCode.INVALID_REQUEST,
+                        "the application has no output '" + watch.output() + "'"));
+      }
+    } catch (MalformedDataException exception) {
+      String message = "malformed frame: " + exception.getMessage();
+      LOGGER.warn("Closing a client connection after a {}", message);
+      new Caller(session, Frame.NOTIFICATION_ID)
+          .respond(new Response.Failure(ErrorCode.INVALID_REQUEST, message));
+      session.markClosed();
+      connection.close();
+    }
+  }
+
+  /** Handles a batch of messages between keys, or the answer to one. */
+  private void handlePeerMessage(int peerId, byte[] bytes) {
+    Frame frame = FrameCodec.decode(bytes);
+    if (frame.message() instanceof Request.Produce batch) {
+      routeRequest(
+          new Caller(new PeerSession(replication, peerId), frame.requestId()), batch, bytes.length);
+    } else if (frame.message() instanceof Response response) {
+      OutboxRoute route = OutboxRoute.fromRequestId(frame.requestId());
+      Partition source = partitions.get(route.sourcePartition());
+      if (source != null) {
+        source.handleOutboxResponse(route, peerId, response);
+      }
+    }
+  }
+
+  private void routeRequest(Caller caller, Request.ToPartition request, int byteCount) {
+    Partition partition = partitions.get(request.partition());
+    if (partition != null) {
+      partition.handleRequest(caller, request, byteCount);
+    } else {
+      ErrorCode code =
+          placement.findPartitionById(request.partition()) == null
+              ? ErrorCode.INVALID_REQUEST
+              : ErrorCode.NOT_LEADER;
+      caller.respond(
+          new Response.Failure(
+              code, "node " + nodeId + " has no replica of partition " + request.partition()));
+    }
+  }
+
+  private Response.Metadata getMetadata() {
+    return new Response.Metadata(
+        nodeId,
+        placement,
+        partitions.values().stream().map(Partition::getLeader).toList(),
+        List.copyOf(application.keyTypes().keySet()),
+        List.copyOf(application.outputs().keySet()));
+  }
+
+  private void notifyClients(Response notification) {
+    byte[] frame = FrameCodec.encode(new Frame(Frame.NOTIFICATION_ID, notification));
+    sessions.values().forEach(session -> session.sendFrame(frame));
+  }
+
+  private record PeerSession(ReplicationHost replication, int peerId) implements Session {
+    @Override
+    public void sendFrame(byte[] frame) {
+      replication.sendToNode(peerId, frame);
+    }
+
+    @Override
+    public boolean isOpen() {
+      return true;
+    }
+
+    @Override
+    public boolean isPeer() {
+      return true;
+    }
+  }
 }

@@ -1,0 +1,15 @@
+package dev.dockslip.engine.call;
+
+import dev.dockslip.engine.replication.ClockBounds;
+
+/** The partition leadership that a call belongs to. Called on the event loop. */
+public interface CallOwner {
+  /** Returns false once the leadership has ended, so that its calls can be dropped. */
+  boolean isLeading();
+
+  /** Returns whether no other leader can have been elected yet. */
+  boolean hasLease();
+
+  /** Returns the partition's bounds on the time. */
+  ClockBounds getClockBounds();
+}

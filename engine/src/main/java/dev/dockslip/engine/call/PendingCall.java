@@ -1,0 +1,37 @@
+package dev.dockslip.engine.call;
+
+import dev.dockslip.engine.invocation.CallRequest;
+import dev.dockslip.engine.spi.AttemptResult;
+import java.util.function.Consumer;
+
+/** A committed request, and the state of its attempts on this node. */
+public final class PendingCall {
+  final CallOwner owner;
+  final CallRequest request;
+  final long deadline;
+  final boolean isBacklog;
+  final Consumer<AttemptResult> callback;
+  int attemptCount;
+  long nextAttemptNanos;
+  String lastFailure = "no attempt was made by this leader";
+
+  /**
+   * Creates a call that has had no attempt.
+   *
+   * @param deadline epoch milliseconds by which every attempt must have ended
+   * @param isBacklog whether live calls go first
+   * @param callback receives the definite result, or an ambiguous one once the deadline has passed
+   */
+  public PendingCall(
+      CallOwner owner,
+      CallRequest request,
+      long deadline,
+      boolean isBacklog,
+      Consumer<AttemptResult> callback) {
+    this.owner = owner;
+    this.request = request;
+    this.deadline = deadline;
+    this.isBacklog = isBacklog;
+    this.callback = callback;
+  }
+}

@@ -1,0 +1,56 @@
+package dev.dockslip.engine.call;
+
+import dev.dockslip.api.ServicePolicy;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides when a service may get another attempt: a token bucket for the rate, and a concurrency
+ * limit that doubles as a circuit breaker. Each failure lowers the limit by one and each definite
+ * result raises it by one, so it stays at its maximum unless most attempts fail. At one, the
+ * circuit is open: single probes go out, spaced apart, until one succeeds.
+ */
+final class ServiceLimiter {
+  private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final double BURST_SECONDS = 0.02;
+
+  private final int maxConcurrency;
+  private final double tokensPerNano;
+  private final double maxTokens;
+  private int concurrencyLimit;
+  private double tokens;
+  private long refillNanos;
+  private long nextProbeNanos;
+
+  ServiceLimiter(ServicePolicy policy, int nodeCount, long nowNanos) {
+    double ratePerSecond = Math.min(policy.maxRatePerSecond(), 1e12) / nodeCount;
+    maxConcurrency = policy.maxConcurrency();
+    concurrencyLimit = maxConcurrency;
+    tokensPerNano = ratePerSecond / 1e9;
+    maxTokens = 1 + ratePerSecond * BURST_SECONDS;
+    tokens = maxTokens;
+    refillNanos = nowNanos;
+    nextProbeNanos = nowNanos;
+  }
+
+  boolean isAttemptAllowed(int inFlightCount, long nowNanos) {
+    tokens = Math.min(maxTokens, tokens + (nowNanos - refillNanos) * tokensPerNano);
+    refillNanos = nowNanos;
+    return tokens >= 1 && inFlightCount < concurrencyLimit && nowNanos - nextProbeNanos >= 0;
+  }
+
+  void onAttemptStarted() {
+    tokens--;
+  }
+
+  void onDefiniteResult() {
+    concurrencyLimit = Math.min(maxConcurrency, concurrencyLimit + 1);
+  }
+
+  void onAmbiguousResult(long nowNanos) {
+    if (concurrencyLimit > 1) {
+      concurrencyLimit--;
+    } else {
+      nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
+    }
+  }
+}

@@ -1,0 +1,182 @@
+package dev.dockslip.engine.call;
+
+import dev.dockslip.api.Application;
+import dev.dockslip.engine.invocation.CallRequest;
+import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.engine.spi.ServiceTransport;
+import dev.dockslip.protocol.Limits;
+import dev.dockslip.protocol.transport.EventLoop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/** Runs the attempts of one service's calls. The partitions bound how many calls it holds. */
+final class ServiceQueue {
+  private static final long INITIAL_BACKOFF_MILLIS = 50;
+  private static final long MAX_BACKOFF_MILLIS = 5_000;
+  private static final long MAX_RETRY_AFTER_MILLIS = 600_000;
+  private static final long RECHECK_DELAY_MILLIS = 20;
+  private static final long SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Compared by identity, so that the late result of an attempt that timed out is ignored. */
+  private static final class Attempt {
+    final PendingCall call;
+    final long startNanos;
+
+    Attempt(PendingCall call, long startNanos) {
+      this.call = call;
+      this.startNanos = startNanos;
+    }
+  }
+
+  private final Application.ServiceBinding service;
+  private final ServiceLimiter limiter;
+  private final EventLoop eventLoop;
+  private final ServiceTransport transport;
+  private final RandomGenerator random;
+  private final ArrayDeque<PendingCall> liveCalls = new ArrayDeque<>();
+  private final ArrayDeque<PendingCall> backlogCalls = new ArrayDeque<>();
+  private final PriorityQueue<PendingCall> delayedCalls =
+      new PriorityQueue<>(
+          (first, second) -> Long.signum(first.nextAttemptNanos - second.nextAttemptNanos));
+  private final LinkedHashSet<Attempt> attempts = new LinkedHashSet<>();
+  private long sweepNanos;
+
+  ServiceQueue(
+      Application.ServiceBinding service,
+      ServiceLimiter limiter,
+      EventLoop eventLoop,
+      ServiceTransport transport,
+      RandomGenerator random) {
+    this.service = service;
+    this.limiter = limiter;
+    this.eventLoop = eventLoop;
+    this.transport = transport;
+    this.random = random;
+    sweepNanos = eventLoop.getNanoTime();
+  }
+
+  void submitCall(PendingCall call) {
+    enqueueCall(call);
+    startAttempts();
+  }
+
+  void tick() {
+    long nowNanos = eventLoop.getNanoTime();
+    Duration timeout = service.policy().timeout();
+    while (!attempts.isEmpty() && nowNanos - attempts.getFirst().startNanos >= timeout.toNanos()) {
+      finishAttempt(
+          attempts.getFirst(), new AttemptResult.Ambiguous("no answer within " + timeout, 0));
+    }
+    while (!delayedCalls.isEmpty() && nowNanos - delayedCalls.element().nextAttemptNanos >= 0) {
+      enqueueCall(delayedCalls.remove());
+    }
+    if (nowNanos - sweepNanos >= SWEEP_INTERVAL_NANOS) {
+      sweepNanos = nowNanos;
+      for (Queue<PendingCall> calls : List.of(liveCalls, backlogCalls, delayedCalls)) {
+        calls.removeIf(call -> endIfObsolete(call, nowNanos));
+      }
+    }
+    startAttempts();
+  }
+
+  private void enqueueCall(PendingCall call) {
+    (call.isBacklog ? backlogCalls : liveCalls).add(call);
+  }
+
+  private void startAttempts() {
+    while (!liveCalls.isEmpty() || !backlogCalls.isEmpty()) {
+      long nowNanos = eventLoop.getNanoTime();
+      if (!limiter.isAttemptAllowed(attempts.size(), nowNanos)) {
+        return;
+      }
+      PendingCall call = (liveCalls.isEmpty() ? backlogCalls : liveCalls).remove();
+      if (endIfObsolete(call, nowNanos)) {
+        continue;
+      }
+      long latestEndTime =
+          call.owner.getClockBounds().getLatestMillis(nowNanos)
+              + service.policy().timeout().toMillis();
+      if (call.owner.hasLease() && latestEndTime < call.deadline) {
+        startAttempt(new Attempt(call, nowNanos));
+      } else {
+        delayCall(call, RECHECK_DELAY_MILLIS);
+      }
+    }
+  }
+
+  /** Returns true if the call's leadership has ended, or its deadline has certainly passed. */
+  private static boolean endIfObsolete(PendingCall call, long nowNanos) {
+    if (!call.owner.isLeading()) {
+      return true;
+    }
+    boolean isExpired = call.owner.getClockBounds().getEarliestMillis(nowNanos) >= call.deadline;
+    if (isExpired) {
+      call.callback.accept(new AttemptResult.Ambiguous(call.lastFailure, 0));
+    }
+    return isExpired;
+  }
+
+  private void startAttempt(Attempt attempt) {
+    CallRequest request = attempt.call.request;
+    attempt.call.attemptCount++;
+    attempts.add(attempt);
+    limiter.onAttemptStarted();
+    transport.send(
+        service,
+        request.callId(),
+        request.body(),
+        result ->
+            eventLoop.execute(
+                () -> {
+                  finishAttempt(attempt, rejectIfOversized(result));
+                  startAttempts();
+                }));
+  }
+
+  private static AttemptResult rejectIfOversized(AttemptResult result) {
+    return result instanceof AttemptResult.Definite definite
+            && definite.body().length > Limits.MAX_PAYLOAD_BYTES
+        ? new AttemptResult.Ambiguous(
+            "the response has "
+                + definite.body().length
+                + " bytes; the limit is "
+                + Limits.MAX_PAYLOAD_BYTES,
+            MAX_BACKOFF_MILLIS)
+        : result;
+  }
+
+  private void finishAttempt(Attempt attempt, AttemptResult result) {
+    if (!attempts.remove(attempt)) {
+      return;
+    }
+    PendingCall call = attempt.call;
+    switch (result) {
+      case AttemptResult.Definite definite -> {
+        limiter.onDefiniteResult();
+        call.callback.accept(definite);
+      }
+      case AttemptResult.Ambiguous(String reason, long retryAfterMillis) -> {
+        limiter.onAmbiguousResult(eventLoop.getNanoTime());
+        call.lastFailure = reason;
+        long backoffMillis =
+            Math.min(
+                MAX_BACKOFF_MILLIS, INITIAL_BACKOFF_MILLIS << Math.min(call.attemptCount - 1, 16));
+        delayCall(
+            call,
+            Math.clamp(retryAfterMillis, backoffMillis / 2, MAX_RETRY_AFTER_MILLIS)
+                + random.nextLong(backoffMillis / 2));
+      }
+    }
+  }
+
+  private void delayCall(PendingCall call, long delayMillis) {
+    call.nextAttemptNanos = eventLoop.getNanoTime() + TimeUnit.MILLISECONDS.toNanos(delayMillis);
+    delayedCalls.add(call);
+  }
+}

@@ -1,0 +1,84 @@
+package dev.dockslip.engine.invocation;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.api.CallResult;
+import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.protocol.Limits;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Answers the calls of one run from its invocation's journal, and suspends at the first new one.
+ */
+final class CallReplay {
+  private final List<JournaledCall> journal;
+  private final StableIds ids;
+  private final RunGuard guard;
+  private int callCount;
+  private long byteCount;
+
+  CallReplay(List<JournaledCall> journal, StableIds ids, RunGuard guard) {
+    this.journal = journal;
+    this.ids = ids;
+    this.guard = guard;
+  }
+
+  /** Returns whether the run has not yet reached the point at which the previous one suspended. */
+  boolean isReplaying() {
+    return callCount < journal.size();
+  }
+
+  /** Returns the journaled result of the run's next call, or aborts the run. */
+  CallResult replayCall(String name, String service, byte[] body) {
+    if (!isReplaying()) {
+      throw guard.abort(new RunResult.Suspended(createRequest(name, service, body)));
+    }
+    JournaledCall call = journal.get(callCount);
+    CallRequest request = call.request();
+    if (!request.name().equals(name) || !request.service().equals(service)) {
+      throw abortAsDivergent("it made call '" + name + "' to service '" + service + "' instead");
+    }
+    if (!Arrays.equals(request.body(), body)) {
+      throw abortAsDivergent(
+          "its request differs from byte " + Arrays.mismatch(request.body(), body) + " on");
+    }
+    AttemptResult.Definite result =
+        requireNonNull(call.result(), "a key does not run while its call is open");
+    callCount++;
+    byteCount += body.length + result.body().length;
+    return new CallResult(name, request.callId(), result.refusalStatus(), result.body());
+  }
+
+  /** Aborts the run if it returned without making every journaled call. */
+  void checkFullyReplayed() {
+    if (isReplaying()) {
+      throw abortAsDivergent("it returned before that call");
+    }
+  }
+
+  private CallRequest createRequest(String name, String service, byte[] body) {
+    if (callCount == Limits.MAX_CALL_COUNT) {
+      throw new IllegalArgumentException(
+          "call '"
+              + name
+              + "' exceeds the limit of "
+              + Limits.MAX_CALL_COUNT
+              + " calls per invocation");
+    }
+    Limits.checkSize(
+        "the invocation's call log", byteCount + body.length, Limits.MAX_CALL_LOG_BYTES);
+    int occurrence =
+        (int) journal.stream().filter(call -> call.request().name().equals(name)).count();
+    return new CallRequest(
+        ids.deriveId(StableIds.Purpose.CALL, name, occurrence).toString(), name, service, body);
+  }
+
+  private Error abortAsDivergent(String difference) {
+    CallRequest request = journal.get(callCount).request();
+    return guard.abortWithPause(
+        "the handler is nondeterministic or has changed: the journal has call '%s' to service '%s' with id %s, but %s"
+            .formatted(request.name(), request.service(), request.callId(), difference),
+        null);
+  }
+}

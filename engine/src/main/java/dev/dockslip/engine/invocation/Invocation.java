@@ -1,0 +1,74 @@
+package dev.dockslip.engine.invocation;
+
+import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Everything that a run of a handler depends on, apart from the key's state. Running it again on
+ * any node therefore yields the same time, random numbers, ids and call results.
+ *
+ * @param id assigned by the partition from 1; 0 for an inbox item that has not started
+ * @param time the lower bound of the time at its start, in epoch milliseconds
+ * @param clockUncertainty the milliseconds from {@code time} to the upper bound
+ * @param redriven whether it comes from the dead letters, so that its input is already consumed
+ */
+public record Invocation(
+    long id,
+    long time,
+    long clockUncertainty,
+    Trigger trigger,
+    List<JournaledCall> calls,
+    int failureCount,
+    boolean redriven) {
+  /** Returns an invocation that has not started. */
+  public static Invocation createUnstarted(Trigger trigger) {
+    return new Invocation(0, 0, 0, trigger, List.of(), 0, false);
+  }
+
+  public static Invocation readFrom(ByteReader reader) {
+    return new Invocation(
+        reader.readVarint(),
+        reader.readVarint(),
+        reader.readVarint(),
+        Trigger.readFrom(reader),
+        reader.readList(JournaledCall::readFrom),
+        reader.readVarintAsInt(),
+        reader.readBoolean());
+  }
+
+  public ByteWriter writeTo(ByteWriter writer) {
+    trigger.writeTo(writer.writeVarint(id).writeVarint(time).writeVarint(clockUncertainty));
+    return writer
+        .writeList(calls, JournaledCall::writeTo)
+        .writeVarint(failureCount)
+        .writeBoolean(redriven);
+  }
+
+  public Invocation withOpenCall(CallRequest request) {
+    List<JournaledCall> newCalls = new ArrayList<>(calls);
+    newCalls.add(new JournaledCall(request, null));
+    return new Invocation(id, time, clockUncertainty, trigger, newCalls, failureCount, redriven);
+  }
+
+  /** Returns this invocation with the result of its open call, which must be {@code callId}. */
+  public Invocation withCallResult(String callId, AttemptResult.Definite result) {
+    List<JournaledCall> newCalls = new ArrayList<>(calls);
+    JournaledCall openCall = newCalls.removeLast();
+    if (openCall.result() != null || !openCall.request().callId().equals(callId)) {
+      throw new IllegalStateException("invocation " + id + " does not wait for call " + callId);
+    }
+    newCalls.add(new JournaledCall(openCall.request(), result));
+    return new Invocation(id, time, clockUncertainty, trigger, newCalls, failureCount, redriven);
+  }
+
+  public Invocation withFailureCount(int newFailureCount) {
+    return new Invocation(id, time, clockUncertainty, trigger, calls, newFailureCount, redriven);
+  }
+
+  public Invocation toRedriven() {
+    return new Invocation(id, time, clockUncertainty, trigger, calls, 0, true);
+  }
+}

@@ -1,0 +1,253 @@
+package dev.dockslip.engine.invocation;
+
+import dev.dockslip.api.Application;
+import dev.dockslip.api.CallResult;
+import dev.dockslip.api.Codec;
+import dev.dockslip.api.Context;
+import dev.dockslip.api.FiredTimer;
+import dev.dockslip.api.KeyType;
+import dev.dockslip.api.KeyedHandler;
+import dev.dockslip.api.MapState;
+import dev.dockslip.api.Output;
+import dev.dockslip.api.Service;
+import dev.dockslip.api.StoredMap;
+import dev.dockslip.api.StoredValue;
+import dev.dockslip.api.TerminalException;
+import dev.dockslip.api.Timers;
+import dev.dockslip.api.ValueState;
+import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.protocol.Limits;
+import dev.dockslip.protocol.message.Response;
+import java.time.Instant;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** The {@link Context} of one run. It changes only its private {@link KeyData} and effects. */
+public final class InvocationContext implements Context {
+  /** An allowance for the ids and lengths that are stored with an emit, message or call. */
+  private static final int EFFECT_OVERHEAD_BYTES = 128;
+
+  private final InvocationEnvironment environment;
+  private final KeyId keyId;
+  private final Invocation invocation;
+  private final KeyData data;
+  private final StableIds ids;
+  private final CallReplay calls;
+  private final RunGuard guard = new RunGuard();
+  private final Effects effects = new Effects();
+  private long effectBytes;
+  private int newIdCount;
+  private @Nullable RandomGenerator random;
+
+  public InvocationContext(
+      InvocationEnvironment environment, KeyId keyId, Invocation invocation, KeyData data) {
+    this.environment = environment;
+    this.keyId = keyId;
+    this.invocation = invocation;
+    this.data = data;
+    ids = new StableIds(environment.clusterId(), keyId, invocation.id());
+    calls = new CallReplay(invocation.calls(), ids, guard);
+  }
+
+  /** Runs the handler once. Nothing that it throws escapes. */
+  public RunResult runHandler() {
+    RunResult result;
+    try {
+      Application.KeyTypeBinding<?> binding =
+          environment.application().keyTypes().get(keyId.getKeyType());
+      if (binding == null) {
+        throw guard.abortWithPause(
+            "the application has no key type '" + keyId.getKeyType() + "'", null);
+      }
+      dispatchTrigger(binding);
+      guard.checkActive();
+      calls.checkFullyReplayed();
+      checkEffectSize();
+      result = new RunResult.Succeeded(effects);
+    } catch (Throwable throwable) {
+      RunResult.Recovery recovery =
+          throwable instanceof TerminalException
+              ? RunResult.Recovery.DEAD_LETTER
+              : RunResult.Recovery.RETRY;
+      result = new RunResult.Failed(recovery, throwable.toString(), throwable);
+    }
+    return guard.finish(result);
+  }
+
+  private <E> void dispatchTrigger(Application.KeyTypeBinding<E> binding) {
+    KeyedHandler<E> handler = binding.handler();
+    switch (invocation.trigger()) {
+      case Trigger.Event event ->
+          handler.onEvent(this, decodeEvent(binding.keyType(), event.payload()));
+      case Trigger.Timer timer -> {
+        if (!invocation.redriven()) {
+          data.removeTimer(timer.name());
+        }
+        handler.onTimer(
+            this,
+            new FiredTimer(
+                timer.name(), Instant.ofEpochMilli(timer.dueTime()), timer.payload().clone()));
+      }
+      case Trigger.AsyncResult result ->
+          handler.onCallResult(
+              this,
+              new CallResult(
+                  result.name(),
+                  result.callId(),
+                  result.refusalStatus(),
+                  result.payload().clone()));
+    }
+  }
+
+  private static <E> E decodeEvent(KeyType<E> keyType, byte[] payload) {
+    try {
+      return keyType.eventCodec().decode(payload);
+    } catch (RuntimeException exception) {
+      throw new TerminalException("the event cannot be decoded: " + exception, exception);
+    }
+  }
+
+  @Override
+  public String key() {
+    return keyId.getKey();
+  }
+
+  @Override
+  public long invocationId() {
+    return invocation.id();
+  }
+
+  @Override
+  public <T> StoredValue<T> state(ValueState<T> state) {
+    return new StateViews.ValueView<>(state, data, guard);
+  }
+
+  @Override
+  public <V> StoredMap<V> state(MapState<V> state) {
+    return new StateViews.MapView<>(state, data, guard, this::checkEffectSize);
+  }
+
+  @Override
+  public Timers timers() {
+    return new StateViews.TimerView(invocation, data, guard, this::checkEffectSize);
+  }
+
+  @Override
+  public <T> void emit(Output<T> output, T value) {
+    checkDeclared("output", output.name(), environment.application().outputs());
+    effects.emits.add(
+        new Effects.OutputValue(
+            output.name(), countEffect("emit", "", output.codec().encode(value))));
+  }
+
+  @Override
+  public <T> void preview(Output<T> output, T value) {
+    checkDeclared("output", output.name(), environment.application().outputs());
+    if (!calls.isReplaying() && environment.previewSink().isWatched(output.name())) {
+      // Whether anyone watches must not change the invocation's outcome, so a bad preview is
+      // dropped.
+      try {
+        byte[] payload = Limits.checkPayload("preview", output.codec().encode(value));
+        environment
+            .previewSink()
+            .publishPreview(
+                new Response.Preview(output.name(), keyId.getKeyType(), keyId.getKey(), payload));
+      } catch (RuntimeException exception) {
+        LoggerFactory.getLogger(InvocationContext.class)
+            .debug("Dropped a preview of key {}", keyId, exception);
+      }
+    }
+  }
+
+  @Override
+  public <T> void reply(Codec<T> codec, T value) {
+    guard.checkActive();
+    effects.reply = Limits.checkPayload("reply", codec.encode(value));
+  }
+
+  @Override
+  public <Q, R> R call(String name, Service<Q, R> service, Q request) {
+    byte[] body = Limits.checkPayload("request", encodeRequest(name, service, request));
+    return calls.replayCall(name, service.name(), body).decodeResponse(service);
+  }
+
+  @Override
+  public <Q> String callAsync(String name, Service<Q, ?> service, Q request) {
+    byte[] body = countEffect("request", name, encodeRequest(name, service, request));
+    String callId =
+        ids.deriveId(StableIds.Purpose.ASYNC_CALL, name, effects.asyncCalls.size()).toString();
+    effects.asyncCalls.add(new CallRequest(callId, name, service.name(), body));
+    return callId;
+  }
+
+  @Override
+  public <E> void send(KeyType<E> keyType, String key, E event) {
+    checkDeclared("key type", keyType.name(), environment.application().keyTypes());
+    Limits.checkKey("key", key);
+    effects.messages.add(
+        new Effects.KeyMessage(
+            keyType.name(), key, countEffect("event", key, keyType.eventCodec().encode(event))));
+  }
+
+  @Override
+  public Instant now() {
+    return Instant.ofEpochMilli(invocation.time());
+  }
+
+  @Override
+  public RandomGenerator random() {
+    if (random == null) {
+      UUID seed = ids.deriveId(StableIds.Purpose.RANDOM_SEED, "", 0);
+      random = new SplittableRandom(seed.getMostSignificantBits() ^ seed.getLeastSignificantBits());
+    }
+    return random;
+  }
+
+  @Override
+  public UUID newId() {
+    return ids.deriveId(StableIds.Purpose.NEW_ID, "", newIdCount++);
+  }
+
+  @Override
+  public void deleteKey() {
+    guard.checkActive();
+    data.clear();
+    effects.isKeyDeleted = true;
+  }
+
+  private <Q> byte[] encodeRequest(String name, Service<Q, ?> service, Q request) {
+    checkDeclared("service", service.name(), environment.application().services());
+    Limits.checkKey("call name", name);
+    return service.requestCodec().encode(request);
+  }
+
+  private void checkDeclared(String kind, String name, Map<String, ?> declared) {
+    guard.checkActive();
+    if (!declared.containsKey(name)) {
+      throw new IllegalArgumentException(
+          "the application has no " + kind + " '" + name + "'; it has " + declared.keySet());
+    }
+  }
+
+  /** Counts a payload that is stored with this key and {@code label}, at most 3 bytes a char. */
+  private byte[] countEffect(String description, String label, byte[] payload) {
+    effectBytes +=
+        Limits.checkPayload(description, payload).length
+            + keyId.getRowKey().length
+            + 3L * label.length()
+            + EFFECT_OVERHEAD_BYTES;
+    checkEffectSize();
+    return payload;
+  }
+
+  private void checkEffectSize() {
+    Limits.checkSize(
+        "the sum of the invocation's effects",
+        effectBytes + data.getRows().getByteCount(),
+        Limits.MAX_EFFECT_BYTES);
+  }
+}

@@ -1,0 +1,313 @@
+package dev.dockslip.engine.invocation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.engine.journal.RowWriter;
+import dev.dockslip.engine.journal.Table;
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.Limits;
+import dev.dockslip.protocol.message.Response;
+import dev.dockslip.storage.state.RowReader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The values, maps and timers of one key. Small values and the first few timers are stored inline
+ * in the key's main row, so that a typical event costs one read and one write. Everything else has
+ * rows of its own, so that no invocation pays for data that it does not touch.
+ */
+public final class KeyData {
+  /** The due time of a key without timers. */
+  public static final long NO_DUE_TIME = Long.MAX_VALUE;
+
+  private static final int MAX_INLINE_VALUE_BYTES = 2048;
+  private static final int MAX_INLINE_TIMER_COUNT = 16;
+  private static final int MAX_INLINE_TIMER_PAYLOAD_BYTES = 64;
+
+  /** The kinds of {@link Table#KEY_DATA} rows. The ordinal is stored. */
+  private enum Kind {
+    LARGE_VALUE,
+    MAP_ENTRY,
+    TIMER_BY_NAME,
+    TIMER_BY_DUE_TIME
+  }
+
+  /** A value state. Null {@code bytes} mean that it has a row of its own. */
+  private record Value(String name, byte @Nullable [] bytes) {}
+
+  private final KeyId keyId;
+  private final RowTransaction rows;
+  private final List<Value> values;
+  private final List<Trigger.Timer> inlineTimers;
+
+  /** The earliest timer outside the main row, without its payload. */
+  private Trigger.@Nullable Timer firstOverflowTimer;
+
+  private boolean hasOwnRows;
+
+  /** Creates the data of a new key. */
+  public KeyData(KeyId keyId, RowReader base) {
+    this.keyId = keyId;
+    rows = new RowTransaction(base);
+    values = new ArrayList<>(2);
+    inlineTimers = new ArrayList<>(2);
+  }
+
+  /** Reads what {@link #writeTo} wrote. */
+  public KeyData(KeyId keyId, RowReader base, ByteReader reader) {
+    this.keyId = keyId;
+    rows = new RowTransaction(base);
+    hasOwnRows = reader.readBoolean();
+    firstOverflowTimer = reader.readBoolean() ? Trigger.Timer.readFields(reader) : null;
+    inlineTimers = reader.readList(Trigger.Timer::readFields);
+    values = reader.readList(source -> new Value(source.readString(), source.readNullableBytes()));
+  }
+
+  /** Writes the inline part. {@link #getRows} has the changes to the rest. */
+  public void writeTo(ByteWriter writer) {
+    writer.writeBoolean(hasOwnRows).writeBoolean(firstOverflowTimer != null);
+    if (firstOverflowTimer != null) {
+      firstOverflowTimer.writeFields(writer);
+    }
+    writer.writeList(inlineTimers, Trigger.Timer::writeFields);
+    writer.writeList(
+        values,
+        (value, target) -> target.writeString(value.name()).writeNullableBytes(value.bytes()));
+  }
+
+  public RowTransaction getRows() {
+    return rows;
+  }
+
+  public boolean isEmpty() {
+    return values.isEmpty() && inlineTimers.isEmpty() && !hasOwnRows;
+  }
+
+  void clear() {
+    if (hasOwnRows) {
+      rows.deletePrefix(Table.KEY_DATA.startKey(keyId).toByteArray());
+    }
+    values.clear();
+    inlineTimers.clear();
+    firstOverflowTimer = null;
+    hasOwnRows = false;
+  }
+
+  public List<String> getValueNames() {
+    return values.stream().map(Value::name).toList();
+  }
+
+  public byte @Nullable [] getValue(String name) {
+    int index = findValueIndex(name);
+    if (index < 0) {
+      return null;
+    }
+    byte[] bytes = values.get(index).bytes();
+    return bytes != null ? bytes : rows.get(createNamedKey(Kind.LARGE_VALUE, name));
+  }
+
+  void setValue(String name, byte[] bytes) {
+    removeValue(name);
+    if (values.size() == Limits.MAX_VALUE_STATE_COUNT) {
+      throw new IllegalArgumentException(
+          "state '"
+              + name
+              + "' exceeds the limit of "
+              + Limits.MAX_VALUE_STATE_COUNT
+              + " value states per key");
+    }
+    boolean isInline = bytes.length <= MAX_INLINE_VALUE_BYTES;
+    values.add(new Value(name, isInline ? bytes : null));
+    if (!isInline) {
+      putOwnRow(createNamedKey(Kind.LARGE_VALUE, name), bytes);
+    }
+  }
+
+  void removeValue(String name) {
+    int index = findValueIndex(name);
+    if (index >= 0 && values.remove(index).bytes() == null) {
+      rows.delete(createNamedKey(Kind.LARGE_VALUE, name));
+    }
+  }
+
+  byte @Nullable [] getMapEntry(String mapName, String entryKey) {
+    return hasOwnRows ? rows.get(createMapEntryKey(mapName, entryKey)) : null;
+  }
+
+  void putMapEntry(String mapName, String entryKey, byte[] value) {
+    putOwnRow(createMapEntryKey(mapName, entryKey), value);
+  }
+
+  void removeMapEntry(String mapName, String entryKey) {
+    if (hasOwnRows) {
+      rows.delete(createMapEntryKey(mapName, entryKey));
+    }
+  }
+
+  void clearMap(String mapName) {
+    if (hasOwnRows) {
+      rows.deletePrefix(createNamedKey(Kind.MAP_ENTRY, mapName));
+    }
+  }
+
+  /** Returns map entries in key order, within the limits of {@link RowTransaction#scan}. */
+  public List<Response.NamedValue> getMapEntries(
+      String mapName, String firstEntryKey, int maxCount, long maxBytes) {
+    byte[] prefix = createNamedKey(Kind.MAP_ENTRY, mapName);
+    return rows.scan(prefix, createMapEntryKey(mapName, firstEntryKey), maxCount, maxBytes).stream()
+        .map(
+            row ->
+                new Response.NamedValue(decodeSuffix(row.getKey(), prefix.length), row.getValue()))
+        .toList();
+  }
+
+  Trigger.@Nullable Timer getTimer(String name) {
+    int index = findInlineTimerIndex(name);
+    return index >= 0 ? inlineTimers.get(index) : getOverflowTimer(name);
+  }
+
+  void setTimer(Trigger.Timer timer) {
+    removeTimer(timer.name());
+    if (inlineTimers.size() < MAX_INLINE_TIMER_COUNT
+        && timer.payload().length <= MAX_INLINE_TIMER_PAYLOAD_BYTES) {
+      inlineTimers.add(timer);
+      return;
+    }
+    ByteWriter value = new ByteWriter();
+    timer.writeFields(value);
+    putOwnRow(createNamedKey(Kind.TIMER_BY_NAME, timer.name()), value.toByteArray());
+    byte[] dueTimeKey = createDueTimeKey(timer);
+    putOwnRow(dueTimeKey, RowWriter.EMPTY_VALUE);
+    if (firstOverflowTimer == null
+        || Arrays.compareUnsigned(dueTimeKey, createDueTimeKey(firstOverflowTimer)) < 0) {
+      firstOverflowTimer = new Trigger.Timer(timer.name(), timer.dueTime(), RowWriter.EMPTY_VALUE);
+    }
+  }
+
+  public void removeTimer(String name) {
+    int index = findInlineTimerIndex(name);
+    if (index >= 0) {
+      inlineTimers.remove(index);
+      return;
+    }
+    Trigger.Timer timer = getOverflowTimer(name);
+    if (timer != null) {
+      rows.delete(createNamedKey(Kind.TIMER_BY_NAME, name));
+      rows.delete(createDueTimeKey(timer));
+      if (requireNonNull(firstOverflowTimer).name().equals(name)) {
+        List<Trigger.Timer> next = scanOverflowTimers(1);
+        firstOverflowTimer = next.isEmpty() ? null : next.getFirst();
+      }
+    }
+  }
+
+  /** Returns the earliest due time, or {@link #NO_DUE_TIME}, without reading a row. */
+  public long getFirstDueTime() {
+    Trigger.Timer first = findFirstTimer();
+    return first == null ? NO_DUE_TIME : first.dueTime();
+  }
+
+  /** Returns the earliest timer, which must exist. */
+  public Trigger.Timer getFirstTimer() {
+    return requireNonNull(getTimer(requireNonNull(findFirstTimer()).name()));
+  }
+
+  /** Returns the earliest {@code maxCount} timers, some without their payload. */
+  public List<Trigger.Timer> listTimers(int maxCount) {
+    List<Trigger.Timer> timers = new ArrayList<>(inlineTimers);
+    timers.addAll(scanOverflowTimers(maxCount));
+    return timers.stream()
+        .sorted(Comparator.comparingLong(Trigger.Timer::dueTime))
+        .limit(maxCount)
+        .toList();
+  }
+
+  private Trigger.@Nullable Timer findFirstTimer() {
+    Trigger.Timer first = firstOverflowTimer;
+    for (Trigger.Timer timer : inlineTimers) {
+      if (first == null || timer.dueTime() < first.dueTime()) {
+        first = timer;
+      }
+    }
+    return first;
+  }
+
+  private Trigger.@Nullable Timer getOverflowTimer(String name) {
+    byte[] value =
+        firstOverflowTimer == null ? null : rows.get(createNamedKey(Kind.TIMER_BY_NAME, name));
+    return value == null ? null : Trigger.Timer.readFields(new ByteReader(value));
+  }
+
+  /** Starts at the first timer's key, and so skips the tombstones of those that have fired. */
+  private List<Trigger.Timer> scanOverflowTimers(int maxCount) {
+    if (firstOverflowTimer == null) {
+      return List.of();
+    }
+    byte[] prefix = startKey(Kind.TIMER_BY_DUE_TIME).toByteArray();
+    List<Trigger.Timer> timers = new ArrayList<>();
+    for (Map.Entry<byte[], byte[]> row :
+        rows.scan(prefix, createDueTimeKey(firstOverflowTimer), maxCount, Long.MAX_VALUE)) {
+      long dueTime = new ByteReader(row.getKey(), prefix.length, Long.BYTES).readLong();
+      timers.add(
+          new Trigger.Timer(
+              decodeSuffix(row.getKey(), prefix.length + Long.BYTES),
+              dueTime,
+              RowWriter.EMPTY_VALUE));
+    }
+    return timers;
+  }
+
+  private int findValueIndex(String name) {
+    int index = values.size() - 1;
+    while (index >= 0 && !values.get(index).name().equals(name)) {
+      index--;
+    }
+    return index;
+  }
+
+  private int findInlineTimerIndex(String name) {
+    int index = inlineTimers.size() - 1;
+    while (index >= 0 && !inlineTimers.get(index).name().equals(name)) {
+      index--;
+    }
+    return index;
+  }
+
+  private void putOwnRow(byte[] key, byte[] value) {
+    hasOwnRows = true;
+    rows.put(key, value);
+  }
+
+  private ByteWriter startKey(Kind kind) {
+    return Table.KEY_DATA.startKey(keyId).writeEnum(kind);
+  }
+
+  private byte[] createNamedKey(Kind kind, String name) {
+    return startKey(kind).writeString(name).toByteArray();
+  }
+
+  private byte[] createMapEntryKey(String mapName, String entryKey) {
+    return startKey(Kind.MAP_ENTRY)
+        .writeString(mapName)
+        .writeRaw(entryKey.getBytes(UTF_8))
+        .toByteArray();
+  }
+
+  private byte[] createDueTimeKey(Trigger.Timer timer) {
+    return startKey(Kind.TIMER_BY_DUE_TIME)
+        .writeLong(timer.dueTime())
+        .writeRaw(timer.name().getBytes(UTF_8))
+        .toByteArray();
+  }
+
+  private static String decodeSuffix(byte[] rowKey, int offset) {
+    return new String(rowKey, offset, rowKey.length - offset, UTF_8);
+  }
+}

@@ -1,0 +1,47 @@
+package dev.dockslip.engine.invocation;
+
+import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.UUID;
+
+/**
+ * Derives the ids and the random seed of an invocation from the cluster id, the key and the
+ * invocation id. They do not depend on the node, term, attempt, request or random numbers drawn.
+ */
+record StableIds(UUID clusterId, KeyId keyId, long invocationId) {
+  /** Separates the sequences, so that drawing from one never shifts another. */
+  enum Purpose {
+    CALL,
+    ASYNC_CALL,
+    NEW_ID,
+    RANDOM_SEED
+  }
+
+  /** Returns a version 8 UUID made of a SHA-256 hash. */
+  UUID deriveId(Purpose purpose, String name, int occurrence) {
+    ByteWriter input =
+        new ByteWriter(128)
+            .writeLong(clusterId.getMostSignificantBits())
+            .writeLong(clusterId.getLeastSignificantBits());
+    keyId
+        .writeTo(input)
+        .writeLong(invocationId)
+        .writeEnum(purpose)
+        .writeString(name)
+        .writeInt(occurrence);
+    ByteReader hash = new ByteReader(createDigest().digest(input.toByteArray()));
+    return new UUID(
+        (hash.readLong() & ~0xF000L) | 0x8000L, (hash.readLong() >>> 2) | Long.MIN_VALUE);
+  }
+
+  private static MessageDigest createDigest() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException exception) {
+      throw new IllegalStateException("every Java platform has SHA-256", exception);
+    }
+  }
+}

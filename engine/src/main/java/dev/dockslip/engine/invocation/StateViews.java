@@ -1,0 +1,157 @@
+package dev.dockslip.engine.invocation;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.api.Codec;
+import dev.dockslip.api.MapState;
+import dev.dockslip.api.StoredMap;
+import dev.dockslip.api.StoredValue;
+import dev.dockslip.api.Timers;
+import dev.dockslip.api.ValueState;
+import dev.dockslip.engine.journal.RowWriter;
+import dev.dockslip.protocol.Limits;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The typed views of {@link KeyData} that handlers get. */
+final class StateViews {
+  private StateViews() {}
+
+  record ValueView<T>(ValueState<T> state, KeyData data, RunGuard guard) implements StoredValue<T> {
+    @Override
+    public Optional<T> get() {
+      guard.checkActive();
+      byte[] bytes = data.getValue(state.name());
+      return bytes == null
+          ? Optional.empty()
+          : Optional.of(decodeState(state.name(), state.codec(), bytes, guard));
+    }
+
+    @Override
+    public void set(T value) {
+      guard.checkActive();
+      data.setValue(state.name(), Limits.checkPayload("state value", state.codec().encode(value)));
+    }
+
+    @Override
+    public void clear() {
+      guard.checkActive();
+      data.removeValue(state.name());
+    }
+  }
+
+  record MapView<V>(MapState<V> state, KeyData data, RunGuard guard, Runnable checkEffectSize)
+      implements StoredMap<V> {
+    @Override
+    public Optional<V> get(String entryKey) {
+      checkEntryKey(entryKey);
+      return Optional.ofNullable(data.getMapEntry(state.name(), entryKey)).map(this::decodeEntry);
+    }
+
+    @Override
+    public void put(String entryKey, V value) {
+      checkEntryKey(entryKey);
+      data.putMapEntry(
+          state.name(),
+          entryKey,
+          Limits.checkPayload("map entry", state.valueCodec().encode(value)));
+      checkEffectSize.run();
+    }
+
+    @Override
+    public void remove(String entryKey) {
+      checkEntryKey(entryKey);
+      data.removeMapEntry(state.name(), entryKey);
+      checkEffectSize.run();
+    }
+
+    @Override
+    public void clear() {
+      guard.checkActive();
+      data.clearMap(state.name());
+    }
+
+    @Override
+    public List<Map.Entry<String, V>> getEntries(String firstEntryKey, int limit) {
+      guard.checkActive();
+      if (limit < 0) {
+        throw new IllegalArgumentException("limit " + limit + " is negative");
+      }
+      return data.getMapEntries(state.name(), firstEntryKey, limit, Long.MAX_VALUE).stream()
+          .map(entry -> Map.entry(entry.name(), decodeEntry(entry.value())))
+          .toList();
+    }
+
+    private void checkEntryKey(String entryKey) {
+      guard.checkActive();
+      Limits.checkKey("map entry key", entryKey);
+    }
+
+    private V decodeEntry(byte[] bytes) {
+      return decodeState(state.name(), state.valueCodec(), bytes, guard);
+    }
+  }
+
+  record TimerView(Invocation invocation, KeyData data, RunGuard guard, Runnable checkEffectSize)
+      implements Timers {
+    private static final Instant MAX_DUE_TIME = Instant.parse("9999-12-31T00:00:00Z");
+
+    @Override
+    public void set(String name, Instant dueTime) {
+      setTimer(name, dueTime, RowWriter.EMPTY_VALUE);
+    }
+
+    @Override
+    public <T> void set(String name, Instant dueTime, Codec<T> codec, T payload) {
+      setTimer(name, dueTime, Limits.checkPayload("timer payload", codec.encode(payload)));
+    }
+
+    @Override
+    public void cancel(String name) {
+      guard.checkActive();
+      data.removeTimer(name);
+    }
+
+    @Override
+    public Optional<Instant> getDueTime(String name) {
+      guard.checkActive();
+      return Optional.ofNullable(data.getTimer(name))
+          .map(timer -> Instant.ofEpochMilli(timer.dueTime()));
+    }
+
+    @Override
+    public Instant computeDueTime(Duration delay) {
+      return Instant.ofEpochMilli(invocation.time() + invocation.clockUncertainty()).plus(delay);
+    }
+
+    private void setTimer(String name, Instant dueTime, byte[] payload) {
+      guard.checkActive();
+      Limits.checkKey("timer name", name);
+      if (dueTime.isBefore(Instant.EPOCH) || dueTime.isAfter(MAX_DUE_TIME)) {
+        throw new IllegalArgumentException(
+            "dueTime "
+                + dueTime
+                + " of timer '"
+                + name
+                + "' is not between "
+                + Instant.EPOCH
+                + " and "
+                + MAX_DUE_TIME);
+      }
+      long roundedUpMillis = dueTime.plusNanos(999_999).toEpochMilli();
+      data.setTimer(new Trigger.Timer(name, roundedUpMillis, payload));
+      checkEffectSize.run();
+    }
+  }
+
+  private static <T> T decodeState(String name, Codec<T> codec, byte[] bytes, RunGuard guard) {
+    try {
+      return requireNonNull(codec.decode(bytes), "the codec returned null");
+    } catch (RuntimeException exception) {
+      throw guard.abortWithPause("state '" + name + "' cannot be decoded: " + exception, exception);
+    }
+  }
+}

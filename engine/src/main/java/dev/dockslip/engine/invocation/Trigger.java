@@ -1,0 +1,90 @@
+package dev.dockslip.engine.invocation;
+
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.MalformedDataException;
+
+/** The input of an invocation. */
+public sealed interface Trigger {
+  /** Returns the encoded event, timer payload or call response. */
+  byte[] payload();
+
+  /** Returns a short description for operators. */
+  String describe();
+
+  void writeTo(ByteWriter writer);
+
+  static Trigger readFrom(ByteReader reader) {
+    int tag = reader.readByte();
+    return switch (tag) {
+      case Event.TAG -> new Event(reader.readString(), reader.readVarint(), reader.readBytes());
+      case Timer.TAG -> Timer.readFields(reader);
+      case AsyncResult.TAG ->
+          new AsyncResult(
+              reader.readString(),
+              reader.readString(),
+              reader.readVarintAsInt(),
+              reader.readBytes());
+      default -> throw new MalformedDataException("unknown trigger tag " + tag);
+    };
+  }
+
+  /** An event at {@code position} of a client's producer, or of another partition's outbox. */
+  record Event(String producerId, long position, byte[] payload) implements Trigger {
+    private static final int TAG = 0;
+
+    @Override
+    public String describe() {
+      return "event";
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeString(producerId).writeVarint(position).writeBytes(payload);
+    }
+  }
+
+  /** A named timer, ordered by due time and then by name. */
+  record Timer(String name, long dueTime, byte[] payload) implements Trigger {
+    private static final int TAG = 1;
+
+    static Timer readFields(ByteReader reader) {
+      return new Timer(reader.readString(), reader.readVarint(), reader.readBytes());
+    }
+
+    void writeFields(ByteWriter writer) {
+      writer.writeString(name).writeVarint(dueTime).writeBytes(payload);
+    }
+
+    @Override
+    public String describe() {
+      return "timer " + name;
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writeFields(writer.writeByte(TAG));
+    }
+  }
+
+  /** The result of an asynchronous call. */
+  record AsyncResult(String name, String callId, int refusalStatus, byte[] payload)
+      implements Trigger {
+    private static final int TAG = 2;
+
+    @Override
+    public String describe() {
+      return "result of call " + name;
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer
+          .writeByte(TAG)
+          .writeString(name)
+          .writeString(callId)
+          .writeVarint(refusalStatus)
+          .writeBytes(payload);
+    }
+  }
+}

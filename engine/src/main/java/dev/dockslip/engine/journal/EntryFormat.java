@@ -1,0 +1,93 @@
+package dev.dockslip.engine.journal;
+
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.MalformedDataException;
+import dev.dockslip.storage.state.RowCache;
+import java.util.Arrays;
+import net.jpountz.lz4.LZ4Compressor;
+import net.jpountz.lz4.LZ4Factory;
+import net.jpountz.lz4.LZ4SafeDecompressor;
+
+/**
+ * The command of a log entry: a batch of invocation records and row changes, which commit together.
+ *
+ * <pre>
+ * command   = version:byte  length:varint  lz4(operation*)
+ * operation = PUT key value | DELETE key | DELETE_PREFIX prefix
+ *           | BEGIN_RECORD description | END_RECORD
+ * </pre>
+ *
+ * <p>A record describes one invocation and encloses its row changes. Followers apply the changes
+ * without reading anything, so they need no application code and none of the leader's logic.
+ */
+public final class EntryFormat {
+  static final int PUT = 0;
+  static final int DELETE = 1;
+  static final int DELETE_PREFIX = 2;
+  static final int BEGIN_RECORD = 3;
+  static final int END_RECORD = 4;
+
+  private static final int VERSION = 1;
+  private static final int MAX_HEADER_BYTES = 6;
+  private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
+  private static final LZ4SafeDecompressor DECOMPRESSOR =
+      LZ4Factory.fastestInstance().safeDecompressor();
+
+  /** Reused between entries, so that each one allocates only its command. */
+  private byte[] buffer = new byte[0];
+
+  /** Returns the command that holds {@code operations}. */
+  byte[] encode(ByteWriter operations) {
+    int length = operations.getSize();
+    ByteWriter header = new ByteWriter().writeByte(VERSION).writeVarint(length);
+    ensureCapacity(MAX_HEADER_BYTES + COMPRESSOR.maxCompressedLength(length));
+    System.arraycopy(header.getBuffer(), 0, buffer, 0, header.getSize());
+    int compressedLength =
+        COMPRESSOR.compress(operations.getBuffer(), 0, length, buffer, header.getSize());
+    return Arrays.copyOf(buffer, header.getSize() + compressedLength);
+  }
+
+  /** Applies the row changes of {@code command} to {@code rows}. */
+  public void apply(byte[] command, RowCache rows) {
+    ByteReader reader = decompress(command);
+    while (reader.hasRemaining()) {
+      int operation = reader.readByte();
+      switch (operation) {
+        case PUT -> {
+          int keyLength = reader.readVarintAsInt();
+          int keyOffset = reader.skip(keyLength);
+          int valueLength = reader.readVarintAsInt();
+          rows.put(buffer, keyOffset, keyLength, reader.skip(valueLength), valueLength);
+        }
+        case DELETE -> rows.delete(reader.readBytes());
+        case DELETE_PREFIX -> rows.deletePrefix(reader.readBytes());
+        case BEGIN_RECORD -> reader.skip(reader.readVarintAsInt());
+        case END_RECORD -> {}
+        default -> throw new MalformedDataException("unknown log entry operation " + operation);
+      }
+    }
+  }
+
+  private ByteReader decompress(byte[] command) {
+    ByteReader header = new ByteReader(command);
+    int version = header.readByte();
+    if (version != VERSION) {
+      throw new MalformedDataException(
+          "log entry has format version " + version + "; this release reads " + VERSION);
+    }
+    int length = header.readVarintAsInt();
+    ensureCapacity(length);
+    int offset = header.getOffset();
+    return new ByteReader(
+        buffer,
+        0,
+        DECOMPRESSOR.decompress(command, offset, command.length - offset, buffer, 0, length));
+  }
+
+  private void ensureCapacity(int capacity) {
+    if (buffer.length < capacity) {
+      buffer = new byte[capacity + capacity / 4];
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package dev.dockslip.engine.journal;
+
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.storage.state.RowCache;
+import dev.dockslip.storage.state.RowReader;
+import dev.dockslip.storage.state.RowVisitor;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's view of its partition. Each write changes the rows at once, speculatively, and joins
+ * the open log entry. Whatever must not happen before those writes are on a majority of disks is
+ * passed to {@link #afterCommit}; that is the only way in which effects leave a leader.
+ */
+public final class Journal implements RowReader, RowWriter {
+  private static final int MAX_UNCOMMITTED_BYTES = 8 << 20;
+  private static final int MAX_UNCOMMITTED_ENTRY_COUNT = 64;
+
+  private record UncommittedEntry(int byteCount, List<Runnable> effects) {}
+
+  private final RowCache rows;
+  private final PartitionHeader header;
+  private final EntryFormat format = new EntryFormat();
+  private final ByteWriter operations = new ByteWriter(1024);
+  private final ArrayDeque<UncommittedEntry> uncommittedEntries = new ArrayDeque<>();
+  private List<Runnable> effects = new ArrayList<>();
+  private long uncommittedBytes;
+  private long committedIndex;
+
+  /** Continues after the entry at {@code appliedIndex}, which {@code rows} reflect. */
+  public Journal(RowCache rows, long appliedIndex) {
+    this.rows = rows;
+    header = PartitionHeader.load(rows);
+    committedIndex = appliedIndex;
+  }
+
+  public PartitionHeader getHeader() {
+    return header;
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    return rows.get(key);
+  }
+
+  /** Returns the value of a row that an invariant requires. */
+  public byte[] getExisting(byte[] key) {
+    byte[] value = rows.get(key);
+    if (value == null) {
+      throw new IllegalStateException("row " + HexFormat.of().formatHex(key) + " is missing");
+    }
+    return value;
+  }
+
+  @Override
+  public void scan(byte[] prefix, byte[] startKey, RowVisitor visitor) {
+    rows.scan(prefix, startKey, visitor);
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value) {
+    operations.writeByte(EntryFormat.PUT).writeBytes(key).writeBytes(value);
+    rows.put(key, value);
+  }
+
+  /** Sets a row to the contents of {@code value}, which may be reused afterwards. */
+  public void put(byte[] key, ByteWriter value) {
+    int keyOffset = operations.writeByte(EntryFormat.PUT).writeVarint(key.length).getSize();
+    int valueOffset = operations.writeRaw(key).writeVarint(value.getSize()).getSize();
+    operations.writeRaw(value.getBuffer(), 0, value.getSize());
+    rows.put(operations.getBuffer(), keyOffset, key.length, valueOffset, value.getSize());
+  }
+
+  @Override
+  public void delete(byte[] key) {
+    operations.writeByte(EntryFormat.DELETE).writeBytes(key);
+    rows.delete(key);
+  }
+
+  @Override
+  public void deletePrefix(byte[] prefix) {
+    operations.writeByte(EntryFormat.DELETE_PREFIX).writeBytes(prefix);
+    rows.deletePrefix(prefix);
+  }
+
+  /** Adds a new row that counts toward the backlog quota. */
+  public void putBacklog(byte[] key, ByteWriter value) {
+    header.backlogBytes += key.length + value.getSize();
+    put(key, value);
+  }
+
+  /** Deletes a row that {@link #putBacklog} added, and returns its value. */
+  public byte[] removeBacklog(byte[] key) {
+    byte[] value = getExisting(key);
+    header.backlogBytes -= key.length + value.length;
+    delete(key);
+    return value;
+  }
+
+  /** Starts an invocation's record. It encloses the writes up to {@link #endRecord}. */
+  public void beginRecord(ByteWriter description) {
+    operations
+        .writeByte(EntryFormat.BEGIN_RECORD)
+        .writeVarint(description.getSize())
+        .writeRaw(description.getBuffer(), 0, description.getSize());
+  }
+
+  public void endRecord() {
+    operations.writeByte(EntryFormat.END_RECORD);
+  }
+
+  /**
+   * Runs {@code effect} once the open entry has committed, and never if leadership is lost first.
+   * The commit also proves that this replica led after this call, which makes reads linearizable.
+   */
+  public void afterCommit(Runnable effect) {
+    effects.add(effect);
+  }
+
+  /** Returns the log index of the open entry, or a lower one if a membership entry precedes it. */
+  public long estimateOpenIndex() {
+    return committedIndex + uncommittedEntries.size() + 1;
+  }
+
+  public int getOpenBytes() {
+    return operations.getSize();
+  }
+
+  public boolean hasOpenEntry() {
+    return operations.getSize() > 0 || !effects.isEmpty();
+  }
+
+  /** Returns whether so much is uncommitted that no new invocation should start. */
+  public boolean isCongested() {
+    return uncommittedBytes >= MAX_UNCOMMITTED_BYTES
+        || uncommittedEntries.size() >= MAX_UNCOMMITTED_ENTRY_COUNT;
+  }
+
+  /** Closes the open entry and returns its command, to be proposed. */
+  public byte[] sealEntry() {
+    header.save(this);
+    byte[] command = format.encode(operations);
+    operations.clear();
+    uncommittedEntries.add(new UncommittedEntry(command.length, effects));
+    uncommittedBytes += command.length;
+    effects = new ArrayList<>();
+    return command;
+  }
+
+  /** Releases the effects of the oldest sealed entry, which has committed at {@code index}. */
+  public void onEntryCommitted(long index) {
+    UncommittedEntry entry = uncommittedEntries.remove();
+    uncommittedBytes -= entry.byteCount();
+    committedIndex = index;
+    entry.effects().forEach(Runnable::run);
+  }
+}

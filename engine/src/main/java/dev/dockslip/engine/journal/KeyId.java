@@ -1,0 +1,61 @@
+package dev.dockslip.engine.journal;
+
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.storage.state.RowCache;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** A key and its type. Its encoding is prefix-free, so it can start the keys of further rows. */
+public final class KeyId {
+  private final String keyType;
+  private final String key;
+  private final byte[] rowKey;
+
+  public KeyId(String keyType, String key) {
+    this.keyType = keyType;
+    this.key = key;
+    rowKey =
+        new ByteWriter(keyType.length() + key.length() + 16)
+            .writeByte(RowCache.POINT_ROW_TAG)
+            .writeString(keyType)
+            .writeString(key)
+            .toByteArray();
+  }
+
+  public static KeyId readFrom(ByteReader reader) {
+    return new KeyId(reader.readString(), reader.readString());
+  }
+
+  public ByteWriter writeTo(ByteWriter writer) {
+    return writer.writeRaw(rowKey, 1, rowKey.length - 1);
+  }
+
+  public String getKeyType() {
+    return keyType;
+  }
+
+  public String getKey() {
+    return key;
+  }
+
+  /** Returns the key of this key's main row, the only one that a typical event reads or writes. */
+  public byte[] getRowKey() {
+    return rowKey;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof KeyId that && Arrays.equals(rowKey, that.rowKey);
+  }
+
+  @Override
+  public int hashCode() {
+    return key.hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return keyType + "/" + key;
+  }
+}

@@ -1,0 +1,60 @@
+package dev.dockslip.engine.journal;
+
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.MalformedDataException;
+import dev.dockslip.storage.state.RowCache;
+import dev.dockslip.storage.state.RowReader;
+
+/** The counters of a partition. Every log entry stores them. */
+public final class PartitionHeader {
+  /** The version of all row formats. */
+  private static final int FORMAT_VERSION = 1;
+
+  /** No {@link KeyId} has an empty key type, so this collides with no main row. */
+  private static final byte[] ROW_KEY = {RowCache.POINT_ROW_TAG, 0};
+
+  /** Epoch milliseconds; never decreases. */
+  public long time;
+
+  public long lastInvocationId;
+  public long lastCallSequence;
+
+  /** The bytes that count toward the backlog quota. */
+  public long backlogBytes;
+
+  /** No timer hint is earlier than this, so a scan skips the tombstones of fired hints. */
+  public long firstHintTime;
+
+  static PartitionHeader load(RowReader rows) {
+    PartitionHeader header = new PartitionHeader();
+    byte[] value = rows.get(ROW_KEY);
+    if (value != null) {
+      ByteReader reader = new ByteReader(value);
+      int version = reader.readByte();
+      if (version != FORMAT_VERSION) {
+        throw new MalformedDataException(
+            "rows have format version " + version + "; this release reads " + FORMAT_VERSION);
+      }
+      header.time = reader.readVarint();
+      header.lastInvocationId = reader.readVarint();
+      header.lastCallSequence = reader.readVarint();
+      header.backlogBytes = reader.readVarint();
+      header.firstHintTime = reader.readVarint();
+    }
+    return header;
+  }
+
+  void save(RowWriter rows) {
+    rows.put(
+        ROW_KEY,
+        new ByteWriter()
+            .writeByte(FORMAT_VERSION)
+            .writeVarint(time)
+            .writeVarint(lastInvocationId)
+            .writeVarint(lastCallSequence)
+            .writeVarint(backlogBytes)
+            .writeVarint(firstHintTime)
+            .toByteArray());
+  }
+}

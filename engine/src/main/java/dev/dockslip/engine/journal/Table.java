@@ -1,0 +1,63 @@
+package dev.dockslip.engine.journal;
+
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+
+/**
+ * The kinds of ordered rows, each with the fields of its keys. A key starts with the table's tag.
+ * Tag 0 belongs to the point rows: each key's main row, and the {@link PartitionHeader}.
+ */
+public enum Table {
+  /** Key, kind, name: large values, map entries and the timers that overflow the main row. */
+  KEY_DATA(1),
+  /** Key, sequence: an input that waits for its key. */
+  INBOX(2),
+  /** Key: the invocation that has started and must be the key's next to commit. */
+  OPEN_INVOCATION(3),
+  /** Key: an index of the keys that have an open invocation or inbox item to run. */
+  RUNNABLE_KEY(4),
+  /** Key: an index of the paused keys. */
+  PAUSED_KEY(5),
+  /** Time, key: none of the key's timers needs attention before this time. */
+  TIMER_HINT(6),
+  /** Producer: its epoch and positions. */
+  PRODUCER(7),
+  /** Producer, position: the outcome of an input, unless it was processed without a reply. */
+  INPUT_RESULT(8),
+  /** Stream: the sequence numbers and subscriptions of an output or outbox. */
+  STREAM(9),
+  /** Stream, first sequence: consecutive emits of one log entry. */
+  STREAM_BLOCK(10),
+  /** Service, priority, sequence: a committed request that has no result yet. */
+  CALL(11),
+  /** Key, call id: a request that is past its deadline and waits for an operator. */
+  EXPIRED_CALL(12),
+  /** Key, invocation id: a failed invocation that can be redriven. */
+  DEAD_LETTER(13);
+
+  private final int tag;
+
+  Table(int tag) {
+    this.tag = tag;
+  }
+
+  /** Starts a row key. */
+  public ByteWriter startKey() {
+    return new ByteWriter().writeByte(tag);
+  }
+
+  /** Starts a row key whose first field is {@code keyId}. */
+  public ByteWriter startKey(KeyId keyId) {
+    return keyId.writeTo(startKey());
+  }
+
+  /** Returns the prefix of all rows of this table. */
+  public byte[] getPrefix() {
+    return new byte[] {(byte) tag};
+  }
+
+  /** Returns a reader at the first field of {@code rowKey}. */
+  public static ByteReader readFields(byte[] rowKey) {
+    return new ByteReader(rowKey, 1, rowKey.length - 1);
+  }
+}

@@ -1,0 +1,137 @@
+package dev.dockslip.engine.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.api.ServicePolicy;
+import dev.dockslip.engine.call.PendingCall;
+import dev.dockslip.engine.invocation.CallRequest;
+import dev.dockslip.engine.journal.Journal;
+import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.engine.journal.Table;
+import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The partition's open calls, in one stored queue per service and priority. A call reaches the
+ * node's scheduler only after its row has committed, and only a window of each queue is in memory.
+ */
+final class CallQueues {
+  private static final int MAX_WINDOW_COUNT = 2048;
+  private static final int MAX_WINDOW_BYTES = 8 << 20;
+
+  private record QueueId(String service, boolean isBacklog) {}
+
+  private final LeaderContext context;
+  private final Journal journal;
+  private final CallResults results;
+  private final Map<QueueId, CallQueue> queues = new HashMap<>();
+  private long committedSequence;
+
+  /** Resumes the calls that earlier leaders left open. */
+  CallQueues(LeaderContext context, CallResults results) {
+    this.context = context;
+    this.journal = context.journal();
+    this.results = results;
+    committedSequence = journal.getHeader().lastCallSequence;
+    for (String service : context.application().services().keySet()) {
+      for (QueueId id : List.of(new QueueId(service, false), new QueueId(service, true))) {
+        CallQueue queue = new CallQueue(id);
+        queues.put(id, queue);
+        queue.fillWindow();
+      }
+    }
+  }
+
+  void add(KeyId keyId, CallRequest request, boolean isAsync, boolean isBacklog) {
+    ServicePolicy policy =
+        requireNonNull(context.application().services().get(request.service())).policy();
+    long deadline = context.clock().getTime() + policy.idempotencyWindow().toMillis() / 10 * 9;
+    StoredCall call = new StoredCall(keyId, request, isAsync, deadline);
+    CallQueue queue = requireNonNull(queues.get(new QueueId(request.service(), isBacklog)));
+    long sequence = ++journal.getHeader().lastCallSequence;
+    journal.putBacklog(queue.createKey(sequence), call.writeTo(new ByteWriter(256)));
+    journal.afterCommit(
+        () -> {
+          committedSequence = sequence;
+          queue.offerCall(sequence, call);
+        });
+  }
+
+  private final class CallQueue {
+    private final boolean isBacklog;
+    private final byte[] prefix;
+    private long submittedSequence;
+    private int windowCount;
+    private long windowBytes;
+
+    /** Whether committed calls wait beyond the window. */
+    private boolean hasSpilledCalls;
+
+    CallQueue(QueueId id) {
+      isBacklog = id.isBacklog();
+      prefix =
+          Table.CALL.startKey().writeString(id.service()).writeBoolean(isBacklog).toByteArray();
+    }
+
+    byte[] createKey(long sequence) {
+      return new ByteWriter().writeRaw(prefix).writeLong(sequence).toByteArray();
+    }
+
+    void offerCall(long sequence, StoredCall call) {
+      hasSpilledCalls |= isWindowFull();
+      if (!hasSpilledCalls) {
+        submitCall(sequence, call);
+      }
+    }
+
+    void fillWindow() {
+      hasSpilledCalls = false;
+      journal.scan(
+          prefix,
+          createKey(submittedSequence + 1),
+          (key, value) -> {
+            long sequence = new ByteReader(key, prefix.length, Long.BYTES).readLong();
+            if (sequence > committedSequence) {
+              return false;
+            }
+            offerCall(sequence, StoredCall.readFrom(new ByteReader(value)));
+            return !hasSpilledCalls;
+          });
+    }
+
+    private boolean isWindowFull() {
+      return windowCount >= MAX_WINDOW_COUNT || windowBytes >= MAX_WINDOW_BYTES;
+    }
+
+    private void submitCall(long sequence, StoredCall call) {
+      submittedSequence = sequence;
+      windowCount++;
+      windowBytes += call.request().body().length;
+      LeaderHost host = context.host();
+      host.submitCall(
+          new PendingCall(
+              host,
+              call.request(),
+              call.deadline(),
+              isBacklog,
+              result -> host.post(() -> finishCall(sequence, call, result))));
+    }
+
+    private void finishCall(long sequence, StoredCall call, AttemptResult result) {
+      journal.removeBacklog(createKey(sequence));
+      results.recordResult(call, result);
+      windowCount--;
+      windowBytes -= call.request().body().length;
+      // Refilling in steps of a sixteenth shares the cost of one scan among many calls.
+      if (hasSpilledCalls
+          && !isWindowFull()
+          && windowCount <= MAX_WINDOW_COUNT - MAX_WINDOW_COUNT / 16) {
+        fillWindow();
+      }
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package dev.dockslip.engine.leader;
+
+import dev.dockslip.api.DeadLetter;
+import dev.dockslip.api.Output;
+import dev.dockslip.engine.invocation.Invocation;
+import dev.dockslip.engine.invocation.Trigger;
+import dev.dockslip.engine.journal.Journal;
+import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.engine.journal.Table;
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.message.Emit;
+import dev.dockslip.protocol.message.ErrorCode;
+import dev.dockslip.protocol.message.Response;
+import java.util.List;
+
+/** Failed invocations, kept whole so that a redrive reuses their ids and call results. */
+final class DeadLetters {
+  private final Journal journal;
+  private final Streams streams;
+
+  DeadLetters(Journal journal, Streams streams) {
+    this.journal = journal;
+    this.streams = streams;
+  }
+
+  void add(KeyId keyId, Invocation invocation, String error) {
+    journal.putBacklog(
+        createKey(keyId, invocation.id()), invocation.writeTo(new ByteWriter().writeString(error)));
+    Trigger trigger = invocation.trigger();
+    List<String> callIds =
+        invocation.calls().stream().map(call -> call.request().callId()).toList();
+    DeadLetter letter =
+        new DeadLetter(
+            keyId.getKeyType(),
+            keyId.getKey(),
+            invocation.id(),
+            trigger.describe(),
+            trigger.payload(),
+            error,
+            callIds);
+    streams
+        .getOutput(Output.DEAD_LETTERS.name())
+        .append(
+            new Emit(
+                keyId.getKeyType(),
+                keyId.getKey(),
+                invocation.id(),
+                Output.DEAD_LETTERS.codec().encode(letter)));
+  }
+
+  Invocation remove(KeyId keyId, long invocationId) {
+    byte[] key = createKey(keyId, invocationId);
+    if (journal.get(key) == null) {
+      throw new RequestException(
+          ErrorCode.CONFLICT,
+          "key " + keyId + " has no dead letter with invocation id " + invocationId);
+    }
+    ByteReader reader = new ByteReader(journal.removeBacklog(key));
+    reader.skip(reader.readVarintAsInt());
+    return Invocation.readFrom(reader);
+  }
+
+  /** Summarizes a {@link Table#DEAD_LETTER} row. */
+  static Response.FailedInvocation describeRow(byte[] key, byte[] value) {
+    ByteReader fields = Table.readFields(key);
+    KeyId keyId = KeyId.readFrom(fields);
+    return new Response.FailedInvocation(
+        keyId.getKeyType(), keyId.getKey(), fields.readLong(), new ByteReader(value).readString());
+  }
+
+  private static byte[] createKey(KeyId keyId, long invocationId) {
+    return Table.DEAD_LETTER.startKey(keyId).writeLong(invocationId).toByteArray();
+  }
+}

@@ -1,0 +1,223 @@
+package dev.dockslip.engine.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.engine.journal.Journal;
+import dev.dockslip.engine.journal.Table;
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.message.Emit;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * The emits of one output, or the messages to one partition, numbered from 1 without gaps. They are
+ * stored as rows, a block per log entry, until every subscriber has acknowledged them. Most blocks
+ * are deleted before a checkpoint; the rest go to disk and into snapshots like any other row, so a
+ * lagging subscriber never pins the log.
+ */
+final class EmitStream {
+  /** Bounds the search for the block that holds a sequence. */
+  private static final int MAX_BLOCK_EMIT_COUNT = 1024;
+
+  private static final int MAX_BLOCK_BYTES = 256 << 10;
+  private static final int MAX_TRIMMED_BLOCKS_PER_ENTRY = 256;
+
+  /** A subscriber's cursor, and the epoch of the consumer that may move it. */
+  record Cursor(long epoch, long sequence) {}
+
+  private final String name;
+  private final Journal journal;
+  private final Consumer<EmitStream> changeListener;
+  private final ByteWriter openBlock = new ByteWriter();
+  private final Map<String, Cursor> cursors = new TreeMap<>();
+  private Runnable commitListener = () -> {};
+  private int openEmitCount;
+  private long lastSequence;
+  private long committedSequence;
+  private long lastEpoch;
+
+  /** The emits up to here are deleted. Always the end of a block. */
+  private long trimmedSequence;
+
+  /** Loads a stream. {@code changeListener} must have it flushed with the open log entry. */
+  EmitStream(
+      String name,
+      List<String> declaredSubscribers,
+      Journal journal,
+      Consumer<EmitStream> changeListener) {
+    this.name = name;
+    this.journal = journal;
+    this.changeListener = changeListener;
+    byte[] value = journal.get(createStreamKey());
+    if (value != null) {
+      ByteReader reader = new ByteReader(value);
+      lastSequence = reader.readVarint();
+      trimmedSequence = reader.readVarint();
+      lastEpoch = reader.readVarint();
+      while (reader.hasRemaining()) {
+        cursors.put(reader.readString(), new Cursor(reader.readVarint(), reader.readVarint()));
+      }
+    }
+    committedSequence = lastSequence;
+    declaredSubscribers.forEach(
+        subscriber -> cursors.putIfAbsent(subscriber, new Cursor(0, trimmedSequence)));
+  }
+
+  /** Sets what runs when more emits have committed. */
+  void setCommitListener(Runnable listener) {
+    commitListener = listener;
+  }
+
+  long getCommittedSequence() {
+    return committedSequence;
+  }
+
+  long getTrimmedSequence() {
+    return trimmedSequence;
+  }
+
+  Map<String, Cursor> getCursors() {
+    return Collections.unmodifiableMap(cursors);
+  }
+
+  void append(Emit emit) {
+    if (openEmitCount == 0) {
+      changeListener.accept(this);
+    }
+    emit.writeTo(openBlock);
+    lastSequence++;
+    if (++openEmitCount == MAX_BLOCK_EMIT_COUNT || openBlock.getSize() >= MAX_BLOCK_BYTES) {
+      closeBlock();
+    }
+  }
+
+  /** Gives {@code subscriber} a new epoch. A new subscriber starts with the oldest kept emit. */
+  Cursor claimCursor(String subscriber) {
+    Cursor previous = cursors.get(subscriber);
+    Cursor cursor =
+        new Cursor(++lastEpoch, previous == null ? trimmedSequence : previous.sequence());
+    cursors.put(subscriber, cursor);
+    changeListener.accept(this);
+    return cursor;
+  }
+
+  void advanceCursor(String subscriber, long sequence) {
+    Cursor cursor = requireNonNull(cursors.get(subscriber));
+    if (sequence > cursor.sequence()) {
+      cursors.put(subscriber, new Cursor(cursor.epoch(), sequence));
+      changeListener.accept(this);
+    }
+  }
+
+  void removeCursor(String subscriber) {
+    cursors.remove(subscriber);
+    changeListener.accept(this);
+  }
+
+  /**
+   * Returns about {@code maxBytes} of committed emits after {@code afterSequence}, which is kept.
+   */
+  byte[] readEmits(long afterSequence, int maxBytes) {
+    ByteWriter emits = new ByteWriter(0);
+    long sequence = afterSequence;
+    while (sequence < committedSequence && emits.getSize() < maxBytes) {
+      long blockStart = sequence + 1;
+      byte[] block = journal.get(createBlockKey(blockStart));
+      if (block == null) {
+        blockStart = findBlockStart(blockStart);
+        block = journal.getExisting(createBlockKey(blockStart));
+      }
+      ByteReader reader = new ByteReader(block, 0, block.length - Integer.BYTES);
+      for (long skipped = blockStart; skipped <= sequence; skipped++) {
+        Emit.readFrom(reader);
+      }
+      emits.writeRaw(block, reader.getOffset(), block.length - Integer.BYTES - reader.getOffset());
+      sequence = blockStart + getEmitCount(block) - 1;
+    }
+    return emits.toByteArray();
+  }
+
+  /** Writes the open block and the cursors, and deletes acknowledged blocks. */
+  void flush() {
+    if (openEmitCount > 0) {
+      closeBlock();
+    }
+    if (trimBlocks()) {
+      journal.afterCommit(() -> changeListener.accept(this));
+    }
+    ByteWriter value =
+        new ByteWriter()
+            .writeVarint(lastSequence)
+            .writeVarint(trimmedSequence)
+            .writeVarint(lastEpoch);
+    cursors.forEach(
+        (subscriber, cursor) ->
+            value
+                .writeString(subscriber)
+                .writeVarint(cursor.epoch())
+                .writeVarint(cursor.sequence()));
+    journal.put(createStreamKey(), value);
+    long flushedSequence = lastSequence;
+    journal.afterCommit(
+        () -> {
+          committedSequence = flushedSequence;
+          commitListener.run();
+        });
+  }
+
+  /** A block's row is its emits followed by their count, keyed by its first sequence. */
+  private void closeBlock() {
+    journal.putBacklog(
+        createBlockKey(lastSequence - openEmitCount + 1), openBlock.writeInt(openEmitCount));
+    openBlock.clear();
+    openEmitCount = 0;
+  }
+
+  /** Returns whether acknowledged blocks remain. Without subscribers, everything is kept. */
+  private boolean trimBlocks() {
+    long acknowledgedSequence =
+        cursors.values().stream().mapToLong(Cursor::sequence).min().orElse(0);
+    for (int count = 0; trimmedSequence < acknowledgedSequence; count++) {
+      if (count == MAX_TRIMMED_BLOCKS_PER_ENTRY) {
+        return true;
+      }
+      byte[] key = createBlockKey(trimmedSequence + 1);
+      long blockEnd = trimmedSequence + getEmitCount(journal.getExisting(key));
+      if (blockEnd > acknowledgedSequence) {
+        break;
+      }
+      journal.removeBacklog(key);
+      trimmedSequence = blockEnd;
+    }
+    return false;
+  }
+
+  private long findBlockStart(long sequence) {
+    byte[] prefix = Table.STREAM_BLOCK.startKey().writeString(name).toByteArray();
+    long[] blockStart = {0};
+    journal.scan(
+        prefix,
+        createBlockKey(Math.max(trimmedSequence, sequence - MAX_BLOCK_EMIT_COUNT) + 1),
+        (key, block) -> {
+          blockStart[0] = new ByteReader(key, prefix.length, Long.BYTES).readLong();
+          return blockStart[0] + getEmitCount(block) <= sequence;
+        });
+    return blockStart[0];
+  }
+
+  private static int getEmitCount(byte[] block) {
+    return new ByteReader(block, block.length - Integer.BYTES, Integer.BYTES).readInt();
+  }
+
+  private byte[] createStreamKey() {
+    return Table.STREAM.startKey().writeString(name).toByteArray();
+  }
+
+  private byte[] createBlockKey(long firstSequence) {
+    return Table.STREAM_BLOCK.startKey().writeString(name).writeLong(firstSequence).toByteArray();
+  }
+}

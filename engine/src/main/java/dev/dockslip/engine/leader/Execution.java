@@ -1,0 +1,86 @@
+package dev.dockslip.engine.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.engine.invocation.Invocation;
+import dev.dockslip.engine.invocation.InvocationContext;
+import dev.dockslip.engine.invocation.InvocationEnvironment;
+import dev.dockslip.engine.invocation.RunResult;
+import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.engine.spi.HandlerRun;
+import org.jspecify.annotations.Nullable;
+
+/** One run of an invocation: prepared by the leader, executed by a worker, and then recorded. */
+public final class Execution implements HandlerRun {
+  /** Where the invocation's input is until the run has been recorded. */
+  enum Source {
+    /** In a producer's batch, and not yet durable. */
+    BATCH,
+    /** At the head of the key's inbox. */
+    INBOX,
+    /** Among the key's timers. */
+    TIMER,
+    /** In the key's open invocation. */
+    OPEN_INVOCATION
+  }
+
+  final KeyId keyId;
+  final Invocation invocation;
+
+  /** The handler changes this row's data in place, so only a successful run may save it. */
+  final KeyRow row;
+
+  Source source;
+  boolean isDetached;
+
+  /** When a detached run times out. Set once the leader has seen it started. */
+  @Nullable Long deadlineNanos;
+
+  private final InvocationEnvironment environment;
+  private @Nullable RunResult result;
+  private volatile boolean isStarted;
+  private volatile boolean isAbandoned;
+
+  Execution(InvocationEnvironment environment, KeyRow row, Invocation invocation, Source source) {
+    this.environment = environment;
+    this.keyId = row.id;
+    this.row = row;
+    this.invocation = invocation;
+    this.source = source;
+  }
+
+  @Override
+  public String getKeyType() {
+    return keyId.getKeyType();
+  }
+
+  @Override
+  public String getKey() {
+    return keyId.getKey();
+  }
+
+  @Override
+  public void execute() {
+    isStarted = true;
+    if (!isAbandoned) {
+      result = new InvocationContext(environment, keyId, invocation, row.data).runHandler();
+    }
+  }
+
+  @Override
+  public boolean isAbandoned() {
+    return isAbandoned;
+  }
+
+  boolean isStarted() {
+    return isStarted;
+  }
+
+  void abandon() {
+    isAbandoned = true;
+  }
+
+  RunResult getResult() {
+    return requireNonNull(result, "the run has not been executed");
+  }
+}

@@ -1,0 +1,174 @@
+package dev.dockslip.engine.leader;
+
+import dev.dockslip.engine.invocation.Trigger;
+import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.engine.journal.RowWriter;
+import dev.dockslip.protocol.Limits;
+import dev.dockslip.protocol.message.ErrorCode;
+import dev.dockslip.protocol.message.Input;
+import dev.dockslip.protocol.message.InputResult;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes the inputs of producers' batches one at a time, in arrival order. A producer's position
+ * advances in the same log entry that holds the input, so a position alone identifies duplicates.
+ */
+final class InputAdmission {
+  /**
+   * A {@code Produce}, or an {@code OpenProducer}, which must not overtake the batches it fences.
+   */
+  private record QueuedRequest(Caller caller, Request request, long arrivalTime, int byteCount) {}
+
+  private final LeaderContext context;
+  private final ProducerTable producers;
+  private final InvocationStarter starter;
+  private final Streams streams;
+  private final ArrayDeque<QueuedRequest> queue = new ArrayDeque<>();
+  private long queuedBytes;
+
+  /** The producer of the batch at the head of the queue, once that batch has begun. */
+  private @Nullable Producer producer;
+
+  private List<Input> inputs = List.of();
+  private int inputIndex;
+
+  InputAdmission(
+      LeaderContext context, ProducerTable producers, InvocationStarter starter, Streams streams) {
+    this.context = context;
+    this.producers = producers;
+    this.starter = starter;
+    this.streams = streams;
+  }
+
+  void enqueueRequest(Caller caller, Request request, long arrivalNanos, int byteCount) {
+    queue.add(
+        new QueuedRequest(caller, request, context.clock().getTimerTime(arrivalNanos), byteCount));
+    queuedBytes += byteCount;
+  }
+
+  long getQueuedBytes() {
+    return queuedBytes;
+  }
+
+  /** Returns when the oldest waiting input arrived. Later timers have to wait for it. */
+  long getOldestArrivalTime() {
+    return queue.isEmpty() ? Long.MAX_VALUE : queue.element().arrivalTime();
+  }
+
+  boolean hasWork() {
+    return !queue.isEmpty();
+  }
+
+  /** Admits the next input, and returns its run unless it is a duplicate or has to wait. */
+  @Nullable Execution admitNext() {
+    QueuedRequest head = queue.element();
+    if (producer == null) {
+      beginRequest(head);
+      return null;
+    }
+    if (inputIndex == inputs.size()) {
+      finishBatchIfDone();
+      return null;
+    }
+    Input input = inputs.get(inputIndex++);
+    if (input.position() <= producer.lastPosition) {
+      producers.reportDuplicate(producer, input.position());
+      return null;
+    }
+    producer.lastPosition = input.position();
+    return starter.startEvent(
+        new KeyId(input.keyType(), input.key()),
+        new Trigger.Event(producer.id, input.position(), input.payload()),
+        head.arrivalTime());
+  }
+
+  /** Makes the open log entry hold the position of a batch that continues in the next one. */
+  void flush() {
+    finishBatchIfDone();
+    if (producer != null && context.journal().hasOpenEntry()) {
+      producers.markChanged(producer);
+    }
+  }
+
+  private void beginRequest(QueuedRequest head) {
+    try {
+      if (head.request() instanceof Request.Produce batch) {
+        if (!head.caller().session().isPeer()) {
+          RequestException.validate(() -> checkInputs(batch));
+          checkQuota();
+        }
+        producer = producers.beginBatch(batch, head.caller().session());
+        inputs = batch.inputs();
+        inputIndex = 0;
+      } else {
+        finishRequest(
+            producers.openProducer((Request.OpenProducer) head.request(), head.caller().session()));
+      }
+    } catch (RequestException exception) {
+      finishRequest(exception.toFailure());
+    }
+  }
+
+  private void finishBatchIfDone() {
+    if (producer == null || inputIndex < inputs.size()) {
+      return;
+    }
+    if (Producer.isOutbox(producer.id)) {
+      // An outbox may match this answer to any of its attempts, so it names the position.
+      producer.batchResults.add(
+          new InputResult(
+              producer.lastPosition, InputResult.Status.ACCEPTED, RowWriter.EMPTY_VALUE));
+    }
+    producers.markChanged(producer);
+    finishRequest(new Response.Produced(producer.batchResults));
+    producer.batchResults = new ArrayList<>();
+    producer = null;
+    inputs = List.of();
+  }
+
+  private void finishRequest(Response response) {
+    QueuedRequest head = queue.remove();
+    queuedBytes -= head.byteCount();
+    context.respondAfterCommit(head.caller(), response);
+  }
+
+  private void checkInputs(Request.Produce batch) {
+    long previousPosition = 0;
+    for (Input input : batch.inputs()) {
+      if (input.position() <= previousPosition) {
+        throw new IllegalArgumentException(
+            "position " + input.position() + " must be greater than " + previousPosition);
+      }
+      previousPosition = input.position();
+
+      Limits.checkPayload("event", input.payload());
+      context.checkKey(input.keyType(), input.key());
+    }
+  }
+
+  /** Only external input is refused, so partitions that message each other cannot deadlock. */
+  private void checkQuota() {
+    long backlogBytes = context.journal().getHeader().backlogBytes;
+    if (backlogBytes >= context.settings().maxBacklogBytes()) {
+      throw new RequestException(
+          ErrorCode.OVERLOADED,
+          "partition %d holds %d bytes of emits, messages, inboxes, calls and dead letters, and its quota is %d; %s"
+              .formatted(
+                  context.partition(),
+                  backlogBytes,
+                  context.settings().maxBacklogBytes(),
+                  streams.describeLargestLag()));
+    }
+    if (context.host().isDiskSpaceLow()) {
+      throw new RequestException(
+          ErrorCode.OVERLOADED,
+          "the leader of partition %d is low on disk space; %s"
+              .formatted(context.partition(), streams.describeLargestLag()));
+    }
+  }
+}

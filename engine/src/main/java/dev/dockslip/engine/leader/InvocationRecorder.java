@@ -1,0 +1,241 @@
+package dev.dockslip.engine.leader;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.api.FailurePolicy;
+import dev.dockslip.engine.invocation.CallRequest;
+import dev.dockslip.engine.invocation.Effects;
+import dev.dockslip.engine.invocation.Invocation;
+import dev.dockslip.engine.invocation.RunResult;
+import dev.dockslip.engine.invocation.Trigger;
+import dev.dockslip.engine.journal.Journal;
+import dev.dockslip.engine.journal.RowWriter;
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.message.Emit;
+import dev.dockslip.protocol.message.InputResult;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Turns the result of a run into journal writes. A finished invocation becomes one record. An
+ * unfinished one becomes the key's open invocation, which changes nothing that a handler, reader or
+ * consumer can see, and which any later leader finishes before the key runs anything else.
+ */
+final class InvocationRecorder {
+  private static final Logger LOGGER = LoggerFactory.getLogger(InvocationRecorder.class);
+  private static final long MAX_BACKOFF_MILLIS = 60_000;
+
+  /** The calls of a timer that is later than this yield to other calls. */
+  private static final long OVERDUE_TIMER_MILLIS = 5_000;
+
+  private final LeaderContext context;
+  private final Journal journal;
+  private final KeyStore keys;
+  private final RunQueue runQueue;
+  private final ProducerTable producers;
+  private final Streams streams;
+  private final CallQueues calls;
+  private final DeadLetters deadLetters;
+  private final ByteWriter scratch = new ByteWriter();
+
+  InvocationRecorder(
+      LeaderContext context,
+      KeyStore keys,
+      RunQueue runQueue,
+      ProducerTable producers,
+      Streams streams,
+      CallQueues calls,
+      DeadLetters deadLetters) {
+    this.context = context;
+    this.journal = context.journal();
+    this.keys = keys;
+    this.runQueue = runQueue;
+    this.producers = producers;
+    this.streams = streams;
+    this.calls = calls;
+    this.deadLetters = deadLetters;
+  }
+
+  void recordResult(Execution run) {
+    if (run.isAbandoned()) {
+      return;
+    }
+    if (run.isDetached) {
+      runQueue.removeDetachedRun(run.keyId);
+    }
+    switch (run.getResult()) {
+      case RunResult.Succeeded(Effects effects) -> recordSuccess(run, effects);
+      case RunResult.Suspended(CallRequest request) -> recordIntent(run, request);
+      case RunResult.Failed failure -> recordFailedRun(run, failure);
+    }
+  }
+
+  /** Makes the input of an unfinished run durable, so that the partition can continue. */
+  void detachRun(Execution run) {
+    run.isDetached = true;
+    runQueue.addDetachedRun(run);
+    keys.save(pinInvocation(run, run.invocation));
+  }
+
+  /** Pauses the keys whose detached runs have exceeded the handler timeout. */
+  void pauseTimedOutRuns(long nowNanos) {
+    Duration timeout = context.settings().handlerTimeout();
+    for (Execution run : List.copyOf(runQueue.getDetachedRuns())) {
+      if (run.deadlineNanos == null) {
+        run.deadlineNanos = run.isStarted() ? nowNanos + timeout.toNanos() : null;
+      } else if (nowNanos - run.deadlineNanos >= 0) {
+        run.abandon();
+        runQueue.removeDetachedRun(run.keyId);
+        recordFailedRun(
+            run,
+            new RunResult.Failed(
+                RunResult.Recovery.PAUSE, "the handler did not return within " + timeout, null));
+      }
+    }
+  }
+
+  /** Consumes the input of {@code invocation} with a failure record, and saves {@code row}. */
+  void recordFailure(KeyRow row, Invocation invocation, Execution.Source source, String error) {
+    beginRecord(row, invocation, source, error);
+    if (invocation.trigger() instanceof Trigger.Timer timer && !invocation.redriven()) {
+      row.data.removeTimer(timer.name());
+    }
+    deadLetters.add(row.id, invocation, error);
+    endRecord(row, invocation, source, InputResult.Status.FAILED, error.getBytes(UTF_8));
+  }
+
+  private void recordSuccess(Execution run, Effects effects) {
+    Invocation invocation = run.invocation;
+    KeyRow row = run.row;
+    if (run.isDetached) {
+      // The inbox may have grown meanwhile. Only this run can have changed the data.
+      row = keys.load(run.keyId);
+      row.data = run.row.data;
+    }
+    beginRecord(row, invocation, run.source, "");
+    for (Effects.OutputValue emit : effects.emits) {
+      streams
+          .getOutput(emit.output())
+          .append(new Emit(run.getKeyType(), run.getKey(), invocation.id(), emit.payload()));
+    }
+    for (Effects.KeyMessage message : effects.messages) {
+      streams
+          .getOutbox(context.placement().findPartition(message.key()).id())
+          .append(new Emit(message.keyType(), message.key(), invocation.id(), message.payload()));
+    }
+    for (CallRequest request : effects.asyncCalls) {
+      calls.add(row.id, request, /* isAsync= */ true, isBacklog(invocation));
+    }
+    if (effects.isKeyDeleted && row.data.isEmpty()) {
+      row.lastRecordIndex = 0;
+    }
+    if (effects.reply == null) {
+      endRecord(row, invocation, run.source, InputResult.Status.PROCESSED, RowWriter.EMPTY_VALUE);
+    } else {
+      endRecord(row, invocation, run.source, InputResult.Status.REPLIED, effects.reply);
+    }
+  }
+
+  private void recordIntent(Execution run, CallRequest request) {
+    KeyRow row = pinInvocation(run, run.invocation.withOpenCall(request));
+    row.isWaitingForCall = true;
+    calls.add(row.id, request, /* isAsync= */ false, isBacklog(run.invocation));
+    keys.save(row);
+  }
+
+  private void recordFailedRun(Execution run, RunResult.Failed failure) {
+    int failureCount = run.invocation.failureCount() + 1;
+    RunResult.Recovery recovery = failure.recovery();
+    if (recovery == RunResult.Recovery.RETRY) {
+      FailurePolicy policy =
+          requireNonNull(context.application().keyTypes().get(run.getKeyType()))
+              .handler()
+              .getFailurePolicy();
+      if (failureCount < policy.maxAttempts()) {
+        long backoffMillis =
+            Math.min(
+                MAX_BACKOFF_MILLIS,
+                policy.initialBackoff().toMillis() << Math.min(failureCount - 1, 16));
+        runQueue.startBackoff(
+            run.keyId,
+            context.clock().getNanoTime() + TimeUnit.MILLISECONDS.toNanos(backoffMillis));
+      } else {
+        recovery =
+            policy.finalAction() == FailurePolicy.Action.PAUSE_KEY
+                ? RunResult.Recovery.PAUSE
+                : RunResult.Recovery.DEAD_LETTER;
+      }
+    }
+    if (recovery == RunResult.Recovery.DEAD_LETTER) {
+      recordFailure(keys.load(run.keyId), run.invocation, run.source, failure.error());
+      return;
+    }
+    KeyRow row = pinInvocation(run, run.invocation.withFailureCount(failureCount));
+    row.error = failure.error();
+    if (recovery == RunResult.Recovery.PAUSE) {
+      row.isSuspended = true;
+      journal.afterCommit(
+          () ->
+              LOGGER.warn(
+                  "Paused key {} at invocation {}: {}",
+                  run.keyId,
+                  run.invocation.id(),
+                  failure.error(),
+                  failure.cause()));
+    }
+    keys.save(row);
+  }
+
+  /** Moves the run's input into the open invocation. Returns the row without the run's changes. */
+  private KeyRow pinInvocation(Execution run, Invocation invocation) {
+    KeyRow row = keys.load(run.keyId);
+    if (run.source == Execution.Source.INBOX) {
+      keys.removeInboxHead(row);
+    } else if (run.source == Execution.Source.BATCH) {
+      producers.reportAccepted((Trigger.Event) invocation.trigger());
+    }
+    keys.putOpenInvocation(row, invocation);
+    run.source = Execution.Source.OPEN_INVOCATION;
+    return row;
+  }
+
+  private void beginRecord(
+      KeyRow row, Invocation invocation, Execution.Source source, String error) {
+    journal.beginRecord(
+        invocation
+            .writeTo(row.id.writeTo(scratch.clear()).writeVarint(row.lastRecordIndex))
+            .writeString(error));
+    row.lastRecordIndex = journal.estimateOpenIndex();
+    if (source == Execution.Source.INBOX) {
+      keys.removeInboxHead(row);
+    } else if (source == Execution.Source.OPEN_INVOCATION) {
+      keys.removeOpenInvocation(row);
+    }
+    if (!row.isPaused()) {
+      row.error = "";
+    }
+  }
+
+  private void endRecord(
+      KeyRow row,
+      Invocation invocation,
+      Execution.Source source,
+      InputResult.Status status,
+      byte[] detail) {
+    if (invocation.trigger() instanceof Trigger.Event event && !invocation.redriven()) {
+      producers.reportFinished(
+          event, status, detail, /* wasAccepted= */ source != Execution.Source.BATCH);
+    }
+    keys.save(row);
+    journal.endRecord();
+  }
+
+  private static boolean isBacklog(Invocation invocation) {
+    return invocation.trigger() instanceof Trigger.Timer timer
+        && invocation.time() - timer.dueTime() > OVERDUE_TIMER_MILLIS;
+  }
+}

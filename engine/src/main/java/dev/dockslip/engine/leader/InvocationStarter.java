@@ -1,0 +1,90 @@
+package dev.dockslip.engine.leader;
+
+import dev.dockslip.engine.invocation.Invocation;
+import dev.dockslip.engine.invocation.Trigger;
+import dev.dockslip.engine.journal.KeyId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decides what each key runs next, which gives every key one serial order. */
+final class InvocationStarter {
+  /** Keeps a key that re-arms a timer in the past from starving the keys behind it. */
+  private static final int MAX_FIRINGS_PER_HINT = 1024;
+
+  private final LeaderContext context;
+  private final KeyStore keys;
+  private final TimerIndex timers;
+  private final ProducerTable producers;
+
+  InvocationStarter(
+      LeaderContext context, KeyStore keys, TimerIndex timers, ProducerTable producers) {
+    this.context = context;
+    this.keys = keys;
+    this.timers = timers;
+    this.producers = producers;
+  }
+
+  /** Starts a new event, or puts it into the inbox if anything has to run before it. */
+  @Nullable Execution startEvent(KeyId keyId, Trigger.Event event, long arrivalTime) {
+    KeyRow row = keys.load(keyId);
+    if (!row.isBusy() && arrivalTime < row.data.getFirstDueTime()) {
+      return startInvocation(row, event, Execution.Source.BATCH);
+    }
+    keys.appendToInbox(row, new KeyStore.InboxItem(arrivalTime, Invocation.createUnstarted(event)));
+    keys.save(row);
+    producers.reportAccepted(event);
+    return null;
+  }
+
+  /** Starts a key's open invocation, or else the earlier of its first timer and inbox item. */
+  @Nullable Execution startWaitingInput(KeyId keyId) {
+    KeyRow row = keys.load(keyId);
+    if (!row.isRunnable()) {
+      return null;
+    }
+    if (row.hasOpenInvocation) {
+      return new Execution(
+          context.invocations(),
+          row,
+          keys.getOpenInvocation(row),
+          Execution.Source.OPEN_INVOCATION);
+    }
+    KeyStore.InboxItem item = keys.getInboxHead(row);
+    if (row.data.getFirstDueTime() <= item.arrivalTime()) {
+      return startInvocation(row, row.data.getFirstTimer(), Execution.Source.TIMER);
+    }
+    return item.invocation().redriven()
+        ? new Execution(context.invocations(), row, item.invocation(), Execution.Source.INBOX)
+        : startInvocation(row, item.invocation().trigger(), Execution.Source.INBOX);
+  }
+
+  /**
+   * Starts the first due timer of the key at {@code cursor}. The cursor advances when that key is
+   * busy, has no due timer left or has had its turn, and the hint is then replaced.
+   */
+  @Nullable Execution startTimer(TimerIndex.Cursor cursor) {
+    TimerIndex.Hint hint = cursor.getHint();
+    KeyRow row = keys.load(hint.keyId());
+    if (row.hintTime == hint.time()) {
+      if (!row.isBusy()
+          && row.data.getFirstDueTime() <= timers.getHorizon()
+          && cursor.countFiring() <= MAX_FIRINGS_PER_HINT) {
+        return startInvocation(row, row.data.getFirstTimer(), Execution.Source.TIMER);
+      }
+      timers.removeHint(row);
+      keys.save(row);
+    }
+    cursor.advance();
+    return null;
+  }
+
+  private Execution startInvocation(KeyRow row, Trigger trigger, Execution.Source source) {
+    long id = ++context.journal().getHeader().lastInvocationId;
+    LeaderClock clock = context.clock();
+    return new Execution(
+        context.invocations(),
+        row,
+        new Invocation(id, clock.getTime(), clock.getUncertainty(), trigger, List.of(), 0, false),
+        source);
+  }
+}

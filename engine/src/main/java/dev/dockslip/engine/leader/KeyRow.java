@@ -1,0 +1,107 @@
+package dev.dockslip.engine.leader;
+
+import dev.dockslip.engine.invocation.KeyData;
+import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.engine.journal.Table;
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.storage.state.RowReader;
+import org.jspecify.annotations.Nullable;
+
+/** A key's main row: its place in the journal, what it waits for, and its inline data. */
+final class KeyRow {
+  private static final int HAS_OPEN_INVOCATION = 1;
+  private static final int WAITING_FOR_CALL = 1 << 1;
+  private static final int SUSPENDED = 1 << 2;
+
+  final KeyId id;
+
+  /** Which indexes listed the key when it was loaded. */
+  final boolean wasRunnable;
+
+  final boolean wasPaused;
+
+  KeyData data;
+
+  /** A lower bound on the log index of the key's latest record, or 0. */
+  long lastRecordIndex;
+
+  /** The time of the key's {@link Table#TIMER_HINT} row, or 0. */
+  long hintTime;
+
+  /** The inbox holds the sequences from the head, inclusive, to the tail, exclusive. */
+  long inboxHead;
+
+  long inboxTail;
+  boolean hasOpenInvocation;
+  boolean isWaitingForCall;
+
+  /** Whether an operator or a failure has paused the key. */
+  boolean isSuspended;
+
+  int expiredCallCount;
+  String error = "";
+
+  /** Decodes {@code value}, or creates a new key if it is null. */
+  KeyRow(KeyId id, byte @Nullable [] value, RowReader rows) {
+    this.id = id;
+    if (value == null) {
+      data = new KeyData(id, rows);
+    } else {
+      ByteReader reader = new ByteReader(value);
+      lastRecordIndex = reader.readVarint();
+      hintTime = reader.readVarint();
+      int flags = reader.readByte();
+      hasOpenInvocation = (flags & HAS_OPEN_INVOCATION) != 0;
+      isWaitingForCall = (flags & WAITING_FOR_CALL) != 0;
+      isSuspended = (flags & SUSPENDED) != 0;
+      inboxHead = reader.readVarint();
+      inboxTail = reader.readVarint();
+      expiredCallCount = reader.readVarintAsInt();
+      error = reader.readString();
+      data = new KeyData(id, rows, reader);
+    }
+    wasRunnable = isRunnable();
+    wasPaused = isPaused();
+  }
+
+  ByteWriter writeTo(ByteWriter writer) {
+    int flags =
+        (hasOpenInvocation ? HAS_OPEN_INVOCATION : 0)
+            | (isWaitingForCall ? WAITING_FOR_CALL : 0)
+            | (isSuspended ? SUSPENDED : 0);
+    writer
+        .writeVarint(lastRecordIndex)
+        .writeVarint(hintTime)
+        .writeByte(flags)
+        .writeVarint(inboxHead)
+        .writeVarint(inboxTail)
+        .writeVarint(expiredCallCount)
+        .writeString(error);
+    data.writeTo(writer);
+    return writer;
+  }
+
+  long getInboxSize() {
+    return inboxTail - inboxHead;
+  }
+
+  boolean isPaused() {
+    return isSuspended || expiredCallCount > 0;
+  }
+
+  /** Returns whether a new input has to wait. */
+  boolean isBusy() {
+    return hasOpenInvocation || getInboxSize() > 0 || isPaused();
+  }
+
+  /** Returns whether an input that has waited can run now. */
+  boolean isRunnable() {
+    return isBusy() && !isPaused() && !isWaitingForCall;
+  }
+
+  /** Returns whether the key needs no row. */
+  boolean isEmpty() {
+    return lastRecordIndex == 0 && !isBusy() && data.isEmpty();
+  }
+}

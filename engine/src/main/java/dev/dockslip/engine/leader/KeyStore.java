@@ -1,0 +1,102 @@
+package dev.dockslip.engine.leader;
+
+import dev.dockslip.engine.invocation.Invocation;
+import dev.dockslip.engine.journal.Journal;
+import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.engine.journal.RowWriter;
+import dev.dockslip.engine.journal.Table;
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.storage.state.RowReader;
+
+/** Loads and saves keys with their inboxes and open invocations, and keeps the indexes in step. */
+final class KeyStore {
+  /** An input that waits for its key, and when it arrived on the timer clock. */
+  record InboxItem(long arrivalTime, Invocation invocation) {}
+
+  private final Journal journal;
+  private final RowReader synchronizedRows;
+  private final TimerIndex timers;
+  private final RunQueue runQueue;
+  private final ByteWriter scratch = new ByteWriter();
+
+  KeyStore(LeaderContext context, TimerIndex timers, RunQueue runQueue) {
+    journal = context.journal();
+    synchronizedRows = context.host().getSynchronizedRows();
+    this.timers = timers;
+    this.runQueue = runQueue;
+  }
+
+  KeyRow load(KeyId id) {
+    return new KeyRow(id, journal.get(id.getRowKey()), synchronizedRows);
+  }
+
+  /** Stores {@code row}, which must not be used afterwards. */
+  void save(KeyRow row) {
+    row.data.getRows().applyTo(journal);
+    timers.updateHint(row);
+    updateIndex(Table.RUNNABLE_KEY, row.id, row.wasRunnable, row.isRunnable());
+    updateIndex(Table.PAUSED_KEY, row.id, row.wasPaused, row.isPaused());
+    if (row.isRunnable()) {
+      runQueue.add(row.id);
+    }
+    if (row.isEmpty()) {
+      journal.delete(row.id.getRowKey());
+    } else {
+      journal.put(row.id.getRowKey(), row.writeTo(scratch.clear()));
+    }
+  }
+
+  void appendToInbox(KeyRow row, InboxItem item) {
+    journal.putBacklog(
+        createInboxKey(row, row.inboxTail++),
+        item.invocation().writeTo(scratch.clear().writeVarint(item.arrivalTime())));
+  }
+
+  InboxItem getInboxHead(KeyRow row) {
+    ByteReader reader = new ByteReader(journal.getExisting(createInboxKey(row, row.inboxHead)));
+    return new InboxItem(reader.readVarint(), Invocation.readFrom(reader));
+  }
+
+  void removeInboxHead(KeyRow row) {
+    journal.removeBacklog(createInboxKey(row, row.inboxHead++));
+    if (row.getInboxSize() == 0) {
+      row.inboxHead = 0;
+      row.inboxTail = 0;
+    }
+  }
+
+  Invocation getOpenInvocation(KeyRow row) {
+    return Invocation.readFrom(new ByteReader(journal.getExisting(createOpenInvocationKey(row))));
+  }
+
+  /** Pins {@code invocation} as the key's next, or replaces the pinned one with a later version. */
+  void putOpenInvocation(KeyRow row, Invocation invocation) {
+    if (row.hasOpenInvocation) {
+      removeOpenInvocation(row);
+    }
+    journal.putBacklog(createOpenInvocationKey(row), invocation.writeTo(scratch.clear()));
+    row.hasOpenInvocation = true;
+  }
+
+  void removeOpenInvocation(KeyRow row) {
+    journal.removeBacklog(createOpenInvocationKey(row));
+    row.hasOpenInvocation = false;
+  }
+
+  private void updateIndex(Table table, KeyId id, boolean wasListed, boolean isListed) {
+    if (isListed && !wasListed) {
+      journal.put(table.startKey(id).toByteArray(), RowWriter.EMPTY_VALUE);
+    } else if (wasListed && !isListed) {
+      journal.delete(table.startKey(id).toByteArray());
+    }
+  }
+
+  private static byte[] createInboxKey(KeyRow row, long sequence) {
+    return Table.INBOX.startKey(row.id).writeLong(sequence).toByteArray();
+  }
+
+  private static byte[] createOpenInvocationKey(KeyRow row) {
+    return Table.OPEN_INVOCATION.startKey(row.id).toByteArray();
+  }
+}

@@ -1,0 +1,225 @@
+package dev.dockslip.engine.leader;
+
+import dev.dockslip.engine.NodeSettings;
+import dev.dockslip.engine.invocation.InvocationEnvironment;
+import dev.dockslip.engine.journal.Journal;
+import dev.dockslip.engine.journal.PartitionHeader;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One term of leadership of one partition. It works in rounds, and each round becomes one log
+ * entry, so batches grow with load and an idle partition adds no delay:
+ *
+ * <ol>
+ *   <li>requests, commits and call results that have arrived are handled;
+ *   <li>{@link #beginRound} decides which timers are due;
+ *   <li>{@link #startNextRun} hands out handler runs, and {@link #completeRun} records each one;
+ *   <li>{@link #proposeEntry} proposes what was written.
+ * </ol>
+ *
+ * <p>Runs see the uncommitted results of earlier ones, which is what lets a hot key batch.
+ */
+public final class Leader {
+  private static final int MAX_STEPS_PER_ROUND = 2048;
+  private static final int MAX_ENTRY_BYTES = 512 << 10;
+  private static final long MAX_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final int MAX_DETACHED_RUN_COUNT = 1024;
+  private static final long BUSY_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long IDLE_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long PRODUCER_EXPIRY_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  private final LeaderContext context;
+  private final Journal journal;
+  private final LeaderClock clock;
+  private final TimerIndex timers;
+  private final RunQueue runQueue;
+  private final ProducerTable producers;
+  private final Streams streams;
+  private final InvocationRecorder recorder;
+  private final InputAdmission admission;
+  private final Subscriptions subscriptions;
+  private final RequestRouter router;
+  private final WorkShares shares;
+  private int roundStepCount;
+  private long lastTickNanos;
+  private long lastProducerExpiryNanos;
+
+  /** Takes over a partition whose committed log {@code journal} fully reflects. */
+  public Leader(
+      int partition,
+      Placement placement,
+      NodeSettings settings,
+      InvocationEnvironment invocations,
+      LeaderHost host,
+      Journal journal) {
+    this.journal = journal;
+    clock = new LeaderClock(host, journal.getHeader(), settings.timerGracePeriod());
+    context = new LeaderContext(partition, placement, settings, invocations, host, journal, clock);
+    timers = new TimerIndex(journal);
+    runQueue = new RunQueue(journal);
+    producers = new ProducerTable(context);
+    streams = new Streams(context);
+    KeyStore keys = new KeyStore(context, timers, runQueue);
+    CallResults callResults = new CallResults(context, keys);
+    DeadLetters deadLetters = new DeadLetters(journal, streams);
+    InvocationStarter starter = new InvocationStarter(context, keys, timers, producers);
+    recorder =
+        new InvocationRecorder(
+            context,
+            keys,
+            runQueue,
+            producers,
+            streams,
+            new CallQueues(context, callResults),
+            deadLetters);
+    admission = new InputAdmission(context, producers, starter, streams);
+    subscriptions = new Subscriptions(context, streams);
+    router =
+        new RequestRouter(
+            context,
+            admission,
+            subscriptions,
+            new KeyQueries(journal, keys, callResults),
+            new KeyCommands(clock, keys, runQueue, recorder, deadLetters),
+            callResults,
+            this::getStatus);
+    TimerIndex.Cursor current = timers.getCurrentCursor();
+    TimerIndex.Cursor overdue = timers.getOverdueCursor();
+    // Waiting inputs get more steps than new ones, so that a hot key's inbox drains under any load.
+    shares =
+        new WorkShares(
+            List.of(
+                new WorkShares.Share(
+                    128,
+                    () -> !runQueue.isEmpty(),
+                    () -> starter.startWaitingInput(runQueue.removeFirst())),
+                new WorkShares.Share(64, admission::hasWork, admission::admitNext),
+                new WorkShares.Share(64, current::hasHint, () -> starter.startTimer(current)),
+                new WorkShares.Share(32, overdue::hasHint, () -> starter.startTimer(overdue))));
+    lastTickNanos = clock.getNanoTime();
+    lastProducerExpiryNanos = lastTickNanos;
+  }
+
+  /** Handles a request that reached the node at {@code arrivalNanos} in {@code byteCount} bytes. */
+  public void handleRequest(
+      Caller caller, Request.ToPartition request, long arrivalNanos, int byteCount) {
+    router.routeRequest(caller, request, arrivalNanos, byteCount);
+  }
+
+  /** Handles node {@code nodeId}'s answer to a batch of messages. */
+  public void handleOutboxResponse(OutboxRoute route, int nodeId, Response response) {
+    streams.getOutbox(route.targetPartition()).onResponse(nodeId, response);
+  }
+
+  /** Releases the effects of this leader's oldest uncommitted entry. */
+  public void onEntryCommitted(long index) {
+    journal.onEntryCommitted(index);
+  }
+
+  /** Starts a round. Every request that arrived before {@code handledNanos} has been handled. */
+  public void beginRound(long handledNanos) {
+    clock.update();
+    timers.setHorizon(Math.min(clock.getTimerTime(handledNanos), admission.getOldestArrivalTime()));
+    roundStepCount = 0;
+    if (clock.getNanoTime() - lastTickNanos >= BUSY_TICK_NANOS) {
+      tick(clock.getNanoTime());
+    }
+  }
+
+  /** Returns the round's next run, or null if the round is over. */
+  public @Nullable Execution startNextRun() {
+    while (!isRoundFull() && hasWork()) {
+      roundStepCount++;
+      Execution run = shares.runStep();
+      if (run != null) {
+        return run;
+      }
+    }
+    return null;
+  }
+
+  /** Records the result of a run, unless the run was abandoned. */
+  public void completeRun(Execution run) {
+    recorder.recordResult(run);
+  }
+
+  /** Continues without waiting for {@code run}, whose result is recorded in a later round. */
+  public void detachRun(Execution run) {
+    recorder.detachRun(run);
+  }
+
+  /** Proposes what has been written, if anything. No run may be in progress, unless detached. */
+  public void proposeEntry() {
+    admission.flush();
+    producers.flush();
+    streams.flush();
+    if (journal.hasOpenEntry()) {
+      timers.saveProgress();
+      context.host().propose(journal.sealEntry());
+    }
+  }
+
+  /** Returns whether another round could start a run at once. */
+  public boolean hasWork() {
+    return !journal.isCongested()
+        && runQueue.getDetachedRuns().size() < MAX_DETACHED_RUN_COUNT
+        && shares.selectShare();
+  }
+
+  /** Returns whether the open entry is so large that it should be proposed before it grows. */
+  public boolean isEntryFull() {
+    return journal.getOpenBytes() >= MAX_ENTRY_BYTES;
+  }
+
+  public long getQueuedInputBytes() {
+    return admission.getQueuedBytes();
+  }
+
+  /** Returns the monotonic time at which a round is needed even if nothing arrives. */
+  public long getNextRoundNanos() {
+    boolean isWaiting =
+        runQueue.hasHeldKeys() || streams.getOutboxes().stream().anyMatch(Outbox::isWaiting);
+    long timerDelayNanos =
+        TimeUnit.MILLISECONDS.toNanos(timers.getFirstHintTime() - clock.getTime());
+    return clock.getNanoTime()
+        + Math.min(timerDelayNanos, isWaiting ? BUSY_TICK_NANOS : IDLE_TICK_NANOS);
+  }
+
+  /** Ends the leadership. Nothing that is still uncommitted will take effect through it. */
+  public void close() {
+    runQueue.getDetachedRuns().forEach(Execution::abandon);
+  }
+
+  private boolean isRoundFull() {
+    return roundStepCount >= MAX_STEPS_PER_ROUND
+        || isEntryFull()
+        || (roundStepCount > 0
+            && context.host().getNanoTime() - clock.getNanoTime() >= MAX_ROUND_NANOS);
+  }
+
+  private void tick(long nowNanos) {
+    lastTickNanos = nowNanos;
+    runQueue.endBackoffs(nowNanos);
+    recorder.pauseTimedOutRuns(nowNanos);
+    subscriptions.answerWaitingFetches();
+    streams.getOutboxes().forEach(outbox -> outbox.retryIfDue(nowNanos));
+    if (nowNanos - lastProducerExpiryNanos >= PRODUCER_EXPIRY_INTERVAL_NANOS) {
+      lastProducerExpiryNanos = nowNanos;
+      producers.expireProducers();
+    }
+  }
+
+  private Response.PartitionStatus getStatus() {
+    PartitionHeader header = journal.getHeader();
+    return new Response.PartitionStatus(
+        header.lastInvocationId,
+        header.backlogBytes,
+        Math.max(0, header.time - timers.getFirstHintTime()),
+        streams.listLags());
+  }
+}

@@ -1,0 +1,59 @@
+package dev.dockslip.engine.leader;
+
+import dev.dockslip.engine.journal.PartitionHeader;
+import dev.dockslip.engine.replication.ClockBounds;
+import java.time.Duration;
+
+/**
+ * A leader's time, in epoch milliseconds, read once per round from the majority's clock bounds.
+ *
+ * <p>Timers and the arrival of inputs are compared on the <em>timer clock</em>. After an outage it
+ * stands still, at the time of the last log entry, for as long as the outage lasted and at most for
+ * the grace period. Inputs that producers resend meanwhile thus precede the timers that they would
+ * have cancelled.
+ */
+final class LeaderClock {
+  private final LeaderHost host;
+  private final PartitionHeader header;
+  private final long outageStartTime;
+  private final long graceEndTime;
+  private long nanoTime;
+  private long uncertainty;
+
+  LeaderClock(LeaderHost host, PartitionHeader header, Duration gracePeriod) {
+    this.host = host;
+    this.header = header;
+    outageStartTime = header.time;
+    update();
+    long outageMillis = outageStartTime == 0 ? 0 : header.time - outageStartTime;
+    graceEndTime =
+        outageMillis == 0 ? 0 : header.time + Math.min(outageMillis, gracePeriod.toMillis());
+  }
+
+  void update() {
+    nanoTime = host.getNanoTime();
+    ClockBounds bounds = host.getClockBounds();
+    header.time = Math.max(header.time, bounds.getEarliestMillis(nanoTime));
+    uncertainty = Math.max(0, bounds.getLatestMillis(nanoTime) - header.time);
+  }
+
+  /** Returns a lower bound on the time that never decreases. */
+  long getTime() {
+    return header.time;
+  }
+
+  /** Returns the milliseconds from {@link #getTime} to the upper bound. */
+  long getUncertainty() {
+    return uncertainty;
+  }
+
+  long getNanoTime() {
+    return nanoTime;
+  }
+
+  /** Returns what the timer clock showed at monotonic time {@code atNanos}. */
+  long getTimerTime(long atNanos) {
+    long earliest = host.getClockBounds().getEarliestMillis(atNanos);
+    return earliest < graceEndTime ? Math.min(earliest, outageStartTime) : earliest;
+  }
+}

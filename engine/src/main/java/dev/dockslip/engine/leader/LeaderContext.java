@@ -1,0 +1,43 @@
+package dev.dockslip.engine.leader;
+
+import dev.dockslip.api.Application;
+import dev.dockslip.engine.NodeSettings;
+import dev.dockslip.engine.invocation.InvocationEnvironment;
+import dev.dockslip.engine.journal.Journal;
+import dev.dockslip.protocol.Limits;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.Response;
+
+/** What the parts of one leader share. */
+record LeaderContext(
+    int partition,
+    Placement placement,
+    NodeSettings settings,
+    InvocationEnvironment invocations,
+    LeaderHost host,
+    Journal journal,
+    LeaderClock clock) {
+  Application application() {
+    return invocations.application();
+  }
+
+  /** Throws {@link IllegalArgumentException} unless the key is valid and in this partition. */
+  void checkKey(String keyType, String key) {
+    if (!application().keyTypes().containsKey(keyType)) {
+      throw new IllegalArgumentException(
+          "the application has no key type '"
+              + keyType
+              + "'; it has "
+              + application().keyTypes().keySet());
+    }
+    Limits.checkKey("key", key);
+    if (placement.findPartition(key).id() != partition) {
+      throw new IllegalArgumentException("key '" + key + "' is not in partition " + partition);
+    }
+  }
+
+  /** Sends {@code response} once everything that it may reflect has committed. */
+  void respondAfterCommit(Caller caller, Response response) {
+    journal.afterCommit(() -> host.respond(caller, response));
+  }
+}

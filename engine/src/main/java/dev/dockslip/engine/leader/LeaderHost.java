@@ -1,0 +1,32 @@
+package dev.dockslip.engine.leader;
+
+import dev.dockslip.engine.call.CallOwner;
+import dev.dockslip.engine.call.PendingCall;
+import dev.dockslip.protocol.message.Frame;
+import dev.dockslip.protocol.message.Response;
+import dev.dockslip.storage.state.RowReader;
+
+/** What a {@link Leader} needs from its partition and node. */
+public interface LeaderHost extends CallOwner {
+  /** Proposes a log entry in the leader's term. */
+  void propose(byte[] command);
+
+  /** Sends {@code response} at once. Most answers must wait for a commit instead. */
+  void respond(Caller caller, Response response);
+
+  /** Sends a request to another node, or to this one. It may be lost. */
+  void sendToNode(int nodeId, Frame frame);
+
+  /** Hands a committed call to the node's scheduler. */
+  void submitCall(PendingCall call);
+
+  /** Runs {@code task} in a later round, unless the leadership has ended by then. Thread-safe. */
+  void post(Runnable task);
+
+  /** Returns the rows for handler threads, which must not race with the partition's. */
+  RowReader getSynchronizedRows();
+
+  long getNanoTime();
+
+  boolean isDiskSpaceLow();
+}

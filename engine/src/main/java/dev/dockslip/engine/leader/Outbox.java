@@ -1,0 +1,116 @@
+package dev.dockslip.engine.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.Emit;
+import dev.dockslip.protocol.message.ErrorCode;
+import dev.dockslip.protocol.message.Frame;
+import dev.dockslip.protocol.message.Input;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Delivers the committed messages for one partition, as a producer whose positions are the stream's
+ * sequence numbers. It needs no epoch: any leader, even a stale one, sends only committed messages
+ * under their fixed positions.
+ */
+final class Outbox {
+  static final String SUBSCRIBER = "target";
+
+  private static final int MAX_BATCH_BYTES = 256 << 10;
+  private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private final LeaderContext context;
+  private final Placement.Partition target;
+  private final EmitStream stream;
+  private int targetNodeId;
+  private boolean isWaiting;
+  private long retryNanos;
+  private boolean isTargetUnresponsive;
+
+  Outbox(LeaderContext context, int targetPartition, EmitStream stream) {
+    this.context = context;
+    this.target = requireNonNull(context.placement().findPartitionById(targetPartition));
+    this.stream = stream;
+    targetNodeId = target.replicas().getFirst();
+    stream.setCommitListener(this::sendMessages);
+  }
+
+  void append(Emit message) {
+    stream.append(message);
+  }
+
+  /** Returns whether a batch is unanswered or about to be retried. */
+  boolean isWaiting() {
+    return isWaiting;
+  }
+
+  /** Sends the next batch, unless one is in flight. */
+  void sendMessages() {
+    long acknowledgedSequence = requireNonNull(stream.getCursors().get(SUBSCRIBER)).sequence();
+    if (isWaiting || acknowledgedSequence == stream.getCommittedSequence()) {
+      return;
+    }
+    List<Input> inputs = new ArrayList<>();
+    ByteReader reader = new ByteReader(stream.readEmits(acknowledgedSequence, MAX_BATCH_BYTES));
+    while (reader.hasRemaining()) {
+      Emit message = Emit.readFrom(reader);
+      inputs.add(
+          new Input(
+              acknowledgedSequence + inputs.size() + 1,
+              message.keyType(),
+              message.key(),
+              message.payload()));
+    }
+    Request batch =
+        new Request.Produce(
+            target.id(), Integer.toString(context.partition()), 0, acknowledgedSequence, 0, inputs);
+    context
+        .host()
+        .sendToNode(
+            targetNodeId,
+            new Frame(new OutboxRoute(context.partition(), target.id()).toRequestId(), batch));
+    isWaiting = true;
+    isTargetUnresponsive = true;
+    retryNanos = context.host().getNanoTime() + RESPONSE_TIMEOUT_NANOS;
+  }
+
+  /** Takes the answer to any earlier batch, including one that an earlier leader sent. */
+  void onResponse(int nodeId, Response response) {
+    if (response instanceof Response.Produced produced) {
+      long sequence =
+          Math.min(produced.results().getFirst().position(), stream.getCommittedSequence());
+      if (sequence > requireNonNull(stream.getCursors().get(SUBSCRIBER)).sequence()) {
+        stream.advanceCursor(SUBSCRIBER, sequence);
+        targetNodeId = nodeId;
+        isWaiting = false;
+        sendMessages();
+      }
+    } else if (response instanceof Response.Failure failure
+        && isWaiting
+        && nodeId == targetNodeId) {
+      if (target.replicas().contains(failure.leaderId())) {
+        targetNodeId = failure.leaderId();
+      }
+      isTargetUnresponsive = failure.code() == ErrorCode.NOT_LEADER && failure.leaderId() == 0;
+      retryNanos = context.host().getNanoTime() + RETRY_DELAY_NANOS;
+    }
+  }
+
+  void retryIfDue(long nowNanos) {
+    if (isWaiting && nowNanos - retryNanos >= 0) {
+      if (isTargetUnresponsive) {
+        List<Integer> replicas = target.replicas();
+        targetNodeId = replicas.get((replicas.indexOf(targetNodeId) + 1) % replicas.size());
+      }
+      isWaiting = false;
+      sendMessages();
+    }
+  }
+}

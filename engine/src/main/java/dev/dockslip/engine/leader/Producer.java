@@ -1,0 +1,79 @@
+package dev.dockslip.engine.leader;
+
+import dev.dockslip.engine.journal.Table;
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.message.InputResult;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a partition remembers of one producer. */
+final class Producer {
+  private static final String CLIENT_PREFIX = "c";
+  private static final String OUTBOX_PREFIX = "o";
+
+  final String id;
+  long epoch;
+  long instanceId;
+  boolean isEphemeral;
+  long lastRequestTime;
+
+  /** Every input of the producer up to here is in a record, an open invocation or an inbox. */
+  long lastPosition;
+
+  long settledPosition;
+
+  /** The highest position that has had an {@link Table#INPUT_RESULT} row. */
+  long lastResultPosition;
+
+  /** Where outcomes of accepted inputs are sent. Not stored. */
+  @Nullable Session session;
+
+  /** The results for the batch in progress. Not stored. */
+  List<InputResult> batchResults = new ArrayList<>();
+
+  /** The outcomes of accepted inputs in the open log entry. Not stored. */
+  List<InputResult> lateResults = new ArrayList<>();
+
+  /** Decodes {@code value}, or creates a producer with epoch 0 if it is null. */
+  Producer(String id, byte @Nullable [] value) {
+    this.id = id;
+    if (value != null) {
+      ByteReader reader = new ByteReader(value);
+      epoch = reader.readVarint();
+      instanceId = reader.readLong();
+      isEphemeral = reader.readBoolean();
+      lastRequestTime = reader.readVarint();
+      lastPosition = reader.readVarint();
+      settledPosition = reader.readVarint();
+      lastResultPosition = reader.readVarint();
+    }
+  }
+
+  /** Returns the id of a producer. Clients and outboxes have separate namespaces. */
+  static String createId(String name, Session session) {
+    return (session.isPeer() ? OUTBOX_PREFIX : CLIENT_PREFIX) + name;
+  }
+
+  /** Returns whether {@code id} is an outbox, which needs no outcomes. */
+  static boolean isOutbox(String id) {
+    return id.startsWith(OUTBOX_PREFIX);
+  }
+
+  String getName() {
+    return id.substring(CLIENT_PREFIX.length());
+  }
+
+  byte[] encode() {
+    return new ByteWriter()
+        .writeVarint(epoch)
+        .writeLong(instanceId)
+        .writeBoolean(isEphemeral)
+        .writeVarint(lastRequestTime)
+        .writeVarint(lastPosition)
+        .writeVarint(settledPosition)
+        .writeVarint(lastResultPosition)
+        .toByteArray();
+  }
+}

@@ -1,0 +1,79 @@
+package dev.dockslip.engine.leader;
+
+import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import java.util.function.Supplier;
+
+/** Passes each request to the part of the leader that serves it. */
+final class RequestRouter {
+  private final LeaderContext context;
+  private final InputAdmission admission;
+  private final Subscriptions subscriptions;
+  private final ConsumerGroups consumerGroups;
+  private final KeyQueries queries;
+  private final KeyCommands commands;
+  private final CallResults callResults;
+  private final Supplier<Response> statusSupplier;
+
+  RequestRouter(
+      LeaderContext context,
+      InputAdmission admission,
+      Subscriptions subscriptions,
+      KeyQueries queries,
+      KeyCommands commands,
+      CallResults callResults,
+      Supplier<Response> statusSupplier) {
+    this.context = context;
+    this.admission = admission;
+    this.subscriptions = subscriptions;
+    this.consumerGroups = new ConsumerGroups(context.clock());
+    this.queries = queries;
+    this.commands = commands;
+    this.callResults = callResults;
+    this.statusSupplier = statusSupplier;
+  }
+
+  /** Answers and refusals alike wait for a commit, because they reflect speculative rows. */
+  void routeRequest(Caller caller, Request.ToPartition request, long arrivalNanos, int byteCount) {
+    try {
+      switch (request) {
+        case Request.Produce _, Request.OpenProducer _ ->
+            admission.enqueueRequest(caller, request, arrivalNanos, byteCount);
+        case Request.Fetch fetch -> subscriptions.fetchEmits(caller, fetch);
+        case Request.JoinSubscription join ->
+            context.host().respond(caller, consumerGroups.joinSubscription(join));
+        case Request.Claim claim ->
+            context.respondAfterCommit(caller, subscriptions.claimSubscription(claim));
+        case Request.Acknowledge acknowledge ->
+            runCommand(caller, () -> subscriptions.acknowledgeEmits(acknowledge));
+        case Request.DeleteSubscription delete ->
+            runCommand(caller, () -> subscriptions.deleteSubscription(delete));
+        case Request.ReadKey read ->
+            context.respondAfterCommit(caller, queries.readKey(getKeyId(read), read.valueName()));
+        case Request.ReadMapEntries read ->
+            context.respondAfterCommit(caller, queries.readMapEntries(getKeyId(read), read));
+        case Request.ListFailures list ->
+            context.respondAfterCommit(caller, queries.listFailures(list));
+        case Request.ControlKey control ->
+            runCommand(caller, () -> commands.controlKey(getKeyId(control), control));
+        case Request.ResolveCall resolve ->
+            runCommand(caller, () -> callResults.resolveCall(getKeyId(resolve), resolve));
+        case Request.GetPartitionStatus _ ->
+            context.respondAfterCommit(caller, statusSupplier.get());
+      }
+    } catch (RequestException exception) {
+      context.respondAfterCommit(caller, exception.toFailure());
+    }
+  }
+
+  private void runCommand(Caller caller, Runnable command) {
+    command.run();
+    context.respondAfterCommit(caller, new Response.Done());
+  }
+
+  private KeyId getKeyId(Request.ToKey request) {
+    RequestException.validate(() -> context.checkKey(request.keyType(), request.key()));
+    return new KeyId(request.keyType(), request.key());
+  }
+}

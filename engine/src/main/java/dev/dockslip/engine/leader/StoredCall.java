@@ -1,0 +1,26 @@
+package dev.dockslip.engine.leader;
+
+import dev.dockslip.engine.invocation.CallRequest;
+import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+
+/**
+ * A committed request without a result.
+ *
+ * @param deadline epoch milliseconds after which no node sends it
+ */
+record StoredCall(KeyId keyId, CallRequest request, boolean isAsync, long deadline) {
+  static StoredCall readFrom(ByteReader reader) {
+    return new StoredCall(
+        KeyId.readFrom(reader),
+        CallRequest.readFrom(reader),
+        reader.readBoolean(),
+        reader.readVarint());
+  }
+
+  ByteWriter writeTo(ByteWriter writer) {
+    request.writeTo(keyId.writeTo(writer));
+    return writer.writeBoolean(isAsync).writeVarint(deadline);
+  }
+}

@@ -1,0 +1,122 @@
+package dev.dockslip.engine.leader;
+
+import dev.dockslip.engine.journal.Table;
+import dev.dockslip.protocol.message.ErrorCode;
+import dev.dockslip.protocol.message.Response;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The outputs and outboxes of a partition. */
+final class Streams {
+  /** Starts the names of outboxes, and is not allowed in the name of an output. */
+  private static final String OUTBOX_PREFIX = ">";
+
+  private final LeaderContext context;
+  private final Map<String, EmitStream> outputs = new LinkedHashMap<>();
+  private final Map<Integer, Outbox> outboxes = new LinkedHashMap<>();
+  private final Set<EmitStream> changedStreams = new LinkedHashSet<>();
+
+  /** Loads all streams, and resumes the delivery of messages that earlier leaders committed. */
+  Streams(LeaderContext context) {
+    this.context = context;
+    context
+        .application()
+        .outputs()
+        .forEach(
+            (name, subscriptions) ->
+                outputs.put(
+                    name,
+                    new EmitStream(name, subscriptions, context.journal(), changedStreams::add)));
+    List<String> storedNames = new ArrayList<>();
+    byte[] prefix = Table.STREAM.getPrefix();
+    context
+        .journal()
+        .scan(prefix, prefix, (key, _) -> storedNames.add(Table.readFields(key).readString()));
+    for (String name : storedNames) {
+      if (name.startsWith(OUTBOX_PREFIX)) {
+        getOutbox(Integer.parseInt(name.substring(OUTBOX_PREFIX.length()))).sendMessages();
+      } else {
+        // An output that the application has dropped stays readable until it is drained.
+        outputs.computeIfAbsent(
+            name, _ -> new EmitStream(name, List.of(), context.journal(), changedStreams::add));
+      }
+    }
+  }
+
+  EmitStream getOutput(String name) {
+    EmitStream output = outputs.get(name);
+    if (output == null) {
+      throw new RequestException(
+          ErrorCode.INVALID_REQUEST,
+          "the application has no output '" + name + "'; it has " + outputs.keySet());
+    }
+    return output;
+  }
+
+  Outbox getOutbox(int targetPartition) {
+    return outboxes.computeIfAbsent(
+        targetPartition,
+        _ ->
+            new Outbox(
+                context,
+                targetPartition,
+                new EmitStream(
+                    OUTBOX_PREFIX + targetPartition,
+                    List.of(Outbox.SUBSCRIBER),
+                    context.journal(),
+                    changedStreams::add)));
+  }
+
+  Collection<Outbox> getOutboxes() {
+    return outboxes.values();
+  }
+
+  /** Lists every subscription. An output without one appears with an empty subscription name. */
+  List<Response.SubscriptionLag> listLags() {
+    List<Response.SubscriptionLag> lags = new ArrayList<>();
+    outputs.forEach(
+        (name, output) -> {
+          if (output.getCursors().isEmpty()) {
+            lags.add(
+                new Response.SubscriptionLag(
+                    name, "", output.getCommittedSequence() - output.getTrimmedSequence()));
+          }
+          output
+              .getCursors()
+              .forEach(
+                  (subscription, cursor) ->
+                      lags.add(
+                          new Response.SubscriptionLag(
+                              name,
+                              subscription,
+                              output.getCommittedSequence() - cursor.sequence())));
+        });
+    return lags;
+  }
+
+  String describeLargestLag() {
+    Response.SubscriptionLag lag =
+        Collections.max(listLags(), Comparator.comparingLong(Response.SubscriptionLag::emitCount));
+    if (lag.emitCount() == 0) {
+      return "no subscription lags";
+    }
+    return lag.subscription().isEmpty()
+        ? "output '%s' keeps %d emits because it has no subscription"
+            .formatted(lag.output(), lag.emitCount())
+        : "subscription '%s' of output '%s' lags by %d emits"
+            .formatted(lag.subscription(), lag.output(), lag.emitCount());
+  }
+
+  /** Writes the changed streams into the open log entry. */
+  void flush() {
+    changedStreams.forEach(EmitStream::flush);
+    changedStreams.clear();
+  }
+}

@@ -1,0 +1,148 @@
+package dev.dockslip.engine.leader;
+
+import dev.dockslip.engine.journal.RowWriter;
+import dev.dockslip.protocol.Limits;
+import dev.dockslip.protocol.message.ErrorCode;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/** Serves consumers: claims, long-polling fetches and acknowledgements. */
+final class Subscriptions {
+  private static final int MAX_SUBSCRIPTIONS_PER_OUTPUT = 256;
+  private static final int MAX_FETCH_BYTES = 4 << 20;
+  private static final long MAX_WAIT_MILLIS = 60_000;
+
+  private record WaitingFetch(Caller caller, Request.Fetch request, long deadlineNanos) {}
+
+  private final LeaderContext context;
+  private final Streams streams;
+
+  /** At most one fetch per output and subscription. */
+  private final Map<List<String>, WaitingFetch> waitingFetches = new LinkedHashMap<>();
+
+  Subscriptions(LeaderContext context, Streams streams) {
+    this.context = context;
+    this.streams = streams;
+  }
+
+  Response.Claimed claimSubscription(Request.Claim request) {
+    RequestException.validate(() -> Limits.checkKey("subscription name", request.subscription()));
+    EmitStream output = streams.getOutput(request.output());
+    if (output.getCursors().size() >= MAX_SUBSCRIPTIONS_PER_OUTPUT
+        && !output.getCursors().containsKey(request.subscription())) {
+      throw new RequestException(
+          ErrorCode.INVALID_REQUEST,
+          "output '"
+              + request.output()
+              + "' has reached the limit of "
+              + MAX_SUBSCRIPTIONS_PER_OUTPUT
+              + " subscriptions");
+    }
+    endWaitingFetch(request);
+    EmitStream.Cursor cursor = output.claimCursor(request.subscription());
+    return new Response.Claimed(cursor.epoch(), cursor.sequence());
+  }
+
+  void fetchEmits(Caller caller, Request.Fetch request) {
+    EmitStream output = getClaimedOutput(request, request.epoch(), request.afterSequence());
+    if (request.afterSequence() < output.getTrimmedSequence()) {
+      throw new RequestException(
+          ErrorCode.CONFLICT,
+          "cursor %d of subscription '%s' is too old: partition %d keeps output '%s' after sequence %d"
+              .formatted(
+                  request.afterSequence(),
+                  request.subscription(),
+                  context.partition(),
+                  request.output(),
+                  output.getTrimmedSequence()));
+    }
+    endWaitingFetch(request);
+    long waitNanos =
+        TimeUnit.MILLISECONDS.toNanos(Math.clamp(request.maxWaitMillis(), 0, MAX_WAIT_MILLIS));
+    WaitingFetch fetch =
+        new WaitingFetch(caller, request, context.clock().getNanoTime() + waitNanos);
+    if (!answerIfReady(fetch)) {
+      waitingFetches.put(createFetchKey(request), fetch);
+      output.setCommitListener(this::answerWaitingFetches);
+    }
+  }
+
+  void acknowledgeEmits(Request.Acknowledge request) {
+    getClaimedOutput(request, request.epoch(), request.sequence())
+        .advanceCursor(request.subscription(), request.sequence());
+  }
+
+  void deleteSubscription(Request.DeleteSubscription request) {
+    if (context
+        .application()
+        .outputs()
+        .getOrDefault(request.output(), List.of())
+        .contains(request.subscription())) {
+      throw new RequestException(
+          ErrorCode.CONFLICT,
+          "subscription '"
+              + request.subscription()
+              + "' is declared by the application; remove it there first");
+    }
+    streams.getOutput(request.output()).removeCursor(request.subscription());
+    endWaitingFetch(request);
+  }
+
+  /** Answers the fetches that have emits or have waited long enough. */
+  void answerWaitingFetches() {
+    waitingFetches.values().removeIf(this::answerIfReady);
+  }
+
+  /** Emits are read only once committed, so the answer needs no further commit. */
+  private boolean answerIfReady(WaitingFetch fetch) {
+    Request.Fetch request = fetch.request();
+    EmitStream output = streams.getOutput(request.output());
+    if (request.afterSequence() == output.getCommittedSequence()
+        && context.clock().getNanoTime() - fetch.deadlineNanos() < 0) {
+      return false;
+    }
+    byte[] emits =
+        output.readEmits(
+            request.afterSequence(), Math.clamp(request.maxBytes(), 1, MAX_FETCH_BYTES));
+    context.host().respond(fetch.caller(), new Response.Emits(emits));
+    return true;
+  }
+
+  private void endWaitingFetch(Request.ToSubscription request) {
+    WaitingFetch fetch = waitingFetches.remove(createFetchKey(request));
+    if (fetch != null) {
+      context.host().respond(fetch.caller(), new Response.Emits(RowWriter.EMPTY_VALUE));
+    }
+  }
+
+  private EmitStream getClaimedOutput(Request.ToSubscription request, long epoch, long sequence) {
+    EmitStream output = streams.getOutput(request.output());
+    EmitStream.Cursor cursor = output.getCursors().get(request.subscription());
+    if (cursor == null || cursor.epoch() != epoch || epoch == 0) {
+      throw new RequestException(
+          ErrorCode.FENCED,
+          "epoch %d no longer holds subscription '%s' of output '%s' on partition %d"
+              .formatted(epoch, request.subscription(), request.output(), context.partition()));
+    }
+    if (sequence > output.getCommittedSequence()) {
+      throw new RequestException(
+          ErrorCode.CONFLICT,
+          "cursor %d of subscription '%s' is too new: output '%s' ends at sequence %d on partition %d"
+              .formatted(
+                  sequence,
+                  request.subscription(),
+                  request.output(),
+                  output.getCommittedSequence(),
+                  context.partition()));
+    }
+    return output;
+  }
+
+  private static List<String> createFetchKey(Request.ToSubscription request) {
+    return List.of(request.output(), request.subscription());
+  }
+}

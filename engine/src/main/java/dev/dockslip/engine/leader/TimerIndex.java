@@ -1,0 +1,165 @@
+package dev.dockslip.engine.leader;
+
+import dev.dockslip.engine.invocation.KeyData;
+import dev.dockslip.engine.journal.Journal;
+import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.engine.journal.PartitionHeader;
+import dev.dockslip.engine.journal.RowWriter;
+import dev.dockslip.engine.journal.Table;
+import dev.dockslip.protocol.ByteReader;
+import java.util.ArrayDeque;
+
+/**
+ * Finds the keys whose timers are due. Each idle key with timers has one hint, at or before its
+ * earliest due time. Postponing a timer leaves the hint alone; it moves when it is reached.
+ *
+ * <p>Two cursors read the hints. One covers those that were overdue when this leader started, and
+ * the other all later ones, so that a backlog does not delay timers that are due now.
+ */
+final class TimerIndex {
+  private static final int PAGE_SIZE = 512;
+
+  record Hint(long time, KeyId keyId) {}
+
+  private final Journal journal;
+  private final Cursor overdueCursor;
+  private final Cursor currentCursor;
+
+  /** A cursor may have passed this time, so new hints are later. */
+  private long scannedTime;
+
+  /** Timers up to this time may fire. */
+  private long horizon;
+
+  TimerIndex(Journal journal) {
+    this.journal = journal;
+    PartitionHeader header = journal.getHeader();
+    scannedTime = header.time;
+    overdueCursor = new Cursor(header.firstHintTime, scannedTime);
+    currentCursor = new Cursor(scannedTime + 1, Long.MAX_VALUE - 1);
+  }
+
+  Cursor getOverdueCursor() {
+    return overdueCursor;
+  }
+
+  Cursor getCurrentCursor() {
+    return currentCursor;
+  }
+
+  long getHorizon() {
+    return horizon;
+  }
+
+  void setHorizon(long horizon) {
+    this.horizon = horizon;
+    scannedTime = Math.max(scannedTime, horizon);
+  }
+
+  /** Returns a lower bound on the time of the first unprocessed hint. */
+  long getFirstHintTime() {
+    return Math.min(overdueCursor.getFirstTime(), currentCursor.getFirstTime());
+  }
+
+  /** Records how far the next leader may skip. */
+  void saveProgress() {
+    journal.getHeader().firstHintTime = Math.min(getFirstHintTime(), scannedTime);
+  }
+
+  /** Gives {@code row} the hint that its timers need. A busy key gets one when it is idle again. */
+  void updateHint(KeyRow row) {
+    long dueTime = row.data.getFirstDueTime();
+    long latestHintTime = Math.max(dueTime, scannedTime + 1);
+    boolean isReachedTooEarly = row.hintTime <= scannedTime && dueTime > scannedTime;
+    if (row.hintTime > latestHintTime || isReachedTooEarly || row.isEmpty()) {
+      removeHint(row);
+    }
+    if (row.hintTime == 0 && dueTime != KeyData.NO_DUE_TIME && !row.isBusy()) {
+      row.hintTime = latestHintTime;
+      journal.put(createHintKey(row), RowWriter.EMPTY_VALUE);
+      currentCursor.nextTime = Math.min(currentCursor.nextTime, latestHintTime);
+    }
+  }
+
+  void removeHint(KeyRow row) {
+    if (row.hintTime != 0) {
+      journal.delete(createHintKey(row));
+      row.hintTime = 0;
+    }
+  }
+
+  private static byte[] createHintKey(KeyRow row) {
+    return row.id.writeTo(Table.TIMER_HINT.startKey().writeLong(row.hintTime)).toByteArray();
+  }
+
+  /** Reads the hints of a time range in order, a page at a time. */
+  final class Cursor {
+    private final long lastTime;
+    private final ArrayDeque<Hint> page = new ArrayDeque<>();
+    private byte[] nextKey;
+    private int firingCount;
+
+    /** A lower bound on the hints after the page, which spares a scan while none is due. */
+    private long nextTime;
+
+    private Cursor(long firstTime, long lastTime) {
+      this.lastTime = lastTime;
+      nextKey = createTimeKey(firstTime);
+      nextTime = firstTime;
+    }
+
+    /** Returns whether a hint has been reached. It may have been removed since it was read. */
+    boolean hasHint() {
+      if (page.isEmpty() && nextTime <= Math.min(horizon, lastTime)) {
+        readPage(Math.min(horizon, lastTime));
+      }
+      return !page.isEmpty();
+    }
+
+    Hint getHint() {
+      return page.element();
+    }
+
+    /** Counts a firing for the current hint, and returns how many it has had. */
+    int countFiring() {
+      return ++firingCount;
+    }
+
+    void advance() {
+      page.remove();
+      firingCount = 0;
+    }
+
+    private long getFirstTime() {
+      return !page.isEmpty()
+          ? page.element().time()
+          : nextTime <= lastTime ? nextTime : Long.MAX_VALUE;
+    }
+
+    private void readPage(long limitTime) {
+      byte[] startKey = nextKey;
+      nextKey = createTimeKey(limitTime + 1);
+      nextTime = Long.MAX_VALUE;
+      journal.scan(
+          Table.TIMER_HINT.getPrefix(),
+          startKey,
+          (key, _) -> {
+            ByteReader fields = Table.readFields(key);
+            long time = fields.readLong();
+            if (time <= limitTime && page.size() < PAGE_SIZE) {
+              page.add(new Hint(time, KeyId.readFrom(fields)));
+              return true;
+            }
+            nextTime = time;
+            if (time <= limitTime) {
+              nextKey = key;
+            }
+            return false;
+          });
+    }
+
+    private static byte[] createTimeKey(long time) {
+      return Table.TIMER_HINT.startKey().writeLong(time).toByteArray();
+    }
+  }
+}

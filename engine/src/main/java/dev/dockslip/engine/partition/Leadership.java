@@ -1,0 +1,147 @@
+package dev.dockslip.engine.partition;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.engine.call.PendingCall;
+import dev.dockslip.engine.journal.Journal;
+import dev.dockslip.engine.leader.Caller;
+import dev.dockslip.engine.leader.Leader;
+import dev.dockslip.engine.leader.LeaderHost;
+import dev.dockslip.engine.replication.ClockBounds;
+import dev.dockslip.protocol.message.Frame;
+import dev.dockslip.protocol.message.FrameCodec;
+import dev.dockslip.protocol.message.Response;
+import dev.dockslip.storage.state.RowReader;
+import dev.dockslip.storage.state.RowVisitor;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Connects the {@link Leader} of one term to its partition, and cuts it off when the term ends. */
+final class Leadership implements LeaderHost, RowReader {
+  private final long term;
+  private final PartitionEngine engine;
+  private final Partition partition;
+  private final NodeServices services;
+  private final Journal journal;
+  private final Leader leader;
+  private volatile boolean isLeading = true;
+
+  Leadership(long term, PartitionEngine engine, Partition partition, NodeServices services) {
+    this.term = term;
+    this.engine = engine;
+    this.partition = partition;
+    this.services = services;
+    journal = new Journal(engine.getRows().getCache(), engine.getRows().getAppliedIndex());
+    leader =
+        new Leader(
+            partition.getId(),
+            services.placement(),
+            services.settings(),
+            services.invocations(),
+            this,
+            journal);
+  }
+
+  Leader getLeader() {
+    return leader;
+  }
+
+  void close() {
+    isLeading = false;
+    leader.close();
+  }
+
+  @Override
+  public void propose(byte[] command) {
+    engine.getRows().addSpeculativeEntry(term);
+    engine.runOnLoop(() -> partition.getReplica().propose(term, command));
+  }
+
+  @Override
+  public void respond(Caller caller, Response response) {
+    byte[] frame = caller.encodeResponse(response);
+    engine.runOnLoop(() -> caller.session().sendFrame(frame));
+  }
+
+  @Override
+  public void sendToNode(int nodeId, Frame frame) {
+    byte[] bytes = FrameCodec.encode(frame);
+    engine.runOnLoop(() -> services.peerSender().accept(nodeId, bytes));
+  }
+
+  @Override
+  public void submitCall(PendingCall call) {
+    engine.runOnLoop(() -> services.callScheduler().submitCall(call));
+  }
+
+  @Override
+  public void post(Runnable task) {
+    engine.post(
+        () -> {
+          if (isLeading) {
+            task.run();
+          }
+        });
+  }
+
+  @Override
+  public RowReader getSynchronizedRows() {
+    return this;
+  }
+
+  @Override
+  public long getNanoTime() {
+    return services.environment().eventLoop().getNanoTime();
+  }
+
+  @Override
+  public boolean isDiskSpaceLow() {
+    return partition.isDiskSpaceLow();
+  }
+
+  @Override
+  public boolean isLeading() {
+    return isLeading;
+  }
+
+  @Override
+  public boolean hasLease() {
+    return partition.getReplica().hasLease(term);
+  }
+
+  @Override
+  public ClockBounds getClockBounds() {
+    return requireNonNull(partition.getClockBounds());
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    return readRows(() -> Optional.ofNullable(journal.get(key))).orElse(null);
+  }
+
+  @Override
+  public void scan(byte[] prefix, byte[] startKey, RowVisitor visitor) {
+    readRows(
+        () -> {
+          journal.scan(prefix, startKey, visitor);
+          return true;
+        });
+  }
+
+  /** A failed read stops the node here, because the handler that asked for it might catch it. */
+  private <T> T readRows(Supplier<T> read) {
+    synchronized (engine) {
+      if (!isLeading) {
+        throw new IllegalStateException(
+            "this run was abandoned, because term " + term + " has ended");
+      }
+      try {
+        return read.get();
+      } catch (RuntimeException failure) {
+        services.environment().fatalErrorHandler().accept(failure);
+        throw failure;
+      }
+    }
+  }
+}

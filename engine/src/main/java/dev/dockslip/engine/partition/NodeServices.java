@@ -1,0 +1,28 @@
+package dev.dockslip.engine.partition;
+
+import dev.dockslip.engine.NodeEnvironment;
+import dev.dockslip.engine.NodeSettings;
+import dev.dockslip.engine.call.CallScheduler;
+import dev.dockslip.engine.invocation.InvocationEnvironment;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.Response;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * What the partitions of a node share.
+ *
+ * @param maxDirtyBytes one partition's share of {@link NodeSettings#maxDirtyBytes}
+ * @param peerSender sends a message to a node; called on the event loop
+ * @param clientBroadcaster notifies all clients; called on the event loop
+ */
+public record NodeServices(
+    int nodeId,
+    Placement placement,
+    NodeSettings settings,
+    long maxDirtyBytes,
+    NodeEnvironment environment,
+    InvocationEnvironment invocations,
+    CallScheduler callScheduler,
+    BiConsumer<Integer, byte[]> peerSender,
+    Consumer<Response> clientBroadcaster) {}

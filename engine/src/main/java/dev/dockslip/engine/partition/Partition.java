@@ -1,0 +1,169 @@
+package dev.dockslip.engine.partition;
+
+import dev.dockslip.engine.leader.Caller;
+import dev.dockslip.engine.leader.OutboxRoute;
+import dev.dockslip.engine.replication.ClockBounds;
+import dev.dockslip.engine.replication.Replica;
+import dev.dockslip.engine.replication.ReplicaListener;
+import dev.dockslip.protocol.message.ErrorCode;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import dev.dockslip.raft.Entry;
+import dev.dockslip.storage.state.PartitionStore;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The event loop's side of a partition. It passes Raft's events and clients' requests to the {@link
+ * PartitionEngine}, and bounds what waits there.
+ */
+public final class Partition implements ReplicaListener {
+  /** Room beyond the input queue, so that other requests and messages pass under overload. */
+  private static final int RESERVED_QUEUE_BYTES = 8 << 20;
+
+  /** What a request occupies beyond its encoded size. */
+  private static final int REQUEST_OVERHEAD_BYTES = 256;
+
+  private static final long RETRY_AFTER_MILLIS = 10;
+
+  private final int id;
+  private final Replica replica;
+  private final NodeServices services;
+  private final PartitionEngine engine;
+  private @Nullable PartitionStore store;
+  private boolean isElected;
+  private boolean isServing;
+  private volatile @Nullable ClockBounds clockBounds;
+  private volatile boolean isDiskSpaceLow;
+
+  public Partition(int id, Replica replica, NodeServices services) {
+    this.id = id;
+    this.replica = replica;
+    this.services = services;
+    engine = new PartitionEngine(this, services);
+  }
+
+  /** Queues a request of {@code byteCount} bytes, or refuses it. */
+  public void handleRequest(Caller caller, Request.ToPartition request, int byteCount) {
+    boolean isExternalInput = request instanceof Request.Produce && !caller.session().isPeer();
+    long maxBytes =
+        services.settings().maxQueuedInputBytes() + (isExternalInput ? 0 : RESERVED_QUEUE_BYTES);
+    if (!isElected) {
+      refuseAsFollower(caller);
+    } else if (engine.getQueuedBytes() >= maxBytes) {
+      caller.respond(
+          new Response.Failure(
+              ErrorCode.OVERLOADED,
+              "the request queue of partition " + id + " is full at " + maxBytes + " bytes",
+              0,
+              RETRY_AFTER_MILLIS));
+    } else {
+      engine.postRequest(
+          caller,
+          request,
+          services.environment().eventLoop().getNanoTime(),
+          byteCount + REQUEST_OVERHEAD_BYTES);
+    }
+  }
+
+  /** Passes on node {@code nodeId}'s answer to a batch of this partition's messages. */
+  public void handleOutboxResponse(OutboxRoute route, int nodeId, Response response) {
+    engine.postToLeader(leader -> leader.handleOutboxResponse(route, nodeId, response));
+  }
+
+  /** Wakes the leader if it has timers or timeouts to attend to. */
+  public void tick(long nowNanos, boolean isDiskSpaceLow) {
+    this.isDiskSpaceLow = isDiskSpaceLow;
+    if (isElected) {
+      engine.wakeIfDue(nowNanos);
+    }
+  }
+
+  /** Returns whether a leader is known and, if it is this replica, serves requests. */
+  public boolean isReady() {
+    return isElected ? isServing : replica.getLeaderId() != 0;
+  }
+
+  public Response.Leader getLeader() {
+    return new Response.Leader(id, replica.getTerm(), replica.getLeaderId());
+  }
+
+  /** Stops the engine, and waits for the step that it is taking. */
+  public void close() {
+    engine.close();
+  }
+
+  @Override
+  public void onStoreOpened(PartitionStore newStore) {
+    store = newStore;
+    engine.post(() -> engine.replaceStore(newStore));
+  }
+
+  @Override
+  public void onCommitted(List<Entry> entries) {
+    engine.post(() -> engine.applyEntries(entries));
+  }
+
+  @Override
+  public void onElected(long term) {
+    isElected = true;
+    engine.post(() -> engine.onElected(term));
+  }
+
+  @Override
+  public void onSteppedDown() {
+    isElected = false;
+    engine.post(engine::onSteppedDown);
+  }
+
+  @Override
+  public void onCheckpointNeeded(long index) {
+    engine.post(() -> engine.requestCheckpoint(index));
+  }
+
+  @Override
+  public void onClockUpdated(ClockBounds bounds) {
+    clockBounds = bounds;
+  }
+
+  int getId() {
+    return id;
+  }
+
+  Replica getReplica() {
+    return replica;
+  }
+
+  /** Thread-safe. */
+  @Nullable ClockBounds getClockBounds() {
+    return clockBounds;
+  }
+
+  /** Thread-safe. */
+  boolean isDiskSpaceLow() {
+    return isDiskSpaceLow;
+  }
+
+  /** Runs {@code action} unless a snapshot has replaced the store that it is about. */
+  void runIfStoreIsCurrent(PartitionStore expectedStore, Consumer<Replica> action) {
+    if (expectedStore.equals(store)) {
+      action.accept(replica);
+    }
+  }
+
+  /** Tells all clients that the engine has started or stopped serving. */
+  void announceLeader(boolean isServing) {
+    this.isServing = isServing;
+    services.clientBroadcaster().accept(getLeader());
+  }
+
+  void refuseAsFollower(Caller caller) {
+    caller.respond(
+        new Response.Failure(
+            ErrorCode.NOT_LEADER,
+            "node " + services.nodeId() + " does not serve partition " + id,
+            replica.getLeaderId(),
+            RETRY_AFTER_MILLIS));
+  }
+}

@@ -1,0 +1,287 @@
+package dev.dockslip.engine.partition;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.engine.leader.Caller;
+import dev.dockslip.engine.leader.Execution;
+import dev.dockslip.engine.leader.Leader;
+import dev.dockslip.engine.replication.Replica;
+import dev.dockslip.engine.spi.HandlerRun;
+import dev.dockslip.engine.spi.PartitionWorker;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.transport.EventLoop;
+import dev.dockslip.raft.Entry;
+import dev.dockslip.storage.state.PartitionStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The worker threads' side of a partition: a mailbox, the rows, and the {@link Leader} while this
+ * replica leads. Its monitor guards all of that, and is released while a handler runs. Actions for
+ * the event loop are collected and handed over in batches, in order.
+ */
+final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener {
+  private static final int MAX_TASKS_PER_ROUND = 4096;
+
+  private final Partition partition;
+  private final NodeServices services;
+  private final EventLoop eventLoop;
+  private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
+  private final AtomicLong mailboxRequestBytes = new AtomicLong();
+  private final Runnable wakeAction;
+  private volatile long leaderQueuedBytes;
+  private volatile long nextRoundNanos;
+  private List<Runnable> loopActions = new ArrayList<>();
+  private @Nullable ReplicatedRows rows;
+  private @Nullable Leadership leadership;
+
+  /** The term in which Raft has elected this replica, or 0. */
+  private long electedTerm;
+
+  /** A time before which every posted task has run. */
+  private long handledNanos;
+
+  private boolean isInRound;
+  private @Nullable Execution inlineRun;
+  private boolean isClosed;
+
+  PartitionEngine(Partition partition, NodeServices services) {
+    this.partition = partition;
+    this.services = services;
+    eventLoop = services.environment().eventLoop();
+    handledNanos = eventLoop.getNanoTime();
+    nextRoundNanos = handledNanos;
+    wakeAction = services.environment().workerScheduler().register(this);
+  }
+
+  /** Runs {@code task} between two rounds. Thread-safe, like the other posting methods. */
+  void post(Runnable task) {
+    mailbox.add(task);
+    wakeAction.run();
+  }
+
+  void postToLeader(Consumer<Leader> task) {
+    post(
+        () -> {
+          if (leadership != null) {
+            task.accept(leadership.getLeader());
+          }
+        });
+  }
+
+  void postRequest(Caller caller, Request.ToPartition request, long arrivalNanos, int byteCount) {
+    mailboxRequestBytes.addAndGet(byteCount);
+    post(
+        () -> {
+          if (leadership == null) {
+            runOnLoop(() -> partition.refuseAsFollower(caller));
+          } else {
+            leadership.getLeader().handleRequest(caller, request, arrivalNanos, byteCount);
+            leaderQueuedBytes = leadership.getLeader().getQueuedInputBytes();
+          }
+          mailboxRequestBytes.addAndGet(-byteCount);
+        });
+  }
+
+  long getQueuedBytes() {
+    return mailboxRequestBytes.get() + leaderQueuedBytes;
+  }
+
+  void wakeIfDue(long nowNanos) {
+    if (nowNanos - nextRoundNanos >= 0) {
+      wakeAction.run();
+    }
+  }
+
+  @Override
+  public synchronized @Nullable HandlerRun poll() {
+    if (isClosed) {
+      return null;
+    }
+    if (!isInRound) {
+      beginRound();
+    }
+    if (leadership != null && !getRows().isFull()) {
+      inlineRun = leadership.getLeader().startNextRun();
+      if (inlineRun != null) {
+        return inlineRun;
+      }
+    }
+    endRound();
+    return null;
+  }
+
+  @Override
+  public synchronized void detach(HandlerRun run) {
+    if (inlineRun != null && inlineRun.equals(run) && !isClosed) {
+      requireNonNull(leadership).getLeader().detachRun(inlineRun);
+      inlineRun = null;
+    }
+  }
+
+  @Override
+  public synchronized void complete(HandlerRun run) {
+    if (isClosed) {
+      return;
+    }
+    if (inlineRun != null && inlineRun.equals(run)) {
+      requireNonNull(leadership).getLeader().completeRun(inlineRun);
+      inlineRun = null;
+    } else {
+      postToLeader(leader -> leader.completeRun((Execution) run));
+    }
+  }
+
+  synchronized void close() {
+    isClosed = true;
+    if (leadership != null) {
+      leadership.close();
+    }
+    if (rows != null) {
+      rows.close();
+    }
+  }
+
+  void replaceStore(PartitionStore store) {
+    if (rows != null) {
+      rows.close();
+    }
+    rows = new ReplicatedRows(store, services.maxDirtyBytes(), this);
+  }
+
+  void applyEntries(List<Entry> entries) {
+    getRows().applyEntries(entries);
+  }
+
+  void requestCheckpoint(long index) {
+    getRows().requestCheckpoint(index);
+  }
+
+  void onElected(long term) {
+    electedTerm = term;
+  }
+
+  void onSteppedDown() {
+    electedTerm = 0;
+    if (leadership != null) {
+      // Raft ignores this proposal, but it counts the open entry's writes as speculative.
+      leadership.getLeader().proposeEntry();
+      leadership.close();
+      leadership = null;
+      leaderQueuedBytes = 0;
+      announceLeader();
+    }
+  }
+
+  /** Queues {@code action} for the event loop. */
+  void runOnLoop(Runnable action) {
+    loopActions.add(action);
+  }
+
+  ReplicatedRows getRows() {
+    return requireNonNull(rows);
+  }
+
+  @Override
+  public void onProposalCommitted(long index) {
+    if (leadership != null) {
+      leadership.getLeader().onEntryCommitted(index);
+    }
+  }
+
+  @Override
+  public void notifyReplica(PartitionStore store, Consumer<Replica> action) {
+    runOnLoop(() -> partition.runIfStoreIsCurrent(store, action));
+  }
+
+  @Override
+  public void runInBackground(Runnable task, Runnable completion) {
+    services
+        .environment()
+        .backgroundExecutor()
+        .execute(
+            () -> {
+              try {
+                task.run();
+                post(completion);
+              } catch (RuntimeException | Error failure) {
+                services.environment().fatalErrorHandler().accept(failure);
+              }
+            });
+  }
+
+  @Override
+  public boolean isLeader() {
+    return leadership != null;
+  }
+
+  private void beginRound() {
+    isInRound = true;
+    long startNanos = eventLoop.getNanoTime();
+    for (int taskCount = 0; taskCount < MAX_TASKS_PER_ROUND; taskCount++) {
+      Runnable task = mailbox.poll();
+      if (task == null) {
+        handledNanos = startNanos;
+        break;
+      }
+      task.run();
+      startLeadingIfReady();
+      if (leadership != null && leadership.getLeader().isEntryFull()) {
+        leadership.getLeader().proposeEntry();
+      }
+    }
+    startLeadingIfReady();
+    flushLoopActions();
+    if (leadership != null) {
+      leadership.getLeader().beginRound(handledNanos);
+    }
+  }
+
+  private void endRound() {
+    isInRound = false;
+    boolean hasWork = !mailbox.isEmpty();
+    if (leadership != null) {
+      Leader leader = leadership.getLeader();
+      leader.proposeEntry();
+      leaderQueuedBytes = leader.getQueuedInputBytes();
+      hasWork |= leader.hasWork() && !getRows().isFull();
+      nextRoundNanos = leader.getNextRoundNanos();
+    }
+    if (rows != null) {
+      rows.startCheckpointIfNeeded();
+    }
+    flushLoopActions();
+    if (hasWork) {
+      wakeAction.run();
+    }
+  }
+
+  /** A leader runs nothing before it has applied an entry of its own term, and so all before it. */
+  private void startLeadingIfReady() {
+    if (leadership == null
+        && electedTerm != 0
+        && getRows().hasReachedTerm(electedTerm)
+        && partition.getClockBounds() != null) {
+      leadership = new Leadership(electedTerm, this, partition, services);
+      announceLeader();
+    }
+  }
+
+  private void announceLeader() {
+    boolean isServing = isLeader();
+    runOnLoop(() -> partition.announceLeader(isServing));
+  }
+
+  private void flushLoopActions() {
+    if (!loopActions.isEmpty()) {
+      List<Runnable> actions = loopActions;
+      loopActions = new ArrayList<>();
+      eventLoop.execute(() -> actions.forEach(Runnable::run));
+    }
+  }
+}

@@ -1,0 +1,195 @@
+package dev.dockslip.engine.partition;
+
+import dev.dockslip.engine.journal.EntryFormat;
+import dev.dockslip.engine.replication.Replica;
+import dev.dockslip.raft.Entry;
+import dev.dockslip.storage.state.Checkpoint;
+import dev.dockslip.storage.state.PartitionStore;
+import dev.dockslip.storage.state.RowCache;
+import dev.dockslip.storage.state.RowChanges;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partition's rows, kept in step with its log. A follower applies committed entries. A leader has
+ * applied its entries already, speculatively; if a later term overwrites one of them, the rows are
+ * rebuilt from the last checkpoint, as after a restart. A checkpoint never holds speculative rows.
+ */
+final class ReplicatedRows {
+  /** What the rows need from their engine. */
+  interface Listener {
+    /** The oldest entry that this replica proposed has committed at {@code index}. */
+    void onProposalCommitted(long index);
+
+    /** Runs {@code action} on the event loop, unless a snapshot has replaced {@code store}. */
+    void notifyReplica(PartitionStore store, Consumer<Replica> action);
+
+    /** Runs {@code task} on another thread, and then {@code completion} on the engine's. */
+    void runInBackground(Runnable task, Runnable completion);
+
+    boolean isLeader();
+  }
+
+  private final PartitionStore store;
+  private final long maxDirtyBytes;
+  private final Listener listener;
+  private final EntryFormat format = new EntryFormat();
+  private final ArrayDeque<Entry> committedEntries = new ArrayDeque<>();
+  private RowCache cache;
+  private Checkpoint applied;
+  private long speculativeTerm;
+  private int speculativeEntryCount;
+  private long requestedCheckpointIndex;
+
+  /** Changes that are written once the speculative entries among them have committed. */
+  private @Nullable RowChanges frozenChanges;
+
+  private int frozenSpeculativeCount;
+  private boolean isWritingCheckpoint;
+  private boolean isClosed;
+
+  /** Keeps about {@code maxDirtyBytes} in memory: half of it changing and half being written. */
+  ReplicatedRows(PartitionStore store, long maxDirtyBytes, Listener listener) {
+    this.store = store;
+    this.maxDirtyBytes = maxDirtyBytes;
+    this.listener = listener;
+    cache = new RowCache(store);
+    applied = store.getCheckpoint();
+  }
+
+  RowCache getCache() {
+    return cache;
+  }
+
+  long getAppliedIndex() {
+    return applied.index();
+  }
+
+  /** Returns whether the rows reflect exactly the log up to an entry of {@code term}. */
+  boolean hasReachedTerm(long term) {
+    return applied.term() == term && speculativeEntryCount == 0;
+  }
+
+  /** Returns whether changes have to wait for a checkpoint. */
+  boolean isFull() {
+    return (isWritingCheckpoint || frozenChanges != null) && cache.getDirtyBytes() >= maxDirtyBytes;
+  }
+
+  /** Notes that the rows now include one more uncommitted entry of {@code term}. */
+  void addSpeculativeEntry(long term) {
+    speculativeTerm = term;
+    speculativeEntryCount++;
+  }
+
+  void applyEntries(List<Entry> entries) {
+    for (Entry entry : entries) {
+      // Other indexes were delivered before a restart of delivery took effect.
+      if (entry.index() == applied.index() + committedEntries.size() + 1) {
+        committedEntries.add(entry);
+      }
+    }
+    applyCommittedEntries();
+  }
+
+  void requestCheckpoint(long index) {
+    requestedCheckpointIndex = Math.max(requestedCheckpointIndex, index);
+  }
+
+  /** Starts a checkpoint if one is needed. The rows must be at the end of an entry. */
+  void startCheckpointIfNeeded() {
+    boolean isRequested =
+        requestedCheckpointIndex > store.getCheckpoint().index()
+            && applied.index() >= requestedCheckpointIndex;
+    boolean hasProgress =
+        applied.index() > store.getCheckpoint().index() || speculativeEntryCount > 0;
+    if (!isWritingCheckpoint
+        && frozenChanges == null
+        && hasProgress
+        && (isRequested || cache.getDirtyBytes() >= maxDirtyBytes / 2)) {
+      frozenChanges = cache.freezeChanges();
+      frozenSpeculativeCount = speculativeEntryCount;
+      writeCheckpointIfCommitted();
+    }
+  }
+
+  void close() {
+    isClosed = true;
+    if (!isWritingCheckpoint) {
+      store.close();
+    }
+  }
+
+  private void applyCommittedEntries() {
+    long startIndex = applied.index();
+    while (!committedEntries.isEmpty()) {
+      Entry entry = committedEntries.element();
+      boolean isSpeculating = speculativeEntryCount > 0;
+      if (isSpeculating && entry.term() != speculativeTerm) {
+        // The checkpoint must stand still while the rows are rebuilt from it.
+        if (!isWritingCheckpoint) {
+          discardSpeculation();
+          applyCommittedEntries();
+        }
+        break;
+      }
+      if (!isSpeculating && entry.type() == Entry.Type.COMMAND && isFull()) {
+        break;
+      }
+      committedEntries.remove();
+      applied = new Checkpoint(entry.index(), entry.term());
+      if (entry.type() == Entry.Type.COMMAND && isSpeculating) {
+        confirmSpeculativeEntry();
+      } else if (entry.type() == Entry.Type.COMMAND) {
+        format.apply(entry.payload(), cache);
+        startCheckpointIfNeeded();
+      }
+    }
+    long endIndex = applied.index();
+    if (endIndex > startIndex) {
+      listener.notifyReplica(store, replica -> replica.acknowledgeApplied(endIndex));
+    }
+  }
+
+  private void confirmSpeculativeEntry() {
+    speculativeEntryCount--;
+    frozenSpeculativeCount--;
+    writeCheckpointIfCommitted();
+    listener.onProposalCommitted(applied.index());
+  }
+
+  private void discardSpeculation() {
+    cache = new RowCache(store);
+    speculativeEntryCount = 0;
+    frozenChanges = null;
+    Checkpoint checkpoint = store.getCheckpoint();
+    if (checkpoint.index() < applied.index()) {
+      applied = checkpoint;
+      committedEntries.clear();
+      listener.notifyReplica(store, replica -> replica.redeliverAfter(checkpoint.index()));
+    }
+  }
+
+  private void writeCheckpointIfCommitted() {
+    RowChanges changes = frozenChanges;
+    if (changes != null && frozenSpeculativeCount == 0) {
+      Checkpoint checkpoint = applied;
+      frozenChanges = null;
+      isWritingCheckpoint = true;
+      listener.runInBackground(
+          () -> store.writeCheckpoint(checkpoint, changes), this::onCheckpointWritten);
+    }
+  }
+
+  private void onCheckpointWritten() {
+    isWritingCheckpoint = false;
+    if (isClosed) {
+      store.close();
+      return;
+    }
+    cache.releaseFrozenChanges(/* keepForReads= */ listener.isLeader());
+    listener.notifyReplica(store, replica -> replica.onCheckpointWritten(store));
+    applyCommittedEntries();
+  }
+}
