@@ -1,0 +1,89 @@
+package dev.dockslip.benchmarks.load;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+import org.HdrHistogram.AtomicHistogram;
+import org.HdrHistogram.Histogram;
+
+/**
+ * A stretch of consecutive events on one schedule, and their latencies. Events that are due during
+ * the warm-up are sent and verified but not measured. Thread-safe.
+ */
+final class Phase {
+  static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long MAX_LATENCY_MICROS = TimeUnit.HOURS.toMicros(1);
+
+  final int firstSequence;
+  final Schedule schedule;
+  final LongAdder acknowledgedCount = new LongAdder();
+  final LongAdder emitCount = new LongAdder();
+
+  /** Commit latencies, by the window in which the event was due. */
+  final List<Histogram> commitMicrosByWindow;
+
+  final Histogram callFreeCommitMicros = createHistogram();
+  final Histogram emitMicros = createHistogram();
+
+  /** How late events reached the producer, through the generator's own delays or backpressure. */
+  final Histogram sendDelayMicros = createHistogram();
+
+  private final long warmUpNanos;
+  private final long startNanos;
+
+  Phase(int firstSequence, Schedule schedule, long warmUpNanos, long measuredNanos) {
+    this.firstSequence = firstSequence;
+    this.schedule = schedule;
+    this.warmUpNanos = warmUpNanos;
+    commitMicrosByWindow = Stream.generate(Phase::createHistogram).limit(Math.ceilDiv(measuredNanos, WINDOW_NANOS)).toList();
+    startNanos = System.nanoTime();
+  }
+
+  long getElapsedNanos() {
+    return System.nanoTime() - startNanos;
+  }
+
+  void recordSend(int sequence) {
+    long dueNanos = getDueNanos(sequence);
+    if (isMeasured(dueNanos)) {
+      sendDelayMicros.recordValue(measureMicrosSince(dueNanos));
+    }
+  }
+
+  void recordAcknowledgement(int sequence, boolean isCallFree) {
+    long dueNanos = getDueNanos(sequence);
+    if (isMeasured(dueNanos)) {
+      long micros = measureMicrosSince(dueNanos);
+      commitMicrosByWindow.get((int) ((dueNanos - warmUpNanos - 1) / WINDOW_NANOS)).recordValue(micros);
+      if (isCallFree) {
+        callFreeCommitMicros.recordValue(micros);
+      }
+    }
+    acknowledgedCount.increment();
+  }
+
+  void recordEmit(int sequence) {
+    long dueNanos = getDueNanos(sequence);
+    if (isMeasured(dueNanos)) {
+      emitMicros.recordValue(measureMicrosSince(dueNanos));
+    }
+    emitCount.increment();
+  }
+
+  private long getDueNanos(int sequence) {
+    return schedule.getDueNanos(sequence - firstSequence);
+  }
+
+  private boolean isMeasured(long dueNanos) {
+    return dueNanos > warmUpNanos;
+  }
+
+  private long measureMicrosSince(long dueNanos) {
+    return Math.clamp((getElapsedNanos() - dueNanos) / 1_000, 0, MAX_LATENCY_MICROS);
+  }
+
+  static Histogram createHistogram() {
+    return new AtomicHistogram(MAX_LATENCY_MICROS, 3);
+  }
+}

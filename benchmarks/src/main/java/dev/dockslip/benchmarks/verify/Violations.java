@@ -1,0 +1,26 @@
+package dev.dockslip.benchmarks.verify;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Counts failed checks, and keeps the first few descriptions. Thread-safe. */
+public final class Violations {
+  private static final int MAX_DESCRIPTION_COUNT = 20;
+
+  private final List<String> descriptions = new ArrayList<>();
+  private long count;
+
+  public synchronized void add(String description) {
+    if (count++ < MAX_DESCRIPTION_COUNT) {
+      descriptions.add(description);
+    }
+  }
+
+  public synchronized long getCount() {
+    return count;
+  }
+
+  public synchronized List<String> getDescriptions() {
+    return List.copyOf(descriptions);
+  }
+}

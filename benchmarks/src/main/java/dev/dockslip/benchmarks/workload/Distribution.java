@@ -1,0 +1,38 @@
+package dev.dockslip.benchmarks.workload;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/** How events spread over keys. */
+public enum Distribution {
+  /** All keys are equally likely. */
+  UNIFORM,
+  /** One hub key gets 1/30 of the events, nine more share 1/30, and the rest follow Zipf(0.7). */
+  SKEWED,
+  /** One key gets every event. */
+  HUB;
+
+  private static final double HUB_SHARE = 1.0 / 30;
+  private static final double ZIPF_EXPONENT = 0.7;
+
+  /** Returns the relative weight of each key. */
+  double[] computeWeights(int keyCount) {
+    return switch (this) {
+      case HUB -> new double[] {1};
+      case UNIFORM -> IntStream.range(0, keyCount).mapToDouble(_ -> 1).toArray();
+      case SKEWED -> computeSkewedWeights(keyCount);
+    };
+  }
+
+  private static double[] computeSkewedWeights(int keyCount) {
+    int hubCount = Workload.HUB_KEY_COUNT;
+    double[] weights = new double[keyCount];
+    for (int index = hubCount; index < keyCount; index++) {
+      weights[index] = Math.pow(index - hubCount + 1, -ZIPF_EXPONENT);
+    }
+    double totalWeight = Arrays.stream(weights).sum() / (1 - 2 * HUB_SHARE);
+    weights[0] = totalWeight * HUB_SHARE;
+    Arrays.fill(weights, 1, hubCount, totalWeight * HUB_SHARE / (hubCount - 1));
+    return weights;
+  }
+}
