@@ -1,11 +1,13 @@
 package dev.dockslip.benchmarks.demo;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.api.Service;
 import dev.dockslip.examples.freight.HubUpdate;
 import dev.dockslip.examples.freight.Services;
 import dev.dockslip.examples.freight.Shipment;
-import dev.dockslip.examples.freight.ShipmentUpdate.Cause;
 import dev.dockslip.examples.freight.ShipmentUpdate;
+import dev.dockslip.examples.freight.ShipmentUpdate.Cause;
 import dev.dockslip.examples.freight.mock.Attempt;
 import dev.dockslip.examples.freight.mock.ServiceName;
 import java.util.HashSet;
@@ -13,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
 
 /**
  * Compares what the trips must have caused with what the consumers, the mock services and the
@@ -45,7 +46,9 @@ record Audit(
   private Comparison compareStoredEvents() {
     Comparison comparison = new Comparison("events applied to state");
     trips.forEach(trip -> comparison.addExpected(trip.shipmentId(), "event", trip.events().size()));
-    storedShipments.forEach((shipmentId, shipment) -> comparison.addObserved(shipmentId, "event", (int) shipment.eventCount));
+    storedShipments.forEach(
+        (shipmentId, shipment) ->
+            comparison.addObserved(shipmentId, "event", (int) shipment.eventCount));
     return comparison;
   }
 
@@ -53,61 +56,90 @@ record Audit(
     Comparison comparison = new Comparison("event emits, in order");
     for (Trip trip : trips) {
       for (int index = 0; index < trip.events().size(); index++) {
-        comparison.addExpected(trip.shipmentId(), (index + 1) + ":" + trip.events().get(index).eventId(), 1);
+        comparison.addExpected(
+            trip.shipmentId(), (index + 1) + ":" + trip.events().get(index).eventId(), 1);
       }
     }
-    filterUpdates(Cause.EVENT).forEach(update -> comparison.addObserved(update.shipmentId(), update.eventCount() + ":" + update.sourceId(), 1));
+    filterUpdates(Cause.EVENT)
+        .forEach(
+            update ->
+                comparison.addObserved(
+                    update.shipmentId(), update.eventCount() + ":" + update.sourceId(), 1));
     return comparison;
   }
 
   private Comparison compareTimers() {
     Comparison comparison = new Comparison("check-in timers fired");
-    trips.forEach(trip -> comparison.addExpected(trip.shipmentId(), "timer", getExpectedTimerCount(trip)));
-    filterUpdates(Cause.CHECK_IN_MISSED).forEach(update -> comparison.addObserved(update.shipmentId(), "timer", 1));
+    trips.forEach(
+        trip -> comparison.addExpected(trip.shipmentId(), "timer", getExpectedTimerCount(trip)));
+    filterUpdates(Cause.CHECK_IN_MISSED)
+        .forEach(update -> comparison.addObserved(update.shipmentId(), "timer", 1));
     return comparison;
   }
 
   private Comparison compareTexts() {
     Comparison comparison = new Comparison("texts to drivers");
-    trips.forEach(trip -> comparison.addExpected(trip.shipmentId(), trip.tender().driverPhone(), getExpectedTimerCount(trip)));
-    decodeDistinctRequests(ServiceName.TEXTS, Services.TEXTS).forEach(request -> comparison.addObserved(request.shipmentId(), request.recipient(), 1));
+    trips.forEach(
+        trip ->
+            comparison.addExpected(
+                trip.shipmentId(), trip.tender().driverPhone(), getExpectedTimerCount(trip)));
+    decodeDistinctRequests(ServiceName.TEXTS, Services.TEXTS)
+        .forEach(request -> comparison.addObserved(request.shipmentId(), request.recipient(), 1));
     return comparison;
   }
 
   private Comparison compareHolds() {
     Comparison comparison = new Comparison("payment holds");
     trips.forEach(trip -> comparison.addExpected(trip.shipmentId(), trip.tender().carrierId(), 1));
-    decodeDistinctRequests(ServiceName.PAYMENTS, Services.PAYMENTS).forEach(request -> comparison.addObserved(request.shipmentId(), request.carrierId(), 1));
+    decodeDistinctRequests(ServiceName.PAYMENTS, Services.PAYMENTS)
+        .forEach(request -> comparison.addObserved(request.shipmentId(), request.carrierId(), 1));
     return comparison;
   }
 
   private Comparison compareBookings() {
     Comparison comparison = new Comparison("dock bookings");
-    trips.forEach(trip -> comparison.addExpected(trip.shipmentId(), trip.tender().hubId(), trip.isDelivered() ? 1 : 0));
-    decodeDistinctRequests(ServiceName.DOCKS, Services.DOCKS).forEach(request -> comparison.addObserved(request.shipmentId(), request.hubId(), 1));
+    trips.forEach(
+        trip ->
+            comparison.addExpected(
+                trip.shipmentId(), trip.tender().hubId(), trip.isDelivered() ? 1 : 0));
+    decodeDistinctRequests(ServiceName.DOCKS, Services.DOCKS)
+        .forEach(request -> comparison.addObserved(request.shipmentId(), request.hubId(), 1));
     return comparison;
   }
 
-  /** Compares, by confirmation id, the shipment that a service acted for with the one that knows. */
+  /**
+   * Compares, by confirmation id, the shipment that a service acted for with the one that knows.
+   */
   private Comparison compareCallResults() {
     Comparison comparison = new Comparison("call results recorded");
-    attempts.stream().filter(Attempt::executed).forEach(attempt ->
-        comparison.addExpected(attempt.decodeResponse(Services.PAYMENTS).id(), decodeShipmentId(attempt), 1));
-    storedShipments.forEach((shipmentId, shipment) -> {
-      if (shipment.contract != null) {
-        comparison.addObserved(shipment.contract.holdId(), shipmentId, 1);
-      }
-      if (shipment.dockBookingId != null) {
-        comparison.addObserved(shipment.dockBookingId, shipmentId, 1);
-      }
-    });
-    filterUpdates(Cause.DRIVER_TEXTED).forEach(update -> comparison.addObserved(requireNonNull(update.sourceId()), update.shipmentId(), 1));
+    attempts.stream()
+        .filter(Attempt::executed)
+        .forEach(
+            attempt ->
+                comparison.addExpected(
+                    attempt.decodeResponse(Services.PAYMENTS).id(), decodeShipmentId(attempt), 1));
+    storedShipments.forEach(
+        (shipmentId, shipment) -> {
+          if (shipment.contract != null) {
+            comparison.addObserved(shipment.contract.holdId(), shipmentId, 1);
+          }
+          if (shipment.dockBookingId != null) {
+            comparison.addObserved(shipment.dockBookingId, shipmentId, 1);
+          }
+        });
+    filterUpdates(Cause.DRIVER_TEXTED)
+        .forEach(
+            update ->
+                comparison.addObserved(requireNonNull(update.sourceId()), update.shipmentId(), 1));
     return comparison;
   }
 
   private Comparison compareHubNotifications() {
     Comparison comparison = new Comparison("hub notifications");
-    trips.forEach(trip -> comparison.addExpected(trip.shipmentId(), trip.tender().hubId(), trip.getHubNotificationCount()));
+    trips.forEach(
+        trip ->
+            comparison.addExpected(
+                trip.shipmentId(), trip.tender().hubId(), trip.getHubNotificationCount()));
     hubUpdates.forEach(update -> comparison.addObserved(update.shipmentId(), update.hubId(), 1));
     return comparison;
   }
@@ -118,7 +150,9 @@ record Audit(
     }
     // Whether a delayed shipment missed a check-in depends on timing; its state has the answer.
     Shipment shipment = storedShipments.get(trip.shipmentId());
-    return shipment != null && delayedShipmentIds.contains(trip.shipmentId()) ? shipment.missedCheckInCount : 0;
+    return shipment != null && delayedShipmentIds.contains(trip.shipmentId())
+        ? shipment.missedCheckInCount
+        : 0;
   }
 
   private Stream<ShipmentUpdate> filterUpdates(Cause cause) {
@@ -129,7 +163,9 @@ record Audit(
   private <Q> Stream<Q> decodeDistinctRequests(ServiceName name, Service<Q, ?> service) {
     Set<List<String>> seenCalls = new HashSet<>();
     return attempts.stream()
-        .filter(attempt -> attempt.service() == name && seenCalls.add(List.of(attempt.id(), attempt.body())))
+        .filter(
+            attempt ->
+                attempt.service() == name && seenCalls.add(List.of(attempt.id(), attempt.body())))
         .map(attempt -> attempt.decodeRequest(service));
   }
 

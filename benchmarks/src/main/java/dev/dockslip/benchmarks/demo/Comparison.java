@@ -44,12 +44,22 @@ final class Comparison {
     return Stream.concat(expected.keySet().stream(), observed.keySet().stream())
         .filter(key -> !Objects.equals(expected.get(key), observed.get(key)))
         .findFirst()
-        .map(key -> "%s of %s: expected %s, observed %s".formatted(name, key, expected.getOrDefault(key, List.of()), observed.getOrDefault(key, List.of())));
+        .map(
+            key ->
+                "%s of %s: expected %s, observed %s"
+                    .formatted(
+                        name,
+                        key,
+                        expected.getOrDefault(key, List.of()),
+                        observed.getOrDefault(key, List.of())));
   }
 
-  private static void addItems(Map<String, List<String>> itemsByKey, String key, String item, int count) {
+  private static void addItems(
+      Map<String, List<String>> itemsByKey, String key, String item, int count) {
     if (count > 0) {
-      itemsByKey.computeIfAbsent(key, _ -> new ArrayList<>()).addAll(Collections.nCopies(count, item));
+      itemsByKey
+          .computeIfAbsent(key, _ -> new ArrayList<>())
+          .addAll(Collections.nCopies(count, item));
     }
   }
 

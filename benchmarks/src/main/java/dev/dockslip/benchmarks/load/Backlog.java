@@ -19,7 +19,9 @@ final class Backlog {
   /** Compares the medians of the first and last quarter, so that one stall does not decide. */
   boolean isGrowing(double eventsPerSecond) {
     int quarterSize = Math.ceilDiv(samples.size(), 4);
-    long growth = computeMedian(samples.subList(samples.size() - quarterSize, samples.size())) - computeMedian(samples.subList(0, quarterSize));
+    long growth =
+        computeMedian(samples.subList(samples.size() - quarterSize, samples.size()))
+            - computeMedian(samples.subList(0, quarterSize));
     return growth > Math.max(MIN_GROWTH_COUNT, eventsPerSecond * TOLERATED_GROWTH_SECONDS);
   }
 

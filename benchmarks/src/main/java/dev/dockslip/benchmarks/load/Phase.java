@@ -36,7 +36,10 @@ final class Phase {
     this.firstSequence = firstSequence;
     this.schedule = schedule;
     this.warmUpNanos = warmUpNanos;
-    commitMicrosByWindow = Stream.generate(Phase::createHistogram).limit(Math.ceilDiv(measuredNanos, WINDOW_NANOS)).toList();
+    commitMicrosByWindow =
+        Stream.generate(Phase::createHistogram)
+            .limit(Math.ceilDiv(measuredNanos, WINDOW_NANOS))
+            .toList();
     startNanos = System.nanoTime();
   }
 
@@ -55,7 +58,9 @@ final class Phase {
     long dueNanos = getDueNanos(sequence);
     if (isMeasured(dueNanos)) {
       long micros = measureMicrosSince(dueNanos);
-      commitMicrosByWindow.get((int) ((dueNanos - warmUpNanos - 1) / WINDOW_NANOS)).recordValue(micros);
+      commitMicrosByWindow
+          .get((int) ((dueNanos - warmUpNanos - 1) / WINDOW_NANOS))
+          .recordValue(micros);
       if (isCallFree) {
         callFreeCommitMicros.recordValue(micros);
       }

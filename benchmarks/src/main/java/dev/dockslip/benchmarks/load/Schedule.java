@@ -1,6 +1,5 @@
 package dev.dockslip.benchmarks.load;
 
-
 /**
  * Decides when the events of one phase are due, and releases them to the senders in sequence order.
  * Times are nanoseconds since the phase started. Thread-safe.
@@ -97,7 +96,8 @@ abstract sealed class Schedule {
 
     @Override
     long computeReleaseLimit(long nowNanos, long acknowledgedCount) {
-      while (chunkCount < chunkDueNanos.length && getDueCount(nowNanos) < acknowledgedCount + inFlightCount) {
+      while (chunkCount < chunkDueNanos.length
+          && getDueCount(nowNanos) < acknowledgedCount + inFlightCount) {
         chunkDueNanos[chunkCount++] = nowNanos;
       }
       return getDueCount(nowNanos);

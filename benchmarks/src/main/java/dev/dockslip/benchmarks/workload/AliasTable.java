@@ -37,7 +37,7 @@ final class AliasTable {
 
   /** Maps 64 uniformly random bits to an index. */
   int sampleIndex(long randomBits) {
-    int index = (int) ((randomBits >>> 32) * slots.length >>> 32);
+    int index = (int) (((randomBits >>> 32) * slots.length) >>> 32);
     long slot = slots[index];
     return (randomBits & LOW_BITS) < (slot & LOW_BITS) ? index : (int) (slot >>> 32);
   }

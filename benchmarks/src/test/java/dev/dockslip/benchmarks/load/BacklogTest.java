@@ -1,7 +1,8 @@
 package dev.dockslip.benchmarks.load;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
 
 class BacklogTest {
   @Test

@@ -1,7 +1,8 @@
 package dev.dockslip.benchmarks.load;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
 
 class ScheduleTest {
   private static final long SECOND = 1_000_000_000;

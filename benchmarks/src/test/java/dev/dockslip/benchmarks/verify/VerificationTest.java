@@ -44,7 +44,7 @@ class VerificationTest {
 
   @Test
   void lostEventFails() {
-    sequences.remove(hubSequences.get(5));
+    sequences.remove(/* element */ hubSequences.get(5));
     processEvents();
     assertHubTotalsDiffer();
   }

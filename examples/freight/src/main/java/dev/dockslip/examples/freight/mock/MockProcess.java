@@ -3,6 +3,8 @@ package dev.dockslip.examples.freight.mock;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -13,7 +15,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
-/** {@link MockServices} in a child process, on a free port and with this process's class path. */
+/**
+ * {@link MockServices} in a child process that has this process's class path and CPU affinity, and
+ * ends when this process does.
+ */
 public final class MockProcess implements AutoCloseable {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
 
@@ -25,9 +30,19 @@ public final class MockProcess implements AutoCloseable {
     this.uri = uri;
   }
 
-  /** Like {@link MockServer#start}. The process inherits this one's CPU affinity. */
+  /**
+   * Starts the services on a free loopback port. The parameters are those of {@link MockServer}.
+   */
   public static MockProcess start(
       Path logDirectory, long seed, Map<ServiceName, Behavior> behaviors) throws IOException {
+    return start(
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), logDirectory, seed, behaviors);
+  }
+
+  /** Starts the services on any {@code address}. They authenticate nobody. */
+  public static MockProcess start(
+      InetSocketAddress address, Path logDirectory, long seed, Map<ServiceName, Behavior> behaviors)
+      throws IOException {
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -36,8 +51,9 @@ public final class MockProcess implements AutoCloseable {
                 "--enable-native-access=ALL-UNNAMED",
                 "-cp",
                 System.getProperty("java.class.path"),
-                MockServices.class.getName(),
-                "--port=0",
+                Child.class.getName(),
+                "--host=" + address.getAddress().getHostAddress(),
+                "--port=" + address.getPort(),
                 "--log-directory=" + logDirectory,
                 "--seed=" + seed));
     behaviors.forEach(
@@ -84,5 +100,16 @@ public final class MockProcess implements AutoCloseable {
   @Override
   public void close() {
     process.destroyForcibly().onExit().join();
+  }
+
+  /** The child's entry point. Its standard input ends when the parent does, even by SIGKILL. */
+  static final class Child {
+    private Child() {}
+
+    public static void main(String[] arguments) throws IOException {
+      MockServices.main(arguments);
+      System.in.readAllBytes();
+      System.exit(0);
+    }
   }
 }

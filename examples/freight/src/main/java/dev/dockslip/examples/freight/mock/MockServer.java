@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
@@ -22,8 +23,9 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 
-/** The three mock services in this process, on one loopback port. */
+/** The three mock services in this process, on one port. */
 public final class MockServer implements AutoCloseable {
+
   private static final int THREAD_COUNT = 2;
   private static final int MAX_BODY_BYTES = 1 << 20;
 
@@ -31,7 +33,8 @@ public final class MockServer implements AutoCloseable {
   private final EventLoopGroup threads;
   private final URI uri;
 
-  private MockServer(Map<ServiceName, MockService> services, int port) throws IOException {
+  private MockServer(Map<ServiceName, MockService> services, InetSocketAddress address)
+      throws IOException {
     this.services = services;
     threads = new MultiThreadIoEventLoopGroup(THREAD_COUNT, NioIoHandler.newFactory());
     MockHttpHandler handler = new MockHttpHandler(services);
@@ -52,21 +55,23 @@ public final class MockServer implements AutoCloseable {
                             handler);
                   }
                 })
-            .bind("127.0.0.1", port)
+            .bind(address)
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
       close();
       throw new IOException(
-          "cannot listen on 127.0.0.1:" + port + ": " + binding.cause().getMessage(),
-          binding.cause());
+          "cannot listen on " + address + ": " + binding.cause().getMessage(), binding.cause());
     }
     uri =
         URI.create(
-            "http://127.0.0.1:" + ((InetSocketAddress) binding.channel().localAddress()).getPort());
+            "http://"
+                + address.getAddress().getHostAddress()
+                + ":"
+                + ((InetSocketAddress) binding.channel().localAddress()).getPort());
   }
 
   /**
-   * Starts the services, which continue the logs in {@code logDirectory}.
+   * Starts the services on loopback. They continue the logs in {@code logDirectory}.
    *
    * @param port 0 selects a free port
    * @param seed determines which attempts, by order of arrival, get random faults
@@ -75,6 +80,17 @@ public final class MockServer implements AutoCloseable {
   public static MockServer start(
       int port, Path logDirectory, long seed, Map<ServiceName, Behavior> behaviors)
       throws IOException {
+    return start(
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
+        logDirectory,
+        seed,
+        behaviors);
+  }
+
+  /** Starts the services on any {@code address}. They authenticate nobody. */
+  public static MockServer start(
+      InetSocketAddress address, Path logDirectory, long seed, Map<ServiceName, Behavior> behaviors)
+      throws IOException {
     SplittableRandom random = new SplittableRandom(seed);
     Map<ServiceName, MockService> services = new EnumMap<>(ServiceName.class);
     for (ServiceName name : ServiceName.values()) {
@@ -82,7 +98,7 @@ public final class MockServer implements AutoCloseable {
       service.setBehavior(behaviors.getOrDefault(name, Behavior.HEALTHY));
       services.put(name, service);
     }
-    return new MockServer(services, port);
+    return new MockServer(services, address);
   }
 
   /** Returns the base URL, which is the application's {@code services.url}. */

@@ -3,6 +3,8 @@ package dev.dockslip.examples.freight.mock;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.Map;
@@ -15,10 +17,16 @@ import picocli.CommandLine.Option;
 @Command(
     name = "mock-services",
     mixinStandardHelpOptions = true,
-    description = "Serves mock text, payment and dock services on loopback.")
+    description = "Serves mock text, payment and dock services.")
 public final class MockServices implements Callable<Integer> {
   /** Precedes the base URL in the line that is printed once the services listen. */
   static final String READY_PREFIX = "mock services listening on ";
+
+  @Option(
+      names = "--host",
+      description =
+          "The host name or IPv4 address to listen on (default: loopback). The services authenticate nobody.")
+  private InetAddress host = InetAddress.getLoopbackAddress();
 
   @Option(names = "--port", required = true, description = "The port; 0 selects a free one.")
   private int port;
@@ -54,7 +62,9 @@ public final class MockServices implements Callable<Integer> {
   public Integer call() {
     try {
       System.out.println(
-          READY_PREFIX + MockServer.start(port, logDirectory, seed, behaviors).getUri());
+          READY_PREFIX
+              + MockServer.start(new InetSocketAddress(host, port), logDirectory, seed, behaviors)
+                  .getUri());
       return 0;
     } catch (IOException exception) {
       System.err.println("cannot start the mock services: " + exception);
