@@ -49,6 +49,7 @@ final class Follower implements Role {
     leaderId = senderId;
     leaderTimestamp = append.timestamp();
     context.timer.onLeaderContact();
+    context.setBlockingElection(false);
 
     RaftLog log = context.log;
     EntryId previous = append.previous();

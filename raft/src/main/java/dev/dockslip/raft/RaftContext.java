@@ -22,6 +22,7 @@ final class RaftContext {
   private long hardStatePosition;
   private long durablePosition;
   private Health hostHealth = Health.HEALTHY;
+  private boolean isBlockingElection;
   private Role role;
 
   RaftContext(RaftNode.Options options, RaftStorage storage, RaftTransport transport, long now) {
@@ -92,12 +93,18 @@ final class RaftContext {
     role.onDurable();
   }
 
+  /**
+   * Records whether this replica has refused a candidate for its log since it last knew a leader.
+   * During a membership change, a non-voter can hold the only log that a candidate's voters accept.
+   * It then campaigns itself, and steps down once it has committed that log.
+   */
+  void setBlockingElection(boolean isBlocking) {
+    isBlockingElection = isBlocking;
+  }
+
   boolean canCampaign() {
-    // A voter whose removal is uncommitted may hold the only log that can win.
     return getHealth().compareTo(Health.STALLED) < 0
-        && (log.getMembership().isVoter(nodeId)
-            || (!log.isMembershipCommitted()
-                && log.getMembershipAt(log.getCommitIndex()).isVoter(nodeId)));
+        && (isBlockingElection || log.getMembership().isVoter(nodeId));
   }
 
   /** Becomes a follower in {@code term}, which is at least the current term. */
@@ -124,6 +131,7 @@ final class RaftContext {
   }
 
   void becomeLeader() {
+    isBlockingElection = false;
     Leader leader = new Leader(this);
     role = leader;
     leader.append(Entry.Type.NO_OP, new byte[0]);

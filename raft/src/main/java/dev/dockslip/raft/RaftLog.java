@@ -111,19 +111,12 @@ final class RaftLog {
     return membershipIndex <= commitIndex;
   }
 
-  /** Returns the membership that holds at {@code index}, which is at least the base index. */
-  Membership getMembershipAt(long index) {
-    for (Entry entry : storage.getMembershipEntries().reversed()) {
-      if (entry.index() <= index) {
-        return Membership.decode(entry.payload());
-      }
-    }
-    return storage.getBaseMembership();
-  }
-
   private void reloadMembership() {
     List<Entry> entries = storage.getMembershipEntries();
     membershipIndex = entries.isEmpty() ? 0 : entries.getLast().index();
-    membership = getMembershipAt(getLastIndex());
+    membership =
+        entries.isEmpty()
+            ? storage.getBaseMembership()
+            : Membership.decode(entries.getLast().payload());
   }
 }

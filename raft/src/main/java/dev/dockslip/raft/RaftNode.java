@@ -266,6 +266,9 @@ public final class RaftNode {
             ? request.term() > getTerm()
             : request.term() == getTerm() && (votedFor == 0 || votedFor == senderId);
     int logOrder = request.last().compareTo(context.log.getLastId());
+    if (logOrder < 0) {
+      context.setBlockingElection(true);
+    }
     if (!isVoteAvailable || logOrder < 0) {
       context.transport.send(senderId, new VoteResponse(getTerm(), request.kind(), false));
       return;

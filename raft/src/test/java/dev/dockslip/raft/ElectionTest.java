@@ -133,4 +133,15 @@ final class ElectionTest extends GroupScenario {
     slowGroup.nodes.forEach(node -> node.fsyncMillis = 600);
     commitCommand(startGroup(slowGroup));
   }
+
+  @Test
+  void voteLeavesOnlyOnceDurable() {
+    SimulatedNode leader = startGroup(3, 3);
+    SimulatedNode voter = getFollowers().getFirst();
+    voter.isDiskStalled = true;
+    leader.crash();
+    group.runFor(3_000);
+    assertThat(voter.storage.getHardState().votedFor()).isPositive();
+    assertThat(group.checker.getElectionCount()).isEqualTo(1);
+  }
 }

@@ -99,4 +99,30 @@ final class RecoveryTest extends GroupScenario {
     assertThat(wiped).allMatch(SimulatedNode::isRecovering);
     assertThat(group.findLeader()).isEmpty();
   }
+
+  @Test
+  void learnerWithNewestLogUnblocksElection() {
+    SimulatedNode first = startGroup(4, 3);
+    SimulatedNode learner = group.getNode(4);
+    first.raft.changeMembership(new Membership(List.of(1, 2, 3), List.of(4)));
+    group.runFor(200);
+    group.isolateNode(first.id);
+    first.raft.changeMembership(new Membership(List.of(1, 2, 3, 4), List.of()));
+    group.runUntil(
+        "a second leader is elected", 1_000, () -> group.checker.getElectionCount() == 2);
+    SimulatedNode second = group.findLeader().orElseThrow();
+    // Only the learner receives the second leader's no-op.
+    SimulatedNode third = group.getNode(1 + 2 + 3 - first.id - second.id);
+    third.crash();
+    group.runFor(10);
+    second.wipe();
+    second.start();
+    third.start();
+    group.unblockRoutes();
+    assertThat(learner.storage.getTerm(3)).isEqualTo(2);
+    assertThat(third.storage.getLastIndex()).isEqualTo(2);
+
+    group.runUntil("the wiped replica recovers", 5_000, () -> !second.isRecovering());
+    assertThat(learner.isLeader()).isFalse();
+  }
 }

@@ -119,4 +119,17 @@ final class ReplicationTest extends GroupScenario {
     assertThat(leader.isLeader()).isFalse();
     assertThat(group.findLeader().orElseThrow().raft.getMembership()).isEqualTo(remaining);
   }
+
+  @Test
+  void entryOfEarlierTermCommitsOnlyWithOneOfCurrentTerm() {
+    SimulatedNode oldLeader = startGroup(3, 3);
+    SimulatedNode newLeader = getFollowers().getFirst();
+    oldLeader.propose(COMMAND);
+    oldLeader.schedule(0, () -> oldLeader.raft.transferLeadership(newLeader.id));
+    group.runUntil("the transfer ends", 20, newLeader::isLeader);
+    group.nodes.forEach(node -> node.isDiskStalled = true);
+    group.runFor(200);
+    assertThat(newLeader.raft.getFollowerIndex(oldLeader.id)).isEqualTo(2);
+    assertThat(newLeader.raft.getCommitIndex()).isEqualTo(1);
+  }
 }
