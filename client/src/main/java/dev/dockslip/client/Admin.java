@@ -1,0 +1,170 @@
+package dev.dockslip.client;
+
+import dev.dockslip.protocol.Limits;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+
+/**
+ * An operator's commands and reports. Thread-safe.
+ *
+ * <p>A command fails with {@code CONFLICT} if its target is gone. That includes a command which
+ * took effect just before a failover and was then retried; the message says when this is possible.
+ */
+public final class Admin {
+  private static final long NO_INVOCATION = 0;
+  private static final int NO_REFUSAL = 0;
+
+  private final Router router;
+
+  Admin(Router router) {
+    this.router = router;
+  }
+
+  /** Stops {@code key} from starting invocations. Its inputs are still accepted. */
+  public CompletableFuture<Void> pauseKey(String keyType, String key) {
+    return controlKey(keyType, key, Request.KeyAction.PAUSE, NO_INVOCATION);
+  }
+
+  /** Resumes a paused key, or ends its backoff, and runs its open invocation again. */
+  public CompletableFuture<Void> retryKey(String keyType, String key) {
+    return controlKey(keyType, key, Request.KeyAction.RETRY, NO_INVOCATION);
+  }
+
+  /** Sends the key's open invocation to the dead letters, and resumes the key. */
+  public CompletableFuture<Void> skipInvocation(String keyType, String key, long invocationId) {
+    return controlKey(keyType, key, Request.KeyAction.SKIP, invocationId);
+  }
+
+  /** Appends a dead letter to its key's inputs, with its original call ids and results. */
+  public CompletableFuture<Void> redriveDeadLetter(String keyType, String key, long invocationId) {
+    return controlKey(keyType, key, Request.KeyAction.REDRIVE, invocationId);
+  }
+
+  /** Deletes a dead letter. */
+  public CompletableFuture<Void> discardDeadLetter(String keyType, String key, long invocationId) {
+    return controlKey(keyType, key, Request.KeyAction.DISCARD, invocationId);
+  }
+
+  /**
+   * Records the encoded {@code response} of a call that is past its deadline, and resumes the key.
+   */
+  public CompletableFuture<Void> resolveCall(
+      String keyType, String key, String callId, byte[] response) {
+    return sendResolution(keyType, key, callId, NO_REFUSAL, response);
+  }
+
+  /**
+   * Like {@link #resolveCall}, for a call that the service refused with the HTTP {@code status}.
+   */
+  public CompletableFuture<Void> resolveCallAsRefused(
+      String keyType, String key, String callId, int status, byte[] body) {
+    Ranges.checkRange("status", status, 100, 599);
+    return sendResolution(keyType, key, callId, status, body);
+  }
+
+  /** Lists up to {@code limit} paused keys, partition by partition. */
+  public CompletableFuture<List<Response.FailedInvocation>> listPausedKeys(int limit) {
+    return new FailureListing(/* deadLetters= */ false, limit).readPage(0, new byte[0]);
+  }
+
+  /** Lists up to {@code limit} dead letters, partition by partition. */
+  public CompletableFuture<List<Response.FailedInvocation>> listDeadLetters(int limit) {
+    return new FailureListing(/* deadLetters= */ true, limit).readPage(0, new byte[0]);
+  }
+
+  /** Reads the backlog, timer lag and subscription lags of {@code partition}. */
+  public CompletableFuture<Response.PartitionStatus> getPartitionStatus(int partition) {
+    if (router.getPlacement().findPartitionById(partition) == null) {
+      throw new IllegalArgumentException("the cluster has no partition " + partition);
+    }
+    return router.call(new Request.GetPartitionStatus(partition), Response.PartitionStatus.class);
+  }
+
+  /**
+   * Removes a subscription from every partition, which releases the emits kept for it. Close its
+   * consumers first, because a running one creates it again.
+   */
+  public CompletableFuture<Void> deleteSubscription(String output, String subscription) {
+    Limits.checkKey("subscription name", subscription);
+    return callAllPartitions(
+        partition -> sendCommand(new Request.DeleteSubscription(partition, output, subscription)));
+  }
+
+  /** Completes once the leader of every partition has answered, or fails after {@code timeout}. */
+  public CompletableFuture<Void> waitUntilServing(Duration timeout) {
+    Ranges.checkRange("timeout", timeout, Duration.ZERO, PartitionCall.NO_TIMEOUT);
+    return callAllPartitions(
+        partition ->
+            router.call(
+                new Request.GetPartitionStatus(partition),
+                Response.PartitionStatus.class,
+                timeout));
+  }
+
+  private CompletableFuture<Void> controlKey(
+      String keyType, String key, Request.KeyAction action, long invocationId) {
+    return sendCommand(
+        new Request.ControlKey(router.findPartition(key), keyType, key, action, invocationId));
+  }
+
+  private CompletableFuture<Void> sendResolution(
+      String keyType, String key, String callId, int refusalStatus, byte[] body) {
+    return sendCommand(
+        new Request.ResolveCall(
+            router.findPartition(key),
+            keyType,
+            key,
+            callId,
+            refusalStatus,
+            Limits.checkPayload("response", body)));
+  }
+
+  private CompletableFuture<Void> sendCommand(Request.ToPartition request) {
+    return router.call(request, Response.Done.class).thenAccept(done -> {});
+  }
+
+  private CompletableFuture<Void> callAllPartitions(IntFunction<CompletableFuture<?>> call) {
+    return CompletableFuture.allOf(
+        router.getPlacement().partitions().stream()
+            .map(partition -> call.apply(partition.id()))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Collects pages of failures until the limit or the end of the last partition. */
+  private final class FailureListing {
+    private final List<Placement.Partition> partitions = router.getPlacement().partitions();
+    private final List<Response.FailedInvocation> failures = new ArrayList<>();
+    private final boolean deadLetters;
+    private final int limit;
+
+    FailureListing(boolean deadLetters, int limit) {
+      Ranges.checkRange("limit", limit, 1, Integer.MAX_VALUE);
+      this.deadLetters = deadLetters;
+      this.limit = limit;
+    }
+
+    CompletableFuture<List<Response.FailedInvocation>> readPage(
+        int partitionIndex, byte[] pageToken) {
+      if (partitionIndex == partitions.size() || failures.size() >= limit) {
+        return CompletableFuture.completedFuture(failures.stream().limit(limit).toList());
+      }
+      var request =
+          new Request.ListFailures(partitions.get(partitionIndex).id(), deadLetters, pageToken);
+      return router
+          .call(request, Response.Failures.class)
+          .thenCompose(
+              page -> {
+                failures.addAll(page.failures());
+                return readPage(
+                    page.nextPageToken().length == 0 ? partitionIndex + 1 : partitionIndex,
+                    page.nextPageToken());
+              });
+    }
+  }
+}

@@ -1,0 +1,164 @@
+package dev.dockslip.client;
+
+import dev.dockslip.protocol.transport.EventLoop;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The event loop of one client, its periodic tick, and the boundary between the loop and the user's
+ * threads. Except where a class says otherwise, the client's state belongs to this loop.
+ */
+final class ClientLoop {
+  static final Duration TICK_INTERVAL = Duration.ofMillis(50);
+
+  /** The limit on operations that users have started through {@link #startOperation}. */
+  static final int MAX_OPERATION_COUNT = 65_536;
+
+  /** Work in progress, which has deadlines and ends with the client. */
+  interface Activity {
+    void onTick(long nowNanos);
+
+    void onClientClose(DockslipException cause);
+  }
+
+  private final EventLoop eventLoop;
+  private final RandomGenerator random;
+  private final Set<Activity> activities = new LinkedHashSet<>();
+  private final AtomicInteger operationCount = new AtomicInteger();
+  private volatile @Nullable Thread thread;
+  private volatile boolean closed;
+
+  ClientLoop(EventLoop eventLoop, RandomGenerator random) {
+    this.eventLoop = eventLoop;
+    this.random = random;
+    eventLoop.execute(this::runTick);
+  }
+
+  RandomGenerator getRandom() {
+    return random;
+  }
+
+  /** Returns a name that no other client will choose. */
+  String createUniqueName() {
+    return new UUID(random.nextLong(), random.nextLong()).toString();
+  }
+
+  /** Thread-safe. */
+  long getNanoTime() {
+    return eventLoop.getNanoTime();
+  }
+
+  /** Thread-safe. After {@link #close}, {@code task} may never run. */
+  void execute(Runnable task) {
+    eventLoop.execute(task);
+  }
+
+  void schedule(long delayNanos, Runnable task) {
+    eventLoop.schedule(delayNanos, task);
+  }
+
+  void addActivity(Activity activity) {
+    activities.add(activity);
+  }
+
+  void removeActivity(Activity activity) {
+    activities.remove(activity);
+  }
+
+  /**
+   * Runs {@code operation} on the loop, and returns the future that it is to complete. Thread-safe.
+   * The operation either runs before the activities are closed, or fails without running.
+   */
+  synchronized <T> CompletableFuture<T> startOperation(Consumer<CompletableFuture<T>> operation) {
+    if (closed) {
+      return CompletableFuture.failedFuture(createClosedException());
+    }
+    if (operationCount.get() >= MAX_OPERATION_COUNT) {
+      return CompletableFuture.failedFuture(
+          new DockslipException(
+              DockslipException.Reason.OVERLOADED,
+              "the client has "
+                  + MAX_OPERATION_COUNT
+                  + " unanswered requests, which is the limit"));
+    }
+    operationCount.incrementAndGet();
+    CompletableFuture<T> result = new CompletableFuture<>();
+    var unused = result.whenComplete((value, failure) -> operationCount.decrementAndGet());
+    eventLoop.execute(() -> operation.accept(result));
+    return result;
+  }
+
+  /** Starts {@code operation}, waits for it, and throws its failure on the calling thread. */
+  <T> T awaitOperation(Supplier<CompletableFuture<T>> operation) {
+    checkMayBlock();
+    return awaitResult(operation.get());
+  }
+
+  /** Throws {@link IllegalStateException} on the loop, where waiting would be a deadlock. */
+  void checkMayBlock() {
+    if (Thread.currentThread().equals(thread)) {
+      throw new IllegalStateException(
+          "a callback on the client's event loop cannot block; use trySubmit or the Async methods");
+    }
+  }
+
+  /** Ends every activity. Thread-safe and idempotent. */
+  synchronized void close() {
+    if (!closed) {
+      closed = true;
+      eventLoop.execute(
+          () -> forEachActivity(activity -> activity.onClientClose(createClosedException())));
+    }
+  }
+
+  static <T> T awaitResult(CompletableFuture<T> result) {
+    try {
+      return result.get();
+    } catch (InterruptedException exception) {
+      throw restoreInterrupt();
+    } catch (ExecutionException exception) {
+      if (exception.getCause() instanceof DockslipException cause) {
+        throw new DockslipException(cause);
+      }
+      throw new IllegalStateException("operation failed unexpectedly", exception);
+    }
+  }
+
+  /** Sets the thread's interrupt status, and returns the exception that reports it. */
+  static DockslipException restoreInterrupt() {
+    Thread.currentThread().interrupt();
+    return new DockslipException(
+        DockslipException.Reason.INTERRUPTED, "interrupted while waiting for the client");
+  }
+
+  private void runTick() {
+    thread = Thread.currentThread();
+    if (!closed) {
+      eventLoop.schedule(TICK_INTERVAL.toNanos(), this::runTick);
+      long nowNanos = getNanoTime();
+      forEachActivity(activity -> activity.onTick(nowNanos));
+    }
+  }
+
+  private void forEachActivity(Consumer<Activity> action) {
+    for (Activity activity : List.copyOf(activities)) {
+      if (activities.contains(activity)) {
+        action.accept(activity);
+      }
+    }
+  }
+
+  private static DockslipException createClosedException() {
+    return new DockslipException(DockslipException.Reason.CLOSED, "the client is closed");
+  }
+}

@@ -1,0 +1,44 @@
+package dev.dockslip.client;
+
+/**
+ * A subscription's progress on one partition, for a {@link CursorStore} to keep.
+ *
+ * @param epoch that of the latest consumer instance to claim the partition
+ * @param sequence the last emit whose effects are stored
+ */
+public record Cursor(long epoch, long sequence) {
+  /**
+   * Returns the cursor that replaces this stored one when the partition is claimed in {@code
+   * newEpoch}.
+   *
+   * @throws DockslipException with reason {@code FENCED} if a later instance has claimed it
+   */
+  public Cursor claim(long newEpoch) {
+    if (newEpoch < epoch) {
+      throw new DockslipException(
+          DockslipException.Reason.FENCED,
+          "epoch " + newEpoch + " is superseded by epoch " + epoch);
+    }
+    return new Cursor(newEpoch, sequence);
+  }
+
+  /**
+   * Returns the cursor that replaces this stored one when {@code batch} takes effect.
+   *
+   * @throws DockslipException with reason {@code FENCED} if the batch does not follow this cursor,
+   *     and so must not take effect
+   */
+  public Cursor advance(EmitBatch<?> batch) {
+    if (!equals(batch.getPreviousCursor())) {
+      throw new DockslipException(
+          DockslipException.Reason.FENCED,
+          "batch of partition "
+              + batch.partition()
+              + " follows "
+              + batch.getPreviousCursor()
+              + ", but the stored one is "
+              + this);
+    }
+    return batch.getNextCursor();
+  }
+}

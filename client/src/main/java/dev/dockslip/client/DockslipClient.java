@@ -1,0 +1,189 @@
+package dev.dockslip.client;
+
+import dev.dockslip.api.Output;
+import dev.dockslip.client.netty.NettyEventLoop;
+import dev.dockslip.client.netty.NettyNetwork;
+import dev.dockslip.protocol.Limits;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.Response;
+import dev.dockslip.protocol.transport.EventLoop;
+import dev.dockslip.protocol.transport.Network;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * A connection to one cluster. It is thread-safe, and one instance serves a whole process.
+ *
+ * <pre>{@code
+ * try (DockslipClient client = DockslipClient.connect(List.of("127.0.0.1:7400"));
+ *     Producer producer = client.openProducer(ProducerSettings.anonymous())) {
+ *   Outcome outcome = producer.submit(SHIPMENTS, "SHP-00000001", ping).join();
+ * }
+ * }</pre>
+ *
+ * <p>Futures complete on the client's event loop, so their callbacks must not block. They fail with
+ * {@link DockslipException}. Invalid arguments throw {@link IllegalArgumentException} at once.
+ */
+public final class DockslipClient implements AutoCloseable {
+  private final ClientLoop loop;
+  private final Router router;
+  private final PreviewWatches previewWatches;
+  private final Runnable releaseEventLoop;
+
+  private DockslipClient(Router router, Runnable releaseEventLoop) {
+    this.router = router;
+    this.releaseEventLoop = releaseEventLoop;
+    loop = router.getLoop();
+    previewWatches = new PreviewWatches(router);
+    router.addObserver(previewWatches);
+  }
+
+  /** Connects with {@link ClientSettings#DEFAULTS}. */
+  public static DockslipClient connect(List<String> addresses) {
+    return connect(addresses, ClientSettings.DEFAULTS);
+  }
+
+  /**
+   * Starts an event loop thread and waits until one of {@code addresses} ({@code host:port})
+   * answers. The client learns the other nodes from it, and refuses nodes of any other cluster.
+   *
+   * @throws DockslipException if no node answers within the request timeout
+   */
+  public static DockslipClient connect(List<String> addresses, ClientSettings settings) {
+    addresses.forEach(NettyNetwork::parseAddress);
+    NettyEventLoop eventLoop = new NettyEventLoop("dockslip-client");
+    try {
+      return ClientLoop.awaitResult(
+          startDiscovery(
+              addresses,
+              settings,
+              new ClientLoop(eventLoop, new SecureRandom()),
+              new NettyNetwork(eventLoop),
+              eventLoop::close));
+    } catch (RuntimeException exception) {
+      eventLoop.close();
+      throw exception;
+    }
+  }
+
+  /**
+   * Connects on the caller's event loop, which {@link #close} leaves running. Such a client takes
+   * all time, I/O and randomness from the arguments, and starts no thread if its consumers are
+   * given an executor.
+   *
+   * @param random used on the loop only. It names anonymous producers, so clients must not share a
+   *     seed
+   */
+  public static CompletableFuture<DockslipClient> connectAsync(
+      List<String> addresses,
+      ClientSettings settings,
+      EventLoop eventLoop,
+      Network network,
+      RandomGenerator random) {
+    return startDiscovery(
+        addresses, settings, new ClientLoop(eventLoop, random), network, () -> {});
+  }
+
+  public Placement getPlacement() {
+    return router.getPlacement();
+  }
+
+  /** Blocks for {@link #openProducerAsync}. */
+  public Producer openProducer(ProducerSettings settings) {
+    return loop.awaitOperation(() -> openProducerAsync(settings));
+  }
+
+  /**
+   * Opens a producer. An anonymous one is ready at once. A named one first fences its earlier
+   * instances on every partition and reads their positions, within the request timeout.
+   */
+  public CompletableFuture<Producer> openProducerAsync(ProducerSettings settings) {
+    return loop.startOperation(result -> new ProducerOpening(router, settings, result).start());
+  }
+
+  /**
+   * Starts an instance of a durable subscription, with the cursor kept by the cluster only. No emit
+   * is lost, but after a crash or rebalance recent ones are delivered again.
+   */
+  public <T> OutputConsumer subscribe(
+      Output<T> output, ConsumerSettings settings, BatchHandler<T> handler) {
+    return startConsumer(new Delivery<>(output, settings, null, handler));
+  }
+
+  /**
+   * Starts an instance of a durable subscription whose effects happen exactly once, provided that
+   * {@code handler} stores each batch's cursor in {@code cursorStore} atomically with them.
+   */
+  public <T> OutputConsumer subscribe(
+      Output<T> output,
+      ConsumerSettings settings,
+      CursorStore cursorStore,
+      BatchHandler<T> handler) {
+    return startConsumer(new Delivery<>(output, settings, cursorStore, handler));
+  }
+
+  /** Passes the previews of all keys to {@code listener}, on the event loop. */
+  public <T> PreviewStream watchPreviews(Output<T> output, Consumer<Preview<T>> listener) {
+    return previewWatches.openStream(output, PreviewWatches.ALL_KEYS, listener);
+  }
+
+  /** Passes the previews of {@code key} to {@code listener}, on the event loop. */
+  public <T> PreviewStream watchPreviews(
+      Output<T> output, String key, Consumer<Preview<T>> listener) {
+    Limits.checkKey("key", key);
+    return previewWatches.openStream(output, key, listener);
+  }
+
+  public StateReader getStateReader() {
+    return new StateReader(router);
+  }
+
+  public Admin getAdmin() {
+    return new Admin(router);
+  }
+
+  /**
+   * Ends all connections at once. Close producers and consumers first: pending inputs complete as
+   * unknown or not applied, and unacknowledged emits will be delivered again.
+   */
+  @Override
+  public void close() {
+    loop.close();
+    releaseEventLoop.run();
+  }
+
+  private OutputConsumer startConsumer(Delivery<?> delivery) {
+    return new OutputConsumer(loop, SubscriptionMember.start(router, delivery));
+  }
+
+  private static CompletableFuture<DockslipClient> startDiscovery(
+      List<String> addresses,
+      ClientSettings settings,
+      ClientLoop loop,
+      Network network,
+      Runnable releaseEventLoop) {
+    List<String> seedAddresses = List.copyOf(addresses);
+    if (seedAddresses.isEmpty()) {
+      loop.close();
+      throw new IllegalArgumentException("addresses is empty; expected at least one host:port");
+    }
+    return loop.startOperation(
+        result -> {
+          Consumer<Response.Metadata> onSuccess =
+              metadata -> {
+                Router router = new Router(loop, network, settings, metadata);
+                router.start();
+                result.complete(new DockslipClient(router, releaseEventLoop));
+              };
+          Consumer<DockslipException> onFailure =
+              cause -> {
+                loop.close();
+                result.completeExceptionally(cause);
+              };
+          new Discovery(loop, settings, onSuccess, onFailure).start(network, seedAddresses);
+        });
+  }
+}

@@ -1,0 +1,68 @@
+package dev.dockslip.client;
+
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+
+/** An operation of the client failed. {@link #getReason} tells why. */
+public final class DockslipException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  /** The cause of a failure. */
+  public enum Reason {
+    /** No answer arrived in time. A command may still have taken effect. */
+    TIMEOUT,
+    /** The client, producer or consumer is closed. */
+    CLOSED,
+    /** The calling thread was interrupted while it waited. Its interrupt status is set. */
+    INTERRUPTED,
+    /** The client has too many unanswered requests. */
+    OVERLOADED,
+    /** A later instance of the producer or consumer has taken over. */
+    FENCED,
+    /** A partition has forgotten the anonymous producer. */
+    EXPIRED,
+    /** The request breaks a limit, or names something that the application lacks. */
+    INVALID_REQUEST,
+    /** The key, call, position or cursor is not in the state that the request requires. */
+    CONFLICT,
+    /** A node's answer does not match the request. */
+    PROTOCOL_ERROR
+  }
+
+  private final Reason reason;
+
+  public DockslipException(Reason reason, String message) {
+    super(message);
+    this.reason = reason;
+  }
+
+  /** Repeats {@code cause} with the stack trace of the current thread. */
+  DockslipException(DockslipException cause) {
+    super(cause.getMessage(), cause);
+    this.reason = cause.reason;
+  }
+
+  public Reason getReason() {
+    return reason;
+  }
+
+  /** Describes a {@code response} that ends {@code request} without success. */
+  static DockslipException fromResponse(Request.ToPartition request, Response response) {
+    String subject = request.getClass().getSimpleName() + " on partition " + request.partition();
+    if (!(response instanceof Response.Failure failure)) {
+      return new DockslipException(
+          Reason.PROTOCOL_ERROR,
+          subject + " was answered by " + response.getClass().getSimpleName());
+    }
+    Reason reason =
+        switch (failure.code()) {
+          case FENCED -> Reason.FENCED;
+          case UNKNOWN_PRODUCER -> Reason.EXPIRED;
+          case INVALID_REQUEST -> Reason.INVALID_REQUEST;
+          case CONFLICT, POSITION_GAP -> Reason.CONFLICT;
+          case NOT_LEADER, OVERLOADED -> Reason.OVERLOADED;
+        };
+    return new DockslipException(
+        reason, subject + " was refused with " + failure.code() + ": " + failure.message());
+  }
+}

@@ -1,0 +1,202 @@
+package dev.dockslip.client;
+
+import dev.dockslip.protocol.message.InputResult;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one producer knows of the inputs that it has taken from one partition's queue: unanswered
+ * batches, and accepted inputs that await processing. It decides every outcome, and does no I/O.
+ */
+final class InputLedger {
+  private static final int MAX_QUERY_INPUT_COUNT = 2048;
+
+  private final boolean awaitsProcessing;
+  private final LongConsumer releaseBytes;
+
+  /** Queries first, then the other batches in position order. */
+  private final ArrayDeque<InputBatch> batches = new ArrayDeque<>();
+
+  private final TreeMap<Long, PendingInput> acceptedInputs = new TreeMap<>();
+
+  /** A partition accepts in order, so every input up to here is durable. */
+  private long acceptedPosition;
+
+  private long lastBatchedPosition;
+
+  InputLedger(ProducerSettings.Acknowledgement acknowledgement, LongConsumer releaseBytes) {
+    awaitsProcessing = acknowledgement == ProducerSettings.Acknowledgement.PROCESSED;
+    this.releaseBytes = releaseBytes;
+  }
+
+  /** Continues from the partition's {@code lastPosition}. The ledger must be empty. */
+  void resumeAt(long lastPosition) {
+    acceptedPosition = lastPosition;
+    lastBatchedPosition = lastPosition;
+  }
+
+  boolean isEmpty() {
+    return batches.isEmpty() && acceptedInputs.isEmpty();
+  }
+
+  long getAcceptedPosition() {
+    return acceptedPosition;
+  }
+
+  Collection<InputBatch> getBatches() {
+    return batches;
+  }
+
+  InputBatch addBatch(List<PendingInput> inputs) {
+    // After a restart, the first inputs may precede the partition's last position.
+    long previousPosition = Math.min(lastBatchedPosition, inputs.get(0).getPosition() - 1);
+    InputBatch batch = new InputBatch(previousPosition, inputs, /* query= */ false);
+    lastBatchedPosition = batch.getLastPosition();
+    batches.add(batch);
+    return batch;
+  }
+
+  /**
+   * Marks every batch as unsent, and adds queries for the notifications that may have been lost.
+   */
+  void prepareResend() {
+    batches.removeIf(InputBatch::isQuery);
+    batches.forEach(InputBatch::abandonAttempt);
+    addQueries();
+  }
+
+  /** Adds batches that ask for the outcome of the accepted inputs, unless there are some. */
+  void addQueries() {
+    if (!batches.isEmpty() && batches.element().isQuery()) {
+      return;
+    }
+    List<PendingInput> inputs = List.copyOf(acceptedInputs.values());
+    for (int end = inputs.size(); end > 0; end -= MAX_QUERY_INPUT_COUNT) {
+      // With acceptedPosition as the previous one, no partition can take the emptied payloads for
+      // new inputs.
+      batches.addFirst(
+          new InputBatch(
+              acceptedPosition,
+              inputs.subList(Math.max(0, end - MAX_QUERY_INPUT_COUNT), end),
+              /* query= */ true));
+    }
+  }
+
+  /** Takes in the answer to {@code batch}, which omits the inputs processed without a reply. */
+  void completeBatch(InputBatch batch, List<InputResult> results) {
+    batches.remove(batch);
+    acceptedPosition = Math.max(acceptedPosition, batch.getLastPosition());
+    List<InputResult> sortedResults = new ArrayList<>(results);
+    sortedResults.sort(Comparator.comparingLong(InputResult::position));
+    int resultIndex = 0;
+    long releasedBytes = 0;
+    for (PendingInput input : batch.getInputs()) {
+      Outcome outcome = Outcome.PROCESSED;
+      if (resultIndex < sortedResults.size()
+          && sortedResults.get(resultIndex).position() == input.getPosition()) {
+        outcome = Outcome.fromResult(sortedResults.get(resultIndex++));
+      }
+      releasedBytes +=
+          batch.isQuery()
+              ? completeAccepted(input.getPosition(), outcome)
+              : completeSent(input, outcome);
+    }
+    releaseBytes.accept(releasedBytes);
+  }
+
+  /** Takes in final outcomes, which may precede the answer to their batch. */
+  void completeInputs(List<InputResult> results) {
+    long releasedBytes = 0;
+    for (InputResult result : results) {
+      Outcome outcome = Outcome.fromResult(result);
+      if (acceptedInputs.containsKey(result.position())) {
+        releasedBytes += completeAccepted(result.position(), outcome);
+      } else {
+        completeUnanswered(result.position(), outcome);
+      }
+    }
+    releaseBytes.accept(releasedBytes);
+  }
+
+  /** Completes, as accepted, the accepted inputs that were submitted by {@code cutoffNanos}. */
+  void expireAccepted(long cutoffNanos) {
+    PendingInput oldest;
+    while ((oldest = findOldestAccepted()) != null
+        && oldest.getSubmitTimeNanos() - cutoffNanos <= 0) {
+      acceptedInputs.remove(oldest.getPosition());
+      releaseBytes.accept(oldest.getCost());
+      oldest.complete(Outcome.ACCEPTED);
+    }
+  }
+
+  @Nullable PendingInput findOldestAccepted() {
+    return acceptedInputs.isEmpty() ? null : acceptedInputs.firstEntry().getValue();
+  }
+
+  @Nullable PendingInput findOldestUnanswered() {
+    for (InputBatch batch : batches) {
+      if (!batch.isQuery()) {
+        return batch.getInputs().get(0);
+      }
+    }
+    return null;
+  }
+
+  /** Completes every input, and the never sent {@code queuedInputs}, with what is known of it. */
+  void abortInputs(List<PendingInput> queuedInputs, @Nullable String error) {
+    Outcome unknown = new Outcome(Outcome.Status.UNKNOWN, null, error);
+    Outcome notApplied = new Outcome(Outcome.Status.NOT_APPLIED, null, error);
+    acceptedInputs.values().forEach(input -> input.complete(Outcome.ACCEPTED));
+    acceptedInputs.clear();
+    for (InputBatch batch : batches) {
+      completeAborted(batch.getInputs(), batch.mayBeDelivered() ? unknown : notApplied);
+    }
+    batches.clear();
+    completeAborted(queuedInputs, notApplied);
+  }
+
+  /** Returns the bytes that {@code input} no longer needs. */
+  private int completeSent(PendingInput input, Outcome outcome) {
+    if (outcome.status() == Outcome.Status.ACCEPTED && awaitsProcessing && !input.isCompleted()) {
+      acceptedInputs.put(input.getPosition(), input);
+      return input.discardPayload();
+    }
+    input.complete(outcome);
+    return input.getCost();
+  }
+
+  /** Returns the bytes that the input at {@code position} no longer needs. */
+  private int completeAccepted(long position, Outcome outcome) {
+    PendingInput input =
+        outcome.status() == Outcome.Status.ACCEPTED ? null : acceptedInputs.remove(position);
+    if (input == null) {
+      return 0;
+    }
+    input.complete(outcome);
+    return input.getCost();
+  }
+
+  /** The input keeps its payload and its share of the buffer until its batch is answered. */
+  private void completeUnanswered(long position, Outcome outcome) {
+    for (InputBatch batch : batches) {
+      PendingInput input = batch.isQuery() ? null : batch.findInput(position);
+      if (input != null) {
+        acceptedPosition = Math.max(acceptedPosition, position);
+        input.complete(outcome);
+      }
+    }
+  }
+
+  private void completeAborted(List<PendingInput> inputs, Outcome unacceptedOutcome) {
+    for (PendingInput input : inputs) {
+      input.complete(
+          input.getPosition() <= acceptedPosition ? Outcome.ACCEPTED : unacceptedOutcome);
+    }
+  }
+}

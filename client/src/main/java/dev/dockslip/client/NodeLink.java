@@ -1,0 +1,236 @@
+package dev.dockslip.client;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.protocol.MalformedDataException;
+import dev.dockslip.protocol.message.Frame;
+import dev.dockslip.protocol.message.FrameCodec;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import dev.dockslip.protocol.transport.Connection;
+import dev.dockslip.protocol.transport.ConnectionListener;
+import dev.dockslip.protocol.transport.Network;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The connection to one address. It reconnects with backoff, asks for metadata as a handshake,
+ * matches responses to requests, and pings a silent node.
+ *
+ * <p>Silence is counted in ticks instead of elapsed time, so that a pause of the client's own
+ * process does not make every node look silent.
+ */
+final class NodeLink implements ConnectionListener, ClientLoop.Activity {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeLink.class);
+  private static final long PING_TICKS = toTicks(Duration.ofMillis(250));
+  private static final long UNRESPONSIVE_TICKS = toTicks(Duration.ofMillis(500));
+  private static final Duration MIN_RECONNECT_DELAY = Duration.ofMillis(50);
+  private static final Duration MAX_RECONNECT_DELAY = Duration.ofMillis(500);
+
+  /** The owner of a link. */
+  interface Listener {
+    /** Returns why the node that sent {@code metadata} must not be used, or null if it may be. */
+    default @Nullable String findMismatch(NodeLink link, Response.Metadata metadata) {
+      return null;
+    }
+
+    /** The link has become ready, or has answered {@link #requestMetadata}. */
+    void onMetadata(NodeLink link, Response.Metadata metadata, boolean handshake);
+
+    default void onNotification(NodeLink link, Response notification) {}
+
+    /** The link is no longer ready, and its requests will not be answered. */
+    default void onDisconnect(NodeLink link) {}
+  }
+
+  private record PendingRequest(Request request, Consumer<Response> callback) {}
+
+  private final ClientLoop loop;
+  private final Network network;
+  private final String address;
+  private final long silenceTimeoutTicks;
+  private final Listener listener;
+  private final Backoff reconnectBackoff;
+  private final Map<Long, PendingRequest> pendingRequests = new HashMap<>();
+  private @Nullable Connection connection;
+  private boolean ready;
+  private boolean metadataRequested;
+  private long lastRequestId;
+  private long silentTicks;
+  private long reconnectTimeNanos;
+  private String problem = "has not answered yet";
+
+  NodeLink(
+      ClientLoop loop,
+      Network network,
+      String address,
+      ClientSettings settings,
+      Listener listener) {
+    this.loop = loop;
+    this.network = network;
+    this.address = address;
+    this.listener = listener;
+    silenceTimeoutTicks = toTicks(settings.silenceTimeout());
+    reconnectBackoff = new Backoff(loop.getRandom(), MIN_RECONNECT_DELAY, MAX_RECONNECT_DELAY);
+  }
+
+  void start() {
+    loop.addActivity(this);
+    connectNow();
+  }
+
+  /** Closes the link for good, without telling the listener. */
+  void stop() {
+    loop.removeActivity(this);
+    dropConnection();
+  }
+
+  /** Connects without waiting for the backoff, unless there is a connection. */
+  void connectNow() {
+    if (connection == null) {
+      silentTicks = 0;
+      connection = network.connect(address, this);
+      requestMetadata();
+    }
+  }
+
+  /** Returns whether the handshake has succeeded on the current connection. */
+  boolean isReady() {
+    return ready;
+  }
+
+  boolean isResponsive() {
+    return ready && silentTicks < UNRESPONSIVE_TICKS;
+  }
+
+  /** Describes the link's health, for error messages. */
+  String describeState() {
+    return address
+        + " "
+        + (isResponsive() ? "is connected" : ready ? "is not answering pings" : problem);
+  }
+
+  void send(Request request, Consumer<Response> callback) {
+    pendingRequests.put(++lastRequestId, new PendingRequest(request, callback));
+    requireNonNull(connection, "link has no connection")
+        .send(FrameCodec.encode(new Frame(lastRequestId, request)));
+  }
+
+  /** Forgets the unanswered requests to {@code partition}, so that late answers are ignored. */
+  void abandonRequests(int partition) {
+    pendingRequests
+        .values()
+        .removeIf(
+            pending ->
+                pending.request() instanceof Request.ToPartition request
+                    && request.partition() == partition);
+  }
+
+  /** Asks for metadata, unless there is no connection or such a request is unanswered. */
+  void requestMetadata() {
+    if (connection != null && !metadataRequested) {
+      metadataRequested = true;
+      send(new Request.GetMetadata(), this::handleMetadata);
+    }
+  }
+
+  @Override
+  public void onTick(long nowNanos) {
+    if (connection == null) {
+      if (nowNanos - reconnectTimeNanos >= 0) {
+        connectNow();
+      }
+    } else if (++silentTicks > silenceTimeoutTicks) {
+      disconnect("did not answer within silenceTimeout");
+    } else if (ready && silentTicks == PING_TICKS) {
+      send(new Request.Ping(), response -> {});
+    }
+  }
+
+  @Override
+  public void onClientClose(DockslipException cause) {
+    stop();
+  }
+
+  @Override
+  public void onFrame(Connection source, byte[] bytes) {
+    if (!source.equals(connection)) {
+      return;
+    }
+    silentTicks = 0;
+    Frame frame;
+    try {
+      frame = FrameCodec.decode(bytes);
+    } catch (MalformedDataException exception) {
+      disconnect("sent a malformed frame: " + exception.getMessage());
+      return;
+    }
+    if (!(frame.message() instanceof Response response)) {
+      disconnect("sent a request instead of a response");
+    } else if (frame.requestId() != Frame.NOTIFICATION_ID) {
+      PendingRequest pending = pendingRequests.remove(frame.requestId());
+      if (pending != null) {
+        pending.callback().accept(response);
+      }
+    } else if (ready) {
+      listener.onNotification(this, response);
+    }
+  }
+
+  @Override
+  public void onClose(Connection source) {
+    if (source.equals(connection)) {
+      disconnect("refused or closed the connection");
+    }
+  }
+
+  private void handleMetadata(Response response) {
+    metadataRequested = false;
+    if (!(response instanceof Response.Metadata metadata)) {
+      disconnect("answered GetMetadata with " + response);
+      return;
+    }
+    String mismatch = listener.findMismatch(this, metadata);
+    if (mismatch != null) {
+      if (!mismatch.equals(problem)) {
+        LOGGER.error("Refusing the node at {}, which {}", address, mismatch);
+      }
+      disconnect(mismatch);
+      return;
+    }
+    boolean handshake = !ready;
+    ready = true;
+    reconnectBackoff.reset();
+    listener.onMetadata(this, metadata, handshake);
+  }
+
+  private void disconnect(String reason) {
+    boolean wasReady = ready;
+    problem = reason;
+    dropConnection();
+    reconnectTimeNanos = loop.getNanoTime() + reconnectBackoff.nextDelayNanos();
+    if (wasReady) {
+      LOGGER.debug("Reconnecting to {}, which {}", address, reason);
+      listener.onDisconnect(this);
+    }
+  }
+
+  private void dropConnection() {
+    if (connection != null) {
+      connection.close();
+    }
+    connection = null;
+    ready = false;
+    metadataRequested = false;
+    pendingRequests.clear();
+  }
+
+  private static long toTicks(Duration duration) {
+    return duration.dividedBy(ClientLoop.TICK_INTERVAL);
+  }
+}

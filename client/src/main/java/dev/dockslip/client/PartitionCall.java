@@ -1,0 +1,132 @@
+package dev.dockslip.client;
+
+import dev.dockslip.protocol.message.ErrorCode;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request to a partition's leader, repeated across failover and overload. At most one of its
+ * two callbacks runs, once, and never inside {@link #start}.
+ */
+final class PartitionCall<R extends Response> implements Route.Observer, ClientLoop.Activity {
+  /** A timeout for requests that are retried for as long as their owner exists. */
+  static final Duration NO_TIMEOUT = Duration.ofNanos(Long.MAX_VALUE);
+
+  private final ClientLoop loop;
+  private final Route route;
+  private final Request.ToPartition request;
+  private final Class<R> responseType;
+  private final Consumer<R> onSuccess;
+  private final Consumer<DockslipException> onFailure;
+  private final Backoff backoff;
+  private Duration timeout = NO_TIMEOUT;
+  private long startTimeNanos;
+  private boolean inFlight;
+  private boolean finished;
+  private int unansweredAttemptCount;
+  private @Nullable String overloadMessage;
+
+  PartitionCall(
+      Router router,
+      Request.ToPartition request,
+      Class<R> responseType,
+      Consumer<R> onSuccess,
+      Consumer<DockslipException> onFailure) {
+    this.request = request;
+    this.responseType = responseType;
+    this.onSuccess = onSuccess;
+    this.onFailure = onFailure;
+    loop = router.getLoop();
+    route = router.getRoute(request.partition());
+    backoff = Backoff.createForOverload(loop.getRandom());
+  }
+
+  void start(Duration newTimeout) {
+    timeout = newTimeout;
+    startTimeNanos = loop.getNanoTime();
+    loop.addActivity(this);
+    route.addObserver(this);
+    sendAttempt();
+  }
+
+  /** Stops retrying. No callback runs afterwards. */
+  void cancel() {
+    finished = true;
+    loop.removeActivity(this);
+    route.removeObserver(this);
+  }
+
+  @Override
+  public void onRouteReset() {
+    inFlight = false;
+    overloadMessage = null;
+    sendAttempt();
+  }
+
+  @Override
+  public void onTick(long nowNanos) {
+    if (nowNanos - startTimeNanos >= timeout.toNanos()) {
+      fail(
+          new DockslipException(
+              DockslipException.Reason.TIMEOUT,
+              "%s on partition %d did not succeed within %d ms: %s"
+                  .formatted(
+                      request.getClass().getSimpleName(),
+                      request.partition(),
+                      timeout.toMillis(),
+                      overloadMessage != null ? overloadMessage : route.describeState())));
+    }
+  }
+
+  @Override
+  public void onClientClose(DockslipException cause) {
+    fail(cause);
+  }
+
+  private void sendAttempt() {
+    if (!finished && !inFlight && route.isConnected()) {
+      inFlight = true;
+      unansweredAttemptCount++;
+      route.send(request, this::handleResponse);
+    }
+  }
+
+  private void handleResponse(Response response) {
+    inFlight = false;
+    unansweredAttemptCount--;
+    if (finished) {
+      return;
+    }
+    if (responseType.isInstance(response)) {
+      cancel();
+      onSuccess.accept(responseType.cast(response));
+    } else if (response instanceof Response.Failure failure
+        && failure.code() == ErrorCode.OVERLOADED) {
+      overloadMessage = failure.message();
+      loop.schedule(backoff.nextDelayNanos(failure), this::sendAttempt);
+    } else if (!(response instanceof Response.Failure failure
+        && failure.code() == ErrorCode.NOT_LEADER)) {
+      fail(describeRefusal(response));
+    }
+  }
+
+  private DockslipException describeRefusal(Response response) {
+    DockslipException refusal = DockslipException.fromResponse(request, response);
+    boolean command =
+        request instanceof Request.ControlKey || request instanceof Request.ResolveCall;
+    return command && unansweredAttemptCount > 0
+        ? new DockslipException(
+            refusal.getReason(),
+            refusal.getMessage()
+                + " (an earlier attempt was not answered, and may have taken effect)")
+        : refusal;
+  }
+
+  private void fail(DockslipException cause) {
+    cancel();
+    onFailure.accept(cause);
+  }
+}

@@ -1,0 +1,319 @@
+package dev.dockslip.client;
+
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.MalformedDataException;
+import dev.dockslip.protocol.message.Emit;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Delivers one partition's emits under one claim.
+ *
+ * <pre>
+ * WAITING -> CLAIMING -> RESUMING <-> READING -> STOPPING -> RELEASING -> STOPPED
+ * </pre>
+ *
+ * <p>At most one task of the user's runs at a time, while the next batch is fetched. If a task
+ * throws, its transaction may still have committed, so the reader asks the cursor store again.
+ */
+final class PartitionReader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PartitionReader.class);
+  private static final long FETCH_WAIT_MILLIS = 5000;
+
+  /** Each acknowledgement is a log write, so one covers all batches of this interval. */
+  private static final long ACKNOWLEDGE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(100);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(10);
+
+  /** The consumer that runs a reader. */
+  interface Owner {
+    /** The reader has ended, and none of its tasks is running. */
+    void onReaderStopped(int partition);
+
+    /** The consumer cannot continue. */
+    void onFailure(DockslipException cause);
+  }
+
+  private enum State {
+    WAITING,
+    CLAIMING,
+    RESUMING,
+    READING,
+    STOPPING,
+    RELEASING,
+    STOPPED
+  }
+
+  private final Router router;
+  private final ClientLoop loop;
+  private final int partition;
+  private final Delivery<?> delivery;
+  private final Executor executor;
+  private final Owner owner;
+  private final Backoff retryBackoff;
+  private State state = State.WAITING;
+  private long epoch;
+  private long handledSequence;
+  private long fetchedSequence;
+  private long acknowledgedSequence;
+  private long acknowledgeTimeNanos;
+  private boolean taskRunning;
+  private List<Emit> prefetchedEmits = List.of();
+
+  /** The unanswered claim or fetch. */
+  private @Nullable PartitionCall<?> readCall;
+
+  private @Nullable PartitionCall<?> acknowledgeCall;
+
+  PartitionReader(
+      Router router, int partition, Delivery<?> delivery, Executor executor, Owner owner) {
+    this.router = router;
+    this.partition = partition;
+    this.delivery = delivery;
+    this.executor = executor;
+    this.owner = owner;
+    loop = router.getLoop();
+    retryBackoff = new Backoff(loop.getRandom(), MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+    acknowledgeTimeNanos = loop.getNanoTime();
+  }
+
+  void start(long delayNanos) {
+    loop.schedule(delayNanos, this::claimPartition);
+  }
+
+  /** Lets the running task finish, acknowledges what was handled, and reports to the owner. */
+  void stop() {
+    if (state.compareTo(State.STOPPING) < 0) {
+      state = State.STOPPING;
+      cancelRead();
+      advance();
+    }
+  }
+
+  /** Ends at once, without reporting to the owner. */
+  void abort() {
+    state = State.STOPPED;
+    cancelRead();
+    cancelAcknowledgement();
+  }
+
+  void onTick(long nowNanos) {
+    if (state.compareTo(State.STOPPING) <= 0
+        && acknowledgeCall == null
+        && handledSequence > acknowledgedSequence
+        && nowNanos - acknowledgeTimeNanos >= 0) {
+      acknowledgeTimeNanos = nowNanos + ACKNOWLEDGE_INTERVAL_NANOS;
+      sendAcknowledgement(PartitionCall.NO_TIMEOUT, () -> {}, this::handleRefusal);
+    }
+  }
+
+  private void claimPartition() {
+    if (state != State.WAITING) {
+      return;
+    }
+    state = State.CLAIMING;
+    sendRead(
+        new Request.Claim(partition, delivery.getOutputName(), delivery.getSubscription()),
+        Response.Claimed.class,
+        claimed -> {
+          epoch = claimed.epoch();
+          acknowledgedSequence = claimed.acknowledgedSequence();
+          handledSequence = acknowledgedSequence;
+          state = State.RESUMING;
+          findResumeSequence();
+        });
+  }
+
+  private void findResumeSequence() {
+    if (state == State.RESUMING) {
+      Cursor offered = new Cursor(epoch, handledSequence);
+      runTask(() -> delivery.findResumeSequence(partition, offered));
+    }
+  }
+
+  /** Takes every step that the state allows. */
+  private void advance() {
+    if (state == State.STOPPING && !taskRunning) {
+      releasePartition();
+    }
+    if (state == State.READING && !taskRunning && !prefetchedEmits.isEmpty()) {
+      List<Emit> emits = prefetchedEmits;
+      prefetchedEmits = List.of();
+      Cursor cursor = new Cursor(epoch, handledSequence);
+      runTask(() -> delivery.deliverEmits(partition, cursor, emits));
+    }
+    if (state == State.READING && readCall == null && prefetchedEmits.isEmpty()) {
+      sendRead(
+          new Request.Fetch(
+              partition,
+              delivery.getOutputName(),
+              delivery.getSubscription(),
+              epoch,
+              fetchedSequence,
+              delivery.settings().maxBatchBytes(),
+              FETCH_WAIT_MILLIS),
+          Response.Emits.class,
+          this::handleEmits);
+    }
+  }
+
+  private void handleEmits(Response.Emits response) {
+    List<Emit> emits = new ArrayList<>();
+    try {
+      for (ByteReader reader = new ByteReader(response.block()); reader.hasRemaining(); ) {
+        emits.add(Emit.readFrom(reader));
+      }
+    } catch (MalformedDataException exception) {
+      owner.onFailure(
+          new DockslipException(
+              DockslipException.Reason.PROTOCOL_ERROR,
+              "emits of partition "
+                  + partition
+                  + " after sequence "
+                  + fetchedSequence
+                  + " are malformed: "
+                  + exception.getMessage()));
+      return;
+    }
+    prefetchedEmits = emits;
+    fetchedSequence += emits.size();
+    advance();
+  }
+
+  /** Runs {@code task}, which returns the sequence up to which emits have been handled. */
+  private void runTask(Callable<Long> task) {
+    taskRunning = true;
+    try {
+      executor.execute(
+          () -> {
+            try {
+              long sequence = task.call();
+              loop.execute(() -> handleTaskResult(sequence));
+            } catch (Throwable failure) {
+              loop.execute(() -> handleTaskFailure(failure));
+            }
+          });
+    } catch (RejectedExecutionException exception) {
+      handleTaskFailure(exception);
+    }
+  }
+
+  private void handleTaskResult(long sequence) {
+    taskRunning = false;
+    handledSequence = sequence;
+    if (state == State.RESUMING) {
+      state = State.READING;
+      fetchedSequence = sequence;
+    } else {
+      retryBackoff.reset();
+    }
+    advance();
+  }
+
+  private void handleTaskFailure(Throwable failure) {
+    taskRunning = false;
+    if (failure instanceof DockslipException exception
+        && exception.getReason() == DockslipException.Reason.FENCED) {
+      handleRefusal(exception);
+    } else if (state == State.RESUMING || state == State.READING) {
+      LOGGER.warn(
+          "Subscription '{}' failed to handle partition {} after sequence {}, and will retry",
+          delivery.getSubscription(),
+          partition,
+          handledSequence,
+          failure);
+      state = State.RESUMING;
+      cancelRead();
+      loop.schedule(retryBackoff.nextDelayNanos(), this::findResumeSequence);
+    }
+    advance();
+  }
+
+  private void handleRefusal(DockslipException cause) {
+    if (cause.getReason() == DockslipException.Reason.FENCED) {
+      LOGGER.info(
+          "Subscription '{}' gives up partition {}: {}",
+          delivery.getSubscription(),
+          partition,
+          cause.getMessage());
+      stop();
+    } else {
+      owner.onFailure(cause);
+    }
+  }
+
+  private void releasePartition() {
+    state = State.RELEASING;
+    cancelAcknowledgement();
+    if (handledSequence > acknowledgedSequence) {
+      // If this fails, the next owner resumes from an earlier cursor.
+      sendAcknowledgement(
+          SubscriptionMember.RELEASE_TIMEOUT, this::finishRelease, cause -> finishRelease());
+    } else {
+      finishRelease();
+    }
+  }
+
+  private void finishRelease() {
+    state = State.STOPPED;
+    owner.onReaderStopped(partition);
+  }
+
+  private <R extends Response> void sendRead(
+      Request.ToPartition request, Class<R> responseType, Consumer<R> onSuccess) {
+    Consumer<R> callback =
+        response -> {
+          readCall = null;
+          onSuccess.accept(response);
+        };
+    readCall = new PartitionCall<>(router, request, responseType, callback, this::handleRefusal);
+    readCall.start(PartitionCall.NO_TIMEOUT);
+  }
+
+  private void sendAcknowledgement(
+      Duration timeout, Runnable onSuccess, Consumer<DockslipException> onFailure) {
+    var request =
+        new Request.Acknowledge(
+            partition,
+            delivery.getOutputName(),
+            delivery.getSubscription(),
+            epoch,
+            handledSequence);
+    Consumer<Response.Done> callback =
+        done -> {
+          acknowledgeCall = null;
+          acknowledgedSequence = request.sequence();
+          onSuccess.run();
+        };
+    acknowledgeCall =
+        new PartitionCall<>(router, request, Response.Done.class, callback, onFailure);
+    acknowledgeCall.start(timeout);
+  }
+
+  private void cancelRead() {
+    prefetchedEmits = List.of();
+    if (readCall != null) {
+      readCall.cancel();
+      readCall = null;
+    }
+  }
+
+  private void cancelAcknowledgement() {
+    if (acknowledgeCall != null) {
+      acknowledgeCall.cancel();
+      acknowledgeCall = null;
+    }
+  }
+}

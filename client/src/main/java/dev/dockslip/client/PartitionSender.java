@@ -1,0 +1,260 @@
+package dev.dockslip.client;
+
+import dev.dockslip.protocol.message.ErrorCode;
+import dev.dockslip.protocol.message.InputResult;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a producer sends to one partition.
+ *
+ * <p>With nothing in flight, a batch leaves at once. Each batch in flight raises the size that the
+ * next one must reach, so batches grow with load and latency, and no timer delays an input. After a
+ * refusal, sending waits for the other answers and a backoff, and restarts at the oldest batch.
+ */
+final class PartitionSender implements Route.Observer {
+  static final int MAX_IN_FLIGHT_COUNT = 4;
+  static final int PIPELINE_STEP_BYTES = 64 << 10;
+  static final int MAX_BATCH_BYTES = 512 << 10;
+
+  /** After this long without a request, an anonymous producer opens again, in case it expired. */
+  private static final long REOPEN_IDLE_NANOS = TimeUnit.HOURS.toNanos(1);
+
+  /**
+   * How often the outcome of accepted inputs is asked for. A batch that arrives late on a replaced
+   * connection draws the notifications there, and they are lost without a route reset.
+   */
+  private static final long QUERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private enum State {
+    UNOPENED,
+    OPENING,
+    OPEN,
+    STOPPED
+  }
+
+  private final Router router;
+  private final ClientLoop loop;
+  private final Route route;
+  private final ProducerSession session;
+  private final ProducerBuffer buffer;
+  private final ProducerBuffer.PartitionQueue queue;
+  private final InputLedger ledger;
+  private final Backoff backoff;
+  private State state = State.UNOPENED;
+  private @Nullable PartitionCall<?> openCall;
+  private int inFlightCount;
+  private long lastSendTimeNanos;
+  private long lastQueryTimeNanos;
+
+  /** Set from a refusal until the resend. */
+  private boolean backingOff;
+
+  private String overloadMessage = "";
+  private long resendTimeNanos;
+
+  PartitionSender(Router router, Route route, ProducerSession session, ProducerBuffer buffer) {
+    this.router = router;
+    this.route = route;
+    this.session = session;
+    this.buffer = buffer;
+    loop = router.getLoop();
+    queue = new ProducerBuffer.PartitionQueue(this::sendBatches);
+    ledger =
+        new InputLedger(
+            session.getSettings().acknowledgement(),
+            byteCount -> buffer.releaseBytes(queue, byteCount));
+    backoff = Backoff.createForOverload(loop.getRandom());
+    lastQueryTimeNanos = loop.getNanoTime();
+    Long lastPosition = session.getIdentity().lastPositions().get(route.getPartition());
+    if (lastPosition != null) {
+      ledger.resumeAt(lastPosition);
+      state = State.OPEN;
+    }
+  }
+
+  ProducerBuffer.PartitionQueue getQueue() {
+    return queue;
+  }
+
+  /** Returns the lowest position without an outcome, or {@link Long#MAX_VALUE}. */
+  long getFirstUnsettledPosition() {
+    return Math.min(
+        getPositionOrMax(ledger.findOldestAccepted()), getPositionOrMax(findOldestUnaccepted()));
+  }
+
+  void handleCompletions(List<InputResult> results) {
+    ledger.completeInputs(results);
+    session.onProgress();
+  }
+
+  void checkDeadlines(long nowNanos) {
+    Duration timeout = session.getSettings().deliveryTimeout();
+    long cutoffNanos = nowNanos - timeout.toNanos();
+    ledger.expireAccepted(cutoffNanos);
+    PendingInput unaccepted = findOldestUnaccepted();
+    if (unaccepted != null && unaccepted.getSubmitTimeNanos() - cutoffNanos <= 0) {
+      session.fail(
+          new DockslipException(
+              DockslipException.Reason.TIMEOUT,
+              "partition %d did not accept position %d within %d ms: %s"
+                  .formatted(
+                      route.getPartition(),
+                      unaccepted.getPosition(),
+                      timeout.toMillis(),
+                      overloadMessage.isEmpty() ? route.describeState() : overloadMessage)));
+      return;
+    }
+    PendingInput accepted = ledger.findOldestAccepted();
+    if (accepted != null
+        && nowNanos - accepted.getSubmitTimeNanos() >= QUERY_INTERVAL_NANOS
+        && nowNanos - lastQueryTimeNanos >= QUERY_INTERVAL_NANOS) {
+      lastQueryTimeNanos = nowNanos;
+      ledger.addQueries();
+      sendBatches();
+    }
+  }
+
+  void stop() {
+    state = State.STOPPED;
+    route.removeObserver(this);
+    if (openCall != null) {
+      openCall.cancel();
+    }
+  }
+
+  /** Completes every input of a stopped sender. The buffer must refuse new ones already. */
+  void abortInputs(DockslipException cause) {
+    ledger.abortInputs(buffer.takeInputs(queue, 0, Long.MAX_VALUE), cause.getMessage());
+  }
+
+  @Override
+  public void onRouteReset() {
+    inFlightCount = 0;
+    backingOff = false;
+    overloadMessage = "";
+    ledger.prepareResend();
+    sendBatches();
+  }
+
+  private void sendBatches() {
+    if (state == State.STOPPED || state == State.OPENING || !route.isConnected()) {
+      return;
+    }
+    if (state == State.UNOPENED || mayHaveExpired()) {
+      openPartition();
+      return;
+    }
+    if (backingOff && (inFlightCount > 0 || loop.getNanoTime() - resendTimeNanos < 0)) {
+      return;
+    }
+    backingOff = false;
+    for (InputBatch batch : ledger.getBatches()) {
+      if (inFlightCount < MAX_IN_FLIGHT_COUNT && !batch.isInFlight()) {
+        sendBatch(batch);
+      }
+    }
+    while (inFlightCount < MAX_IN_FLIGHT_COUNT) {
+      List<PendingInput> inputs =
+          buffer.takeInputs(queue, (long) inFlightCount * PIPELINE_STEP_BYTES, MAX_BATCH_BYTES);
+      if (inputs.isEmpty()) {
+        return;
+      }
+      sendBatch(ledger.addBatch(inputs));
+    }
+  }
+
+  private boolean mayHaveExpired() {
+    return session.getIdentity().anonymous()
+        && ledger.isEmpty()
+        && loop.getNanoTime() - lastSendTimeNanos >= REOPEN_IDLE_NANOS;
+  }
+
+  /** Opens an anonymous producer on the partition, once it has an input for it. */
+  private void openPartition() {
+    if (buffer.peekInput(queue) == null) {
+      return;
+    }
+    state = State.OPENING;
+    openCall =
+        new PartitionCall<>(
+            router,
+            session.getIdentity().createOpenRequest(route.getPartition()),
+            Response.ProducerOpened.class,
+            this::handleOpened,
+            session::fail);
+    openCall.start(PartitionCall.NO_TIMEOUT);
+  }
+
+  private void handleOpened(Response.ProducerOpened opened) {
+    state = State.OPEN;
+    lastSendTimeNanos = loop.getNanoTime();
+    ledger.resumeAt(opened.lastPosition());
+    sendBatches();
+  }
+
+  private void sendBatch(InputBatch batch) {
+    inFlightCount++;
+    lastSendTimeNanos = loop.getNanoTime();
+    boolean previousAccepted = batch.getPreviousPosition() <= ledger.getAcceptedPosition();
+    Request.Produce request =
+        batch.startAttempt(
+            route.getPartition(), session.getIdentity(), session.getSettledPosition());
+    route.send(request, response -> handleResponse(batch, request, previousAccepted, response));
+  }
+
+  private void handleResponse(
+      InputBatch batch, Request.Produce request, boolean previousAccepted, Response response) {
+    if (state == State.STOPPED) {
+      return;
+    }
+    inFlightCount--;
+    if (response instanceof Response.Produced produced) {
+      backoff.reset();
+      overloadMessage = "";
+      ledger.completeBatch(batch, produced.results());
+      sendBatches();
+      session.onProgress();
+      return;
+    }
+    if (response instanceof Response.Failure failure) {
+      batch.recordRefusal();
+      if (failure.code() == ErrorCode.NOT_LEADER) {
+        return;
+      }
+      // A gap after an accepted position means that the partition has lost inputs.
+      if (failure.code() == ErrorCode.OVERLOADED
+          || (failure.code() == ErrorCode.POSITION_GAP && !previousAccepted)) {
+        scheduleResend(failure);
+        return;
+      }
+    }
+    session.fail(DockslipException.fromResponse(request, response));
+  }
+
+  private void scheduleResend(Response.Failure failure) {
+    if (failure.code() == ErrorCode.OVERLOADED) {
+      overloadMessage = failure.message();
+    }
+    if (!backingOff) {
+      backingOff = true;
+      long delayNanos = backoff.nextDelayNanos(failure);
+      resendTimeNanos = loop.getNanoTime() + delayNanos;
+      loop.schedule(delayNanos, this::sendBatches);
+    }
+    sendBatches();
+  }
+
+  private @Nullable PendingInput findOldestUnaccepted() {
+    PendingInput unanswered = ledger.findOldestUnanswered();
+    return unanswered != null ? unanswered : buffer.peekInput(queue);
+  }
+
+  private static long getPositionOrMax(@Nullable PendingInput input) {
+    return input == null ? Long.MAX_VALUE : input.getPosition();
+  }
+}

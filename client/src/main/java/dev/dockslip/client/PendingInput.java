@@ -1,0 +1,61 @@
+package dev.dockslip.client;
+
+import dev.dockslip.protocol.message.Input;
+import java.util.concurrent.CompletableFuture;
+
+/** A submitted input that the producer still tracks. It belongs to the loop once it is queued. */
+final class PendingInput {
+  /** The approximate heap size of this object, its future, its {@link Input} and array headers. */
+  private static final int OVERHEAD_BYTES = 160;
+
+  private static final byte[] NO_PAYLOAD = {};
+
+  private final long submitTimeNanos;
+  private final CompletableFuture<Outcome> future;
+  private Input input;
+  private boolean completed;
+
+  PendingInput(Input input, long submitTimeNanos, CompletableFuture<Outcome> future) {
+    this.input = input;
+    this.submitTimeNanos = submitTimeNanos;
+    this.future = future;
+  }
+
+  /** Returns the bytes that an input takes from the producer's buffer. */
+  static int getCost(String key, byte[] payload) {
+    return OVERHEAD_BYTES + key.length() + payload.length;
+  }
+
+  int getCost() {
+    return getCost(input.key(), input.payload());
+  }
+
+  Input getInput() {
+    return input;
+  }
+
+  long getPosition() {
+    return input.position();
+  }
+
+  long getSubmitTimeNanos() {
+    return submitTimeNanos;
+  }
+
+  boolean isCompleted() {
+    return completed;
+  }
+
+  /** Drops the payload of an accepted input, and returns its size. */
+  int discardPayload() {
+    int byteCount = input.payload().length;
+    input = new Input(input.position(), input.keyType(), input.key(), NO_PAYLOAD);
+    return byteCount;
+  }
+
+  /** Reports {@code outcome}, unless one has been reported. */
+  void complete(Outcome outcome) {
+    completed = true;
+    future.complete(outcome);
+  }
+}

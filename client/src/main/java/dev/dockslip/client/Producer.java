@@ -1,0 +1,106 @@
+package dev.dockslip.client;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.api.KeyType;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Submits events. Each is applied at most once, and those of one key in submission order, across
+ * retries and failover. Thread-safe.
+ *
+ * <p>The future of an input always completes normally, with an {@link Outcome}, on the client's
+ * event loop. If an input is not accepted within the delivery timeout, or the producer is fenced,
+ * the producer fails as a whole, so that no input overtakes an earlier one: pending inputs complete
+ * with what is known of them, and further calls throw {@link DockslipException}.
+ */
+public final class Producer implements AutoCloseable {
+  private final Router router;
+  private final ProducerBuffer buffer;
+  private final ProducerSession session;
+
+  Producer(Router router, ProducerBuffer buffer, ProducerSession session) {
+    this.router = router;
+    this.buffer = buffer;
+    this.session = session;
+  }
+
+  /**
+   * Returns a position up to which every input of earlier instances is durable, or 0. Submit the
+   * source's events from the next position on; those that a partition has are not applied again.
+   */
+  public long getResumePosition() {
+    return session.getIdentity().resumePosition();
+  }
+
+  /** Submits {@code event} at the next position of the producer's own sequence. */
+  public <E> CompletableFuture<Outcome> submit(KeyType<E> keyType, String key, E event) {
+    return submit(Submission.of(keyType, key, event));
+  }
+
+  /** Submits {@code event} at its {@code position} in the caller's source. */
+  public <E> CompletableFuture<Outcome> submit(
+      KeyType<E> keyType, String key, E event, long position) {
+    return submit(Submission.of(keyType, key, event).withPosition(position));
+  }
+
+  /**
+   * Queues {@code submission}, and blocks while the buffer has no room for it. If this method
+   * throws, the input was not queued.
+   *
+   * @throws IllegalArgumentException if the key or key type is invalid, or the position does not
+   *     exceed the previous one of this instance
+   * @throws DockslipException if the producer has failed or is closed
+   */
+  public CompletableFuture<Outcome> submit(Submission submission) {
+    return requireNonNull(appendInput(submission, /* blocking= */ true));
+  }
+
+  /**
+   * Like {@link #submit(Submission)}, but returns empty instead of blocking. A refused source
+   * position must be submitted again before any higher one.
+   */
+  public Optional<CompletableFuture<Outcome>> trySubmit(Submission submission) {
+    return Optional.ofNullable(appendInput(submission, /* blocking= */ false));
+  }
+
+  /** Blocks for {@link #flushAsync}. */
+  public void flush() {
+    router.getLoop().awaitOperation(this::flushAsync);
+  }
+
+  /**
+   * Completes once every input submitted so far is durable and has its outcome. Fails if the
+   * producer does.
+   */
+  public CompletableFuture<Void> flushAsync() {
+    long position = buffer.getLastPosition();
+    return router.getLoop().<Void>startOperation(result -> session.awaitSettled(position, result));
+  }
+
+  /** Blocks for {@link #closeAsync}. */
+  @Override
+  public void close() {
+    router.getLoop().awaitOperation(this::closeAsync);
+  }
+
+  /**
+   * Refuses further inputs, flushes, and records a named producer's resume position. Fails if the
+   * producer has failed.
+   */
+  public CompletableFuture<Void> closeAsync() {
+    buffer.refuseInputs(
+        new DockslipException(DockslipException.Reason.CLOSED, "the producer is closed"));
+    router.getLoop().execute(session::close);
+    return session.getTermination().copy();
+  }
+
+  private @Nullable CompletableFuture<Outcome> appendInput(
+      Submission submission, boolean blocking) {
+    router.checkKeyType(submission.keyType());
+    return buffer.appendInput(
+        session.getQueue(router.findPartition(submission.key())), submission, blocking);
+  }
+}

@@ -1,0 +1,195 @@
+package dev.dockslip.client;
+
+import dev.dockslip.protocol.message.Input;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The hand-over of inputs from submitting threads to the event loop, and their memory budget.
+ * Thread-safe.
+ *
+ * <p>One lock assigns a position and queues the input, so each queue is in position order. A
+ * submission wakes the loop only if its partition can send at once; under load, the answer to the
+ * previous batch collects the next one.
+ *
+ * <p>Any partition may use three quarters of the budget. The rest is reserved in equal shares, so
+ * that the others keep working when one has stalled.
+ */
+final class ProducerBuffer {
+  /** A wake-up threshold that no queue reaches. */
+  static final long NEVER = Long.MAX_VALUE;
+
+  /** The unsent inputs of one partition. Guarded by the buffer's lock. */
+  static final class PartitionQueue {
+    private final ArrayDeque<PendingInput> inputs = new ArrayDeque<>();
+    private final Runnable wakeUpTask;
+    private long queuedBytes;
+    private long wakeUpThresholdBytes;
+
+    /** The cost of all the partition's inputs, whether queued, in flight or accepted. */
+    private long usedBytes;
+
+    PartitionQueue(Runnable wakeUpTask) {
+      this.wakeUpTask = wakeUpTask;
+    }
+  }
+
+  private final ClientLoop loop;
+  private final long resumePosition;
+  private final long inheritedPosition;
+  private final long sharedBytes;
+  private final long reservedBytesPerPartition;
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Condition spaceReleased = lock.newCondition();
+  private long usedBytes;
+  private long lastPosition;
+  private @Nullable DockslipException refusal;
+
+  ProducerBuffer(
+      ClientLoop loop, ProducerSettings settings, ProducerIdentity identity, int partitionCount) {
+    this.loop = loop;
+    resumePosition = identity.resumePosition();
+    inheritedPosition = identity.getHighestPosition();
+    long reservedBytes = settings.maxBufferedBytes() / 4;
+    sharedBytes = settings.maxBufferedBytes() - reservedBytes;
+    reservedBytesPerPartition = reservedBytes / partitionCount;
+  }
+
+  /** Returns the input's future, or null if there is no room and {@code blocking} is false. */
+  @Nullable CompletableFuture<Outcome> appendInput(
+      PartitionQueue queue, Submission submission, boolean blocking) {
+    int cost = PendingInput.getCost(submission.key(), submission.payload());
+    CompletableFuture<Outcome> future = new CompletableFuture<>();
+    long submitTimeNanos = loop.getNanoTime();
+    boolean wakeUp;
+    lock.lock();
+    try {
+      while (refusal == null && !hasRoom(queue, cost)) {
+        if (!blocking) {
+          return null;
+        }
+        loop.checkMayBlock();
+        spaceReleased.await();
+        submitTimeNanos = loop.getNanoTime();
+      }
+      if (refusal != null) {
+        throw new DockslipException(refusal);
+      }
+      lastPosition = choosePosition(submission);
+      if (lastPosition <= resumePosition) {
+        return CompletableFuture.completedFuture(Outcome.ACCEPTED);
+      }
+      Input input =
+          new Input(lastPosition, submission.keyType(), submission.key(), submission.payload());
+      queue.inputs.add(new PendingInput(input, submitTimeNanos, future));
+      queue.queuedBytes += cost;
+      queue.usedBytes += cost;
+      usedBytes += cost;
+      wakeUp = queue.queuedBytes >= queue.wakeUpThresholdBytes;
+      if (wakeUp) {
+        queue.wakeUpThresholdBytes = NEVER;
+      }
+    } catch (InterruptedException exception) {
+      throw ClientLoop.restoreInterrupt();
+    } finally {
+      lock.unlock();
+    }
+    if (wakeUp) {
+      loop.execute(queue.wakeUpTask);
+    }
+    return future;
+  }
+
+  /**
+   * Removes inputs until their cost reaches {@code maxBytes}. If the queue is empty or holds less
+   * than {@code minBytes}, returns none, and arranges a wake-up for when that changes.
+   */
+  List<PendingInput> takeInputs(PartitionQueue queue, long minBytes, long maxBytes) {
+    lock.lock();
+    try {
+      if (queue.inputs.isEmpty() || queue.queuedBytes < minBytes) {
+        queue.wakeUpThresholdBytes = minBytes;
+        return List.of();
+      }
+      List<PendingInput> inputs =
+          new ArrayList<>(queue.queuedBytes <= maxBytes ? queue.inputs.size() : 0);
+      long takenBytes = 0;
+      while (takenBytes < maxBytes && !queue.inputs.isEmpty()) {
+        PendingInput input = queue.inputs.remove();
+        takenBytes += input.getCost();
+        inputs.add(input);
+      }
+      queue.queuedBytes -= takenBytes;
+      queue.wakeUpThresholdBytes = NEVER;
+      return inputs;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  @Nullable PendingInput peekInput(PartitionQueue queue) {
+    lock.lock();
+    try {
+      return queue.inputs.peek();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  void releaseBytes(PartitionQueue queue, long byteCount) {
+    lock.lock();
+    try {
+      queue.usedBytes -= byteCount;
+      usedBytes -= byteCount;
+      spaceReleased.signalAll();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Returns the position of this instance's latest input, or 0. */
+  long getLastPosition() {
+    lock.lock();
+    try {
+      return lastPosition;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Makes waiting and future submissions throw {@code cause}, or an earlier one. */
+  void refuseInputs(DockslipException cause) {
+    lock.lock();
+    try {
+      if (refusal == null) {
+        refusal = cause;
+      }
+      spaceReleased.signalAll();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** A partition without inputs may always have one, so that a large input cannot starve. */
+  private boolean hasRoom(PartitionQueue queue, int cost) {
+    return usedBytes + cost <= sharedBytes
+        || queue.usedBytes + cost <= reservedBytesPerPartition
+        || queue.usedBytes == 0;
+  }
+
+  private long choosePosition(Submission submission) {
+    if (submission.position() == Submission.NEXT_POSITION) {
+      return Math.incrementExact(Math.max(lastPosition, inheritedPosition));
+    }
+    if (submission.position() <= lastPosition) {
+      throw new IllegalArgumentException(
+          "position " + submission.position() + " must exceed the previous one, " + lastPosition);
+    }
+    return submission.position();
+  }
+}

@@ -1,0 +1,194 @@
+package dev.dockslip.client;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The loop's side of a producer: its senders, its settled position, and how it ends. */
+final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ProducerSession.class);
+
+  private record Flush(long position, CompletableFuture<Void> result) {}
+
+  private final Router router;
+  private final ProducerSettings settings;
+  private final ProducerIdentity identity;
+  private final ProducerBuffer buffer;
+  private final Map<Integer, PartitionSender> senders = new LinkedHashMap<>();
+  private final ArrayDeque<Flush> flushes = new ArrayDeque<>();
+  private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private long settledPosition;
+  private boolean closing;
+  private @Nullable DockslipException failure;
+
+  ProducerSession(
+      Router router, ProducerSettings settings, ProducerIdentity identity, ProducerBuffer buffer) {
+    this.router = router;
+    this.settings = settings;
+    this.identity = identity;
+    this.buffer = buffer;
+    settledPosition = identity.resumePosition();
+  }
+
+  void start() {
+    for (Route route : router.getRoutes()) {
+      PartitionSender sender = new PartitionSender(router, route, this, buffer);
+      senders.put(route.getPartition(), sender);
+      route.addObserver(sender);
+    }
+    router.getLoop().addActivity(this);
+    router.addObserver(this);
+  }
+
+  ProducerSettings getSettings() {
+    return settings;
+  }
+
+  ProducerIdentity getIdentity() {
+    return identity;
+  }
+
+  /** Thread-safe. */
+  ProducerBuffer.PartitionQueue getQueue(int partition) {
+    return requireNonNull(senders.get(partition)).getQueue();
+  }
+
+  CompletableFuture<Void> getTermination() {
+    return termination;
+  }
+
+  /**
+   * Returns a position up to which every input is durable and has its outcome. It may lag a tick.
+   */
+  long getSettledPosition() {
+    return settledPosition;
+  }
+
+  void awaitSettled(long position, CompletableFuture<Void> result) {
+    if (failure != null) {
+      result.completeExceptionally(failure);
+    } else {
+      flushes.add(new Flush(position, result));
+      updateSettledPosition();
+    }
+  }
+
+  /** Ends the session once its inputs have settled. The buffer must refuse new ones already. */
+  void close() {
+    if (!closing) {
+      closing = true;
+      CompletableFuture<Void> flushed = new CompletableFuture<>();
+      var unused = flushed.thenRun(this::recordResumePosition);
+      awaitSettled(buffer.getLastPosition(), flushed);
+    }
+  }
+
+  /** Called by a sender after it has completed inputs. */
+  void onProgress() {
+    if (!flushes.isEmpty()) {
+      updateSettledPosition();
+    }
+  }
+
+  /** Completes all pending inputs with what is known of them. The settled position stays. */
+  void fail(DockslipException cause) {
+    if (termination.isDone()) {
+      return;
+    }
+    DockslipException described =
+        new DockslipException(
+            cause.getReason(), "producer '" + identity.name() + "' failed: " + cause.getMessage());
+    failure = described;
+    buffer.refuseInputs(described);
+    detachFromRouter();
+    senders.values().forEach(sender -> sender.abortInputs(described));
+    flushes.forEach(flush -> flush.result().completeExceptionally(described));
+    flushes.clear();
+    termination.completeExceptionally(described);
+  }
+
+  @Override
+  public void onNotification(Response notification) {
+    if (notification instanceof Response.InputsCompleted completed
+        && completed.producer().equals(identity.name())) {
+      requireNonNull(senders.get(completed.partition())).handleCompletions(completed.results());
+    }
+  }
+
+  @Override
+  public void onTick(long nowNanos) {
+    for (PartitionSender sender : senders.values()) {
+      sender.checkDeadlines(nowNanos);
+      if (failure != null) {
+        return;
+      }
+    }
+    updateSettledPosition();
+  }
+
+  @Override
+  public void onClientClose(DockslipException cause) {
+    fail(cause);
+  }
+
+  private void updateSettledPosition() {
+    // Read before the queues: an input submitted meanwhile has a higher position.
+    long position = buffer.getLastPosition();
+    for (PartitionSender sender : senders.values()) {
+      position = Math.min(position, sender.getFirstUnsettledPosition() - 1);
+    }
+    settledPosition = Math.max(settledPosition, position);
+    while (!flushes.isEmpty() && flushes.element().position() <= settledPosition) {
+      flushes.remove().result().complete(null);
+    }
+  }
+
+  /** Reports the final settled position. If that fails, the next instance merely resends more. */
+  private void recordResumePosition() {
+    detachFromRouter();
+    if (identity.anonymous() || settledPosition == identity.resumePosition()) {
+      termination.complete(null);
+      return;
+    }
+    var request =
+        new Request.Produce(
+            router.findPartition(identity.name()),
+            identity.name(),
+            identity.epoch(),
+            0,
+            settledPosition,
+            List.of());
+    Consumer<DockslipException> onFailure =
+        cause -> {
+          LOGGER.warn(
+              "Producer '{}' did not record resume position {}: {}",
+              identity.name(),
+              settledPosition,
+              cause.getMessage());
+          termination.complete(null);
+        };
+    new PartitionCall<>(
+            router,
+            request,
+            Response.Produced.class,
+            produced -> termination.complete(null),
+            onFailure)
+        .start(router.getRequestTimeout());
+  }
+
+  private void detachFromRouter() {
+    router.getLoop().removeActivity(this);
+    router.removeObserver(this);
+    senders.values().forEach(PartitionSender::stop);
+  }
+}

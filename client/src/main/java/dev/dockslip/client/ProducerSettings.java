@@ -1,0 +1,73 @@
+package dev.dockslip.client;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.protocol.Limits;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The identity and limits of a {@link Producer}.
+ *
+ * @param name identifies the producer across restarts, or null for an anonymous one
+ * @param acknowledgement what an input's future waits for
+ * @param deliveryTimeout how long an input may take from submission to its outcome
+ * @param maxBufferedBytes the memory for inputs that have no outcome yet
+ */
+public record ProducerSettings(
+    @Nullable String name,
+    Acknowledgement acknowledgement,
+    Duration deliveryTimeout,
+    long maxBufferedBytes) {
+  /** Well below the day after which a partition forgets an anonymous producer. */
+  private static final Duration MAX_DELIVERY_TIMEOUT = Duration.ofHours(12);
+
+  private static final Duration DEFAULT_DELIVERY_TIMEOUT = Duration.ofMinutes(5);
+  private static final long DEFAULT_BUFFERED_BYTES = 128 << 20;
+  private static final long MIN_BUFFERED_BYTES = 1 << 10;
+
+  /** The point at which an input's future completes. */
+  public enum Acknowledgement {
+    /** The input is durable, and will be processed. It may have been processed already. */
+    ACCEPTED,
+    /** The input's invocation record is durable. */
+    PROCESSED
+  }
+
+  public ProducerSettings {
+    if (name != null) {
+      Limits.checkKey("producer name", name);
+    }
+    requireNonNull(acknowledgement, "acknowledgement");
+    Ranges.checkRange(
+        "deliveryTimeout", deliveryTimeout, Duration.ofMillis(1), MAX_DELIVERY_TIMEOUT);
+    Ranges.checkRange("maxBufferedBytes", maxBufferedBytes, MIN_BUFFERED_BYTES, Long.MAX_VALUE);
+  }
+
+  /** Returns the defaults for a producer that can resume after its own restart. */
+  public static ProducerSettings named(String name) {
+    return createDefaults(requireNonNull(name, "name"));
+  }
+
+  /** Returns the defaults for a producer whose deduplication ends with the instance. */
+  public static ProducerSettings anonymous() {
+    return createDefaults(null);
+  }
+
+  public ProducerSettings withAcknowledgement(Acknowledgement level) {
+    return new ProducerSettings(name, level, deliveryTimeout, maxBufferedBytes);
+  }
+
+  public ProducerSettings withDeliveryTimeout(Duration timeout) {
+    return new ProducerSettings(name, acknowledgement, timeout, maxBufferedBytes);
+  }
+
+  public ProducerSettings withMaxBufferedBytes(long byteCount) {
+    return new ProducerSettings(name, acknowledgement, deliveryTimeout, byteCount);
+  }
+
+  private static ProducerSettings createDefaults(@Nullable String name) {
+    return new ProducerSettings(
+        name, Acknowledgement.PROCESSED, DEFAULT_DELIVERY_TIMEOUT, DEFAULT_BUFFERED_BYTES);
+  }
+}

@@ -1,0 +1,153 @@
+package dev.dockslip.client;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.ErrorCode;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The path to one partition's leader.
+ *
+ * <p>Every event that may leave a request unanswered (a new leader, a step-down, a lost connection)
+ * becomes one signal, {@link Observer#onRouteReset}. No callback of an earlier request runs after
+ * it.
+ */
+final class Route {
+  private static final int NO_LEADER = 0;
+
+  /** A sender on a route. */
+  interface Observer {
+    /** Unanswered requests were abandoned, and the route may have become connected. */
+    void onRouteReset();
+  }
+
+  private final Placement.Partition partition;
+  private final Map<Integer, NodeLink> linksByNodeId;
+  private final Set<Observer> observers = new LinkedHashSet<>();
+  private long term;
+  private int leaderId = NO_LEADER;
+  private @Nullable NodeLink leaderLink;
+
+  /** Whether the last answer was a redirect. A second one is not followed, so none can loop. */
+  private boolean redirected;
+
+  Route(Placement.Partition partition, Map<Integer, NodeLink> linksByNodeId) {
+    this.partition = partition;
+    this.linksByNodeId = linksByNodeId;
+  }
+
+  int getPartition() {
+    return partition.id();
+  }
+
+  boolean isConnected() {
+    return leaderLink != null;
+  }
+
+  void addObserver(Observer observer) {
+    observers.add(observer);
+  }
+
+  void removeObserver(Observer observer) {
+    observers.remove(observer);
+  }
+
+  /** Sends on a connected route. A reset follows a {@code NOT_LEADER} answer. */
+  void send(Request.ToPartition request, Consumer<Response> callback) {
+    requireNonNull(leaderLink, "route is not connected")
+        .send(
+            request,
+            response -> {
+              callback.accept(response);
+              if (response instanceof Response.Failure failure
+                  && failure.code() == ErrorCode.NOT_LEADER) {
+                leaderId = redirected ? NO_LEADER : failure.leaderId();
+                redirected = true;
+                reset();
+              } else {
+                redirected = false;
+              }
+            });
+  }
+
+  /** Takes in a node's view of the leader, unless it is outdated. */
+  void updateLeader(Response.Leader leader) {
+    adoptLeader(leader);
+    updateLink();
+  }
+
+  /** Takes in that the node of {@code source} has started or stopped leading. */
+  void handleNotification(NodeLink source, Response.Leader leader) {
+    if (source.equals(leaderLink)) {
+      leaderId = NO_LEADER;
+      adoptLeader(leader);
+      reset();
+    } else {
+      updateLeader(leader);
+    }
+  }
+
+  /** Resets the route if the leader's link has changed, connected or disconnected. */
+  void updateLink() {
+    if (!Objects.equals(findLeaderLink(), leaderLink)) {
+      reset();
+    }
+  }
+
+  /** Asks the replicas who leads, unless the known leader is responsive. */
+  void pollReplicas() {
+    if (leaderLink == null || !leaderLink.isResponsive()) {
+      getReplicaLinks().forEach(NodeLink::requestMetadata);
+    }
+  }
+
+  /** Describes the leader and the replicas' links, for error messages. */
+  String describeState() {
+    return (leaderId == NO_LEADER
+            ? "no leader is known"
+            : "the last known leader is node " + leaderId)
+        + getReplicaLinks().stream()
+            .map(NodeLink::describeState)
+            .collect(Collectors.joining("; ", " (", ")"));
+  }
+
+  private void adoptLeader(Response.Leader leader) {
+    NodeLink link = linksByNodeId.get(leader.leaderId());
+    if (link != null && leader.term() >= term) {
+      if (leader.term() > term) {
+        link.connectNow();
+      }
+      term = leader.term();
+      leaderId = leader.leaderId();
+    }
+  }
+
+  private void reset() {
+    if (leaderLink != null) {
+      leaderLink.abandonRequests(partition.id());
+    }
+    leaderLink = findLeaderLink();
+    List.copyOf(observers).forEach(Observer::onRouteReset);
+  }
+
+  private @Nullable NodeLink findLeaderLink() {
+    NodeLink link = linksByNodeId.get(leaderId);
+    return link != null && link.isReady() ? link : null;
+  }
+
+  private List<NodeLink> getReplicaLinks() {
+    return partition.replicas().stream()
+        .map(nodeId -> requireNonNull(linksByNodeId.get(nodeId)))
+        .toList();
+  }
+}

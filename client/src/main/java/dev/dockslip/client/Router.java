@@ -1,0 +1,181 @@
+package dev.dockslip.client;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.protocol.Limits;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import dev.dockslip.protocol.transport.Network;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The links to all nodes and the routes to all partitions.
+ *
+ * <p>A new leader notifies every connection, so failover normally takes no timeout in the client.
+ * In case that notification is missed, the replicas of a partition are polled while its leader is
+ * unknown or silent. Suspecting a healthy node therefore costs only a few metadata requests.
+ */
+final class Router implements NodeLink.Listener, ClientLoop.Activity {
+  private static final int POLL_INTERVAL_TICKS = 2;
+
+  /** Receives what nodes send outside of any route. */
+  interface NodeObserver {
+    void onNotification(Response notification);
+
+    default void onLinkReady(NodeLink link) {}
+  }
+
+  private final ClientLoop loop;
+  private final ClientSettings settings;
+  private final Placement placement;
+  private final Map<Integer, NodeLink> linksByNodeId = new LinkedHashMap<>();
+  private final Map<Integer, Route> routesByPartition = new LinkedHashMap<>();
+  private final List<NodeObserver> observers = new CopyOnWriteArrayList<>();
+
+  /** Those of every node seen so far, because nodes differ during a deployment. Thread-safe. */
+  private final Set<String> keyTypes = ConcurrentHashMap.newKeySet();
+
+  private long tickCount;
+
+  Router(ClientLoop loop, Network network, ClientSettings settings, Response.Metadata metadata) {
+    this.loop = loop;
+    this.settings = settings;
+    placement = metadata.placement();
+    keyTypes.addAll(metadata.keyTypes());
+    for (Placement.Member member : placement.members()) {
+      linksByNodeId.put(
+          member.id(), new NodeLink(loop, network, member.clientAddress(), settings, this));
+    }
+    for (Placement.Partition partition : placement.partitions()) {
+      routesByPartition.put(partition.id(), new Route(partition, linksByNodeId));
+    }
+  }
+
+  void start() {
+    loop.addActivity(this);
+    linksByNodeId.values().forEach(NodeLink::start);
+  }
+
+  ClientLoop getLoop() {
+    return loop;
+  }
+
+  Duration getRequestTimeout() {
+    return settings.requestTimeout();
+  }
+
+  Placement getPlacement() {
+    return placement;
+  }
+
+  /** Returns the routes in the placement's order. */
+  Collection<Route> getRoutes() {
+    return routesByPartition.values();
+  }
+
+  Route getRoute(int partition) {
+    return requireNonNull(routesByPartition.get(partition), "unknown partition");
+  }
+
+  List<NodeLink> getReadyLinks() {
+    return linksByNodeId.values().stream().filter(NodeLink::isReady).toList();
+  }
+
+  void addObserver(NodeObserver observer) {
+    observers.add(observer);
+  }
+
+  void removeObserver(NodeObserver observer) {
+    observers.remove(observer);
+  }
+
+  /** Returns the id of the partition of {@code key}, after validating the key. Thread-safe. */
+  int findPartition(String key) {
+    Limits.checkKey("key", key);
+    return placement.findPartition(key).id();
+  }
+
+  /** Throws {@link IllegalArgumentException} if no node has {@code keyType}. Thread-safe. */
+  void checkKeyType(String keyType) {
+    if (!keyTypes.contains(keyType)) {
+      throw new IllegalArgumentException(
+          "unknown key type '" + keyType + "'; the application has " + new TreeSet<>(keyTypes));
+    }
+  }
+
+  /** Sends {@code request} until it is answered or the request timeout passes. Thread-safe. */
+  <R extends Response> CompletableFuture<R> call(
+      Request.ToPartition request, Class<R> responseType) {
+    return call(request, responseType, settings.requestTimeout());
+  }
+
+  <R extends Response> CompletableFuture<R> call(
+      Request.ToPartition request, Class<R> responseType, Duration timeout) {
+    return loop.startOperation(
+        result ->
+            new PartitionCall<>(
+                    this, request, responseType, result::complete, result::completeExceptionally)
+                .start(timeout));
+  }
+
+  @Override
+  public @Nullable String findMismatch(NodeLink link, Response.Metadata metadata) {
+    UUID clusterId = metadata.placement().clusterId();
+    if (!clusterId.equals(placement.clusterId())) {
+      return "belongs to cluster " + clusterId + " instead of " + placement.clusterId();
+    }
+    return link.equals(linksByNodeId.get(metadata.nodeId()))
+        ? null
+        : "is node " + metadata.nodeId() + ", whose address in the placement differs";
+  }
+
+  @Override
+  public void onMetadata(NodeLink link, Response.Metadata metadata, boolean handshake) {
+    keyTypes.addAll(metadata.keyTypes());
+    if (handshake) {
+      observers.forEach(observer -> observer.onLinkReady(link));
+    }
+    for (Response.Leader leader : metadata.leaders()) {
+      getRoute(leader.partition()).updateLeader(leader);
+    }
+    getRoutes().forEach(Route::updateLink);
+  }
+
+  @Override
+  public void onNotification(NodeLink link, Response notification) {
+    if (notification instanceof Response.Leader leader) {
+      getRoute(leader.partition()).handleNotification(link, leader);
+    } else {
+      observers.forEach(observer -> observer.onNotification(notification));
+    }
+  }
+
+  @Override
+  public void onDisconnect(NodeLink link) {
+    getRoutes().forEach(Route::updateLink);
+  }
+
+  @Override
+  public void onTick(long nowNanos) {
+    if (++tickCount % POLL_INTERVAL_TICKS == 0) {
+      getRoutes().forEach(Route::pollReplicas);
+    }
+  }
+
+  @Override
+  public void onClientClose(DockslipException cause) {
+    loop.removeActivity(this);
+  }
+}

@@ -1,0 +1,217 @@
+package dev.dockslip.client;
+
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The loop's side of a consumer: it announces the instance, and runs a reader for each partition of
+ * its share. The member list only guides the sharing; safety comes from the epochs of claims.
+ *
+ * <p>Readers start only in answer to a heartbeat. An instance that is cut off from the list keeps
+ * its partitions until it is fenced, and does not take them back.
+ */
+final class SubscriptionMember implements ClientLoop.Activity, PartitionReader.Owner {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SubscriptionMember.class);
+  private static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+  /** Time for a partition's previous owner to learn of the change, finish and acknowledge. */
+  private static final long HANDOVER_DELAY_NANOS = 2 * HEARTBEAT_INTERVAL_NANOS;
+
+  /** How long a closing instance tries to acknowledge, and then to leave the member list. */
+  static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(5);
+
+  private final Router router;
+  private final ClientLoop loop;
+  private final Delivery<?> delivery;
+  private final Executor executor;
+  private final Map<Integer, PartitionReader> readers = new TreeMap<>();
+  private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private String memberName = "";
+  private List<String> members = List.of();
+  private @Nullable PartitionCall<?> joinCall;
+  private long heartbeatTimeNanos;
+  private boolean closing;
+  private @Nullable DockslipException failure;
+
+  private SubscriptionMember(Router router, Delivery<?> delivery) {
+    this.router = router;
+    this.delivery = delivery;
+    loop = router.getLoop();
+    Executor configuredExecutor = delivery.settings().executor();
+    executor =
+        configuredExecutor != null
+            ? configuredExecutor
+            : createExecutor(delivery.getSubscription(), termination);
+  }
+
+  /** Thread-safe. */
+  static SubscriptionMember start(Router router, Delivery<?> delivery) {
+    SubscriptionMember member = new SubscriptionMember(router, delivery);
+    var unused =
+        member
+            .loop
+            .<Boolean>startOperation(
+                started -> {
+                  member.join();
+                  started.complete(true);
+                })
+            .exceptionally(member.termination::completeExceptionally);
+    return member;
+  }
+
+  CompletableFuture<Void> getTermination() {
+    return termination;
+  }
+
+  void close() {
+    if (closing) {
+      return;
+    }
+    closing = true;
+    if (readers.isEmpty()) {
+      leave();
+    } else {
+      List.copyOf(readers.values()).forEach(PartitionReader::stop);
+    }
+  }
+
+  @Override
+  public void onReaderStopped(int partition) {
+    readers.remove(partition);
+    if (closing && readers.isEmpty()) {
+      leave();
+    }
+  }
+
+  @Override
+  public void onFailure(DockslipException cause) {
+    if (failure == null) {
+      failure = cause;
+      if (cause.getReason() != DockslipException.Reason.CLOSED) {
+        LOGGER.error(
+            "Consumer of subscription '{}' failed: {}",
+            delivery.getSubscription(),
+            cause.getMessage());
+      }
+    }
+    close();
+  }
+
+  @Override
+  public void onTick(long nowNanos) {
+    List.copyOf(readers.values()).forEach(reader -> reader.onTick(nowNanos));
+    if (joinCall == null && nowNanos - heartbeatTimeNanos >= 0) {
+      sendHeartbeat();
+    }
+  }
+
+  @Override
+  public void onClientClose(DockslipException cause) {
+    closing = true;
+    failure = failure == null ? cause : failure;
+    terminate();
+  }
+
+  private void join() {
+    memberName = loop.createUniqueName();
+    loop.addActivity(this);
+    sendHeartbeat();
+  }
+
+  private void sendHeartbeat() {
+    heartbeatTimeNanos = loop.getNanoTime() + HEARTBEAT_INTERVAL_NANOS;
+    joinCall =
+        new PartitionCall<>(
+            router,
+            createJoinRequest(delivery.settings().sessionTimeout()),
+            Response.Members.class,
+            this::handleMembers,
+            this::onFailure);
+    joinCall.start(PartitionCall.NO_TIMEOUT);
+  }
+
+  private void handleMembers(Response.Members response) {
+    joinCall = null;
+    if (closing) {
+      return;
+    }
+    if (response.complete() || members.isEmpty()) {
+      members = response.members();
+    }
+    int memberIndex = members.indexOf(memberName);
+    int partitionIndex = 0;
+    for (Route route : router.getRoutes()) {
+      boolean assigned = memberIndex >= 0 && partitionIndex++ % members.size() == memberIndex;
+      PartitionReader reader = readers.get(route.getPartition());
+      if (assigned && reader == null) {
+        reader = new PartitionReader(router, route.getPartition(), delivery, executor, this);
+        readers.put(route.getPartition(), reader);
+        reader.start(members.size() > 1 ? HANDOVER_DELAY_NANOS : 0);
+      } else if (!assigned && reader != null) {
+        reader.stop();
+      }
+    }
+  }
+
+  private void leave() {
+    if (termination.isDone()) {
+      return;
+    }
+    if (joinCall != null) {
+      joinCall.cancel();
+    }
+    // If this fails, the session timeout removes the instance.
+    joinCall =
+        new PartitionCall<>(
+            router,
+            createJoinRequest(Duration.ZERO),
+            Response.Members.class,
+            response -> terminate(),
+            cause -> terminate());
+    joinCall.start(RELEASE_TIMEOUT);
+  }
+
+  private void terminate() {
+    loop.removeActivity(this);
+    readers.values().forEach(PartitionReader::abort);
+    if (failure == null) {
+      termination.complete(null);
+    } else {
+      termination.completeExceptionally(failure);
+    }
+  }
+
+  private Request.JoinSubscription createJoinRequest(Duration timeout) {
+    String subscription = delivery.getSubscription();
+    return new Request.JoinSubscription(
+        router.findPartition(subscription),
+        delivery.getOutputName(),
+        subscription,
+        memberName,
+        timeout.toMillis());
+  }
+
+  private static Executor createExecutor(String subscription, CompletableFuture<Void> termination) {
+    ExecutorService executor =
+        Executors.newSingleThreadExecutor(
+            task -> {
+              Thread thread = new Thread(task, "dockslip-consumer-" + subscription);
+              thread.setDaemon(true);
+              return thread;
+            });
+    var unused = termination.whenComplete((result, cause) -> executor.shutdown());
+    return executor;
+  }
+}
