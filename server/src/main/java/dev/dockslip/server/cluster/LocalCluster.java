@@ -1,9 +1,16 @@
 package dev.dockslip.server.cluster;
 
+import dev.dockslip.client.netty.NettyNetwork;
+import dev.dockslip.server.config.ServerConfiguration;
+import dev.dockslip.server.http.HttpServer;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * A cluster of real node processes on this machine.
@@ -16,18 +23,36 @@ import java.util.List;
  * }
  */
 public final class LocalCluster implements AutoCloseable {
-  private static final Duration START_TIMEOUT = Duration.ofSeconds(120);
+  /** How long {@link #start} waits. It allows for the recovery of a full log on a busy machine. */
+  public static final Duration START_TIMEOUT = Duration.ofSeconds(120);
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final int PROBE_TIMEOUT_MILLIS = 1000;
 
   private final Path directory;
-  private final List<LocalNode> nodes = new ArrayList<>();
+  private final List<LocalNode> nodes;
 
   LocalCluster(LocalClusterBuilder options) {
     directory = options.directory;
+    nodes = new ClusterDirectory(options).createNodes();
   }
 
-  /** Returns the options of a cluster in {@code directory}, which is empty or holds a cluster. */
+  /**
+   * Returns the options of a cluster in {@code directory}. If it holds a cluster already, that
+   * one's node count, ports and settings are the defaults.
+   */
   public static LocalClusterBuilder builder(Path directory) {
     return new LocalClusterBuilder(directory);
+  }
+
+  /** Returns the configuration of node 1, if {@code directory} holds a cluster. */
+  public static Optional<ServerConfiguration> findConfiguration(Path directory) {
+    return ClusterDirectory.findConfiguration(directory);
+  }
+
+  /** Returns the base port of the cluster whose node 1 has {@code configuration}. */
+  public static int getBasePort(ServerConfiguration configuration) {
+    return NettyNetwork.parseAddress(configuration.listenAddresses().http()).getPort();
   }
 
   public Path getDirectory() {
@@ -35,7 +60,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public List<LocalNode> getNodes() {
-    return List.copyOf(nodes);
+    return nodes;
   }
 
   /** Returns the node with {@code nodeId}, which starts at 1. */
@@ -48,15 +73,63 @@ public final class LocalCluster implements AutoCloseable {
     return nodes.stream().map(LocalNode::getClientAddress).toList();
   }
 
-  /** Starts the nodes that are down, and waits until every partition serves. */
+  /**
+   * Starts the nodes that are down, and waits until every partition serves. If that fails, all
+   * nodes are killed.
+   */
   public void start() {
-    nodes.stream().filter(node -> !node.isAlive()).forEach(LocalNode::start);
-    awaitReady(START_TIMEOUT);
+    try {
+      nodes.stream().filter(node -> !node.isAlive()).forEach(LocalNode::start);
+      awaitReady(START_TIMEOUT);
+    } catch (RuntimeException exception) {
+      close();
+      throw exception;
+    }
   }
 
-  /** Waits until every running node is ready. No node may be paused. */
+  /**
+   * Waits until every node that was started, and not stopped or killed since, reports that it is
+   * ready. For an election timeout after a kill, the others may still count on the dead leader.
+   *
+   * @throws IllegalStateException if a node has exited by itself, or after {@code timeout}
+   */
   public void awaitReady(Duration timeout) {
-    throw new UnsupportedOperationException("the server is not wired yet");
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      List<LocalNode> startedNodes = nodes.stream().filter(LocalNode::isStarted).toList();
+      startedNodes.forEach(LocalNode::checkAlive);
+      List<Path> unreadyLogFiles =
+          startedNodes.stream()
+              .filter(node -> !probeReadiness(node))
+              .map(LocalNode::getLogFile)
+              .toList();
+      if (unreadyLogFiles.isEmpty()) {
+        return;
+      }
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        throw new IllegalStateException(
+            "the cluster is not ready after %d ms; see %s"
+                .formatted(timeout.toMillis(), unreadyLogFiles));
+      }
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
+  }
+
+  private static boolean probeReadiness(LocalNode node) {
+    try {
+      var connection =
+          (HttpURLConnection)
+              node.getHttpUrl()
+                  .resolve(HttpServer.READINESS_PATH)
+                  .toURL()
+                  .openConnection(Proxy.NO_PROXY);
+      connection.setRequestMethod("HEAD");
+      connection.setConnectTimeout(PROBE_TIMEOUT_MILLIS);
+      connection.setReadTimeout(PROBE_TIMEOUT_MILLIS);
+      return connection.getResponseCode() == HttpURLConnection.HTTP_OK;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** Kills every node. The directory remains. */

@@ -27,7 +27,7 @@ public final class LocalClusterBuilder {
   final Map<String, String> settings = new TreeMap<>();
   final List<Path> classpath = new ArrayList<>();
   final List<String> jvmOptions = new ArrayList<>();
-  int nodeCount = 3;
+  @Nullable Integer nodeCount;
   @Nullable Integer basePort;
   @Nullable String cores;
   boolean isDetached;

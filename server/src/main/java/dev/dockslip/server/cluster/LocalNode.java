@@ -9,13 +9,15 @@ import org.jspecify.annotations.Nullable;
 
 /** One node of a {@link LocalCluster}, and its current process. Thread-safe. */
 public final class LocalNode {
-  static final int PORT_COUNT = 3;
+  /** The consecutive ports that a node takes. */
+  public static final int PORT_COUNT = 3;
 
   private final LocalClusterBuilder options;
   private final int id;
   private final int firstPort;
   private final String clientAddress;
   private @Nullable ChildProcess process;
+  private boolean isStarted;
 
   LocalNode(LocalClusterBuilder options, int id, int basePort) {
     this.options = options;
@@ -57,7 +59,7 @@ public final class LocalNode {
   }
 
   public Path getConfigurationFile() {
-    return options.directory.resolve("node-" + id + ".properties");
+    return ClusterDirectory.getConfigurationFile(options.directory, id);
   }
 
   /** Returns the file with the output of all the node's processes. */
@@ -80,6 +82,9 @@ public final class LocalNode {
     if (isAlive()) {
       throw new IllegalStateException("node " + id + " is already running as process " + getPid());
     }
+    for (int port = firstPort; port < firstPort + PORT_COUNT; port++) {
+      LoopbackPorts.checkFree(port, "node " + id);
+    }
     List<String> command = new ArrayList<>(options.commandPrefix.apply(id));
     if (options.cores != null) {
       command.addAll(List.of("taskset", "--cpu-list", options.cores));
@@ -95,10 +100,12 @@ public final class LocalNode {
         options.isDetached
             ? ChildProcess.startDetached(command, environment, getLogFile())
             : ChildProcess.start(command, environment, getLogFile());
+    isStarted = true;
   }
 
   /** Shuts the node down with SIGTERM, if it is running, and waits until it has exited. */
   public synchronized void stop() {
+    isStarted = false;
     if (process != null) {
       process.stop();
     }
@@ -106,6 +113,7 @@ public final class LocalNode {
 
   /** Kills the node with SIGKILL, if it is running, and waits until it has exited. */
   public synchronized void kill() {
+    isStarted = false;
     if (process != null) {
       process.kill();
     }
@@ -130,6 +138,11 @@ public final class LocalNode {
   /** Throws {@link IllegalStateException}, with the end of the log, if the process has exited. */
   public void checkAlive() {
     getProcess().checkAlive("node " + id);
+  }
+
+  /** Returns whether the node was started, and not stopped or killed since. */
+  synchronized boolean isStarted() {
+    return isStarted;
   }
 
   private synchronized ChildProcess getProcess() {

@@ -30,6 +30,14 @@ public final class LoopbackPorts {
             .formatted(portCount, FIRST_PORT, LAST_PORT));
   }
 
+  /** Throws {@link IllegalStateException} if {@code port}, which {@code user} needs, is taken. */
+  public static void checkFree(int port, String user) {
+    if (!isFree(port)) {
+      throw new IllegalStateException(
+          "port %d, which %s needs, is in use; choose another base port".formatted(port, user));
+    }
+  }
+
   /** Returns whether a listener could bind to {@code port} now. */
   public static boolean isFree(int port) {
     try (ServerSocket socket = new ServerSocket()) {

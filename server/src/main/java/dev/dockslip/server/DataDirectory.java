@@ -1,0 +1,150 @@
+package dev.dockslip.server;
+
+import dev.dockslip.engine.replication.ReplicationHost;
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.server.config.ConfigurationException;
+import dev.dockslip.server.config.ServerConfiguration;
+import dev.dockslip.storage.disk.FileDisk;
+import dev.dockslip.storage.log.LogStore;
+import dev.dockslip.storage.log.WriteAheadLog;
+import dev.dockslip.storage.state.CorruptStateStoreException;
+import dev.dockslip.storage.state.RocksDbStateStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's data directory: the write-ahead log in {@code log}, and RocksDB in {@code state}. */
+final class DataDirectory {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
+  private static final String PLACEMENT_METADATA = "server/placement";
+  private static final int PLACEMENT_FORMAT_VERSION = 1;
+
+  private final ServerConfiguration configuration;
+  private final Path path;
+
+  DataDirectory(ServerConfiguration configuration) {
+    this.configuration = configuration;
+    this.path = configuration.dataDirectory();
+  }
+
+  /** Writes the log of a founding member. */
+  void bootstrap() throws IOException {
+    if (Files.exists(path.resolve("log")) || Files.exists(path.resolve("state"))) {
+      throw new ConfigurationException(
+          "cannot bootstrap node %d: %s already holds a node's data"
+              .formatted(configuration.nodeId(), path));
+    }
+    updateLog(
+        log -> ReplicationHost.bootstrap(log, configuration.nodeId(), configuration.placement()));
+  }
+
+  /** Records that the log is complete, although its files are copies. */
+  void trust() throws IOException {
+    updateLog(
+        log -> {
+          if (log.getCondition() == LogStore.Condition.EMPTY
+              || log.getCondition() == LogStore.Condition.CORRUPT) {
+            throw new ConfigurationException(
+                "cannot trust %s: its log is %s".formatted(path, log.getCondition()));
+          }
+          ReplicationHost.trustStore(log, configuration.nodeId(), configuration.placement());
+        });
+  }
+
+  /** Opens the log, applies {@code update} durably and closes it, all on the calling thread. */
+  private void updateLog(Consumer<LogStore> update) throws IOException {
+    Queue<Runnable> tasks = new ArrayDeque<>();
+    try (WriteAheadLog log = openLog(tasks::add, tasks::add, tasks::add)) {
+      update.accept(log);
+      checkOrRecordPlacement(log);
+      log.flush();
+      while (!tasks.isEmpty()) {
+        tasks.remove().run();
+      }
+      if (log.getDurablePosition() < log.getWrittenPosition()) {
+        throw new IOException("cannot write the log in " + path);
+      }
+    }
+  }
+
+  /** Opens the log, which also locks the directory against a second process. */
+  WriteAheadLog openLog(Executor eventLoop, Executor syncExecutor, Executor backgroundExecutor)
+      throws IOException {
+    return WriteAheadLog.open(
+        FileDisk.open(path.resolve("log")),
+        configuration.logSettings(),
+        eventLoop,
+        syncExecutor,
+        backgroundExecutor);
+  }
+
+  /** Opens the state store. A corrupt one is renamed and replaced, and replication refills it. */
+  RocksDbStateStore openStateStore() throws IOException {
+    Path stateDirectory = path.resolve("state");
+    try {
+      return RocksDbStateStore.open(stateDirectory, configuration.stateSettings());
+    } catch (CorruptStateStoreException exception) {
+      Path corruptDirectory = path.resolve("state.corrupt-" + System.currentTimeMillis());
+      Files.move(stateDirectory, corruptDirectory);
+      LOGGER.warn(
+          "The state store is corrupt and was moved to {}, which can be deleted once the node is ready",
+          corruptDirectory,
+          exception);
+      return RocksDbStateStore.open(stateDirectory, configuration.stateSettings());
+    }
+  }
+
+  /**
+   * Refuses a configuration that would assign the stored keys or votes differently. Addresses may
+   * change. A log without a placement, which is new or was lost, records the configured one.
+   */
+  void checkOrRecordPlacement(LogStore log) {
+    List<String> configured = describePlacement();
+    byte[] storedBytes = log.getMetadata(PLACEMENT_METADATA);
+    if (storedBytes == null) {
+      ByteWriter writer = new ByteWriter().writeByte(PLACEMENT_FORMAT_VERSION);
+      configured.forEach(writer::writeString);
+      log.putMetadata(PLACEMENT_METADATA, writer.toByteArray());
+      return;
+    }
+    ByteReader reader = new ByteReader(storedBytes);
+    int version = reader.readByte();
+    if (version != PLACEMENT_FORMAT_VERSION) {
+      throw new IllegalStateException(
+          "the placement in %s has format version %d; expected %d"
+              .formatted(path, version, PLACEMENT_FORMAT_VERSION));
+    }
+    for (String setting : configured) {
+      String storedSetting = reader.readString();
+      if (!storedSetting.equals(setting)) {
+        throw new ConfigurationException(
+            "the configuration has %s, but %s was created with %s"
+                .formatted(setting, path, storedSetting));
+      }
+    }
+  }
+
+  private List<String> describePlacement() {
+    Placement placement = configuration.placement();
+    return List.of(
+        "cluster.id = " + placement.clusterId(),
+        "node.id = " + configuration.nodeId(),
+        "member ids " + placement.members().stream().map(Placement.Member::id).toList(),
+        "cluster.partitions = " + placement.partitions().size(),
+        "cluster.replicas = " + placement.partitions().getFirst().replicas().size());
+  }
+
+  /** Returns whether the free space is below the configured minimum. Blocks on the file system. */
+  boolean isSpaceLow() {
+    return path.toFile().getUsableSpace() < configuration.minFreeDiskBytes();
+  }
+}

@@ -1,0 +1,295 @@
+package dev.dockslip.server;
+
+import dev.dockslip.api.Application;
+import dev.dockslip.client.netty.NettyEventLoop;
+import dev.dockslip.client.netty.NettyNetwork;
+import dev.dockslip.engine.Node;
+import dev.dockslip.engine.NodeEnvironment;
+import dev.dockslip.server.calls.ThreadedServiceTransport;
+import dev.dockslip.server.config.ConfigurationException;
+import dev.dockslip.server.config.ListenAddresses;
+import dev.dockslip.server.config.ServerConfiguration;
+import dev.dockslip.server.http.HttpServer;
+import dev.dockslip.server.scheduling.ThreadedWorkerScheduler;
+import dev.dockslip.storage.log.LogStore;
+import dev.dockslip.storage.log.WriteAheadLog;
+import dev.dockslip.storage.state.RocksDbStateStore;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One running node. {@code dockslip server} starts one, and so can any application:
+ *
+ * {@snippet :
+ * ServerConfiguration configuration = ServerConfiguration.load(file);
+ * DockslipServer.bootstrap(configuration); // only once, when the cluster is created
+ * DockslipServer server = DockslipServer.start(configuration, application);
+ * }
+ *
+ * <p>A failed disk or a broken invariant halts the JVM with status {@value #FATAL_EXIT_STATUS},
+ * because a node that continued could acknowledge what it has not stored. Its threads are daemons.
+ */
+public final class DockslipServer implements AutoCloseable {
+  /** The exit status after a fatal error. */
+  public static final int FATAL_EXIT_STATUS = 70;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(DockslipServer.class);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration DISK_SPACE_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration READINESS_INTERVAL = Duration.ofMillis(100);
+
+  /** How long a readiness sample holds. It expires if the event loop stalls. */
+  private static final Duration READINESS_VALIDITY = Duration.ofSeconds(2);
+
+  private static final int LOG_THREAD_COUNT = 2;
+
+  private final ServerConfiguration configuration;
+  private final DataDirectory dataDirectory;
+  private final NettyEventLoop eventLoop = new NettyEventLoop("node", this::haltAfterFatalError);
+
+  /** The actions that release what has been started, most recent first. */
+  private final Deque<AutoCloseable> closeActions = new ArrayDeque<>(List.of(eventLoop));
+
+  private volatile boolean isClosing;
+  private volatile boolean isDiskSpaceLow;
+  private volatile long readyUntilNanos = System.nanoTime();
+
+  private DockslipServer(ServerConfiguration configuration) {
+    this.configuration = configuration;
+    this.dataDirectory = new DataDirectory(configuration);
+  }
+
+  /**
+   * Makes the empty data directory that of a founding member. Do this once on every node of a new
+   * cluster, and never to replace a lost disk: the node would vote without its earlier promises.
+   *
+   * @throws ConfigurationException if the directory already holds a node's data
+   */
+  public static void bootstrap(ServerConfiguration configuration) throws IOException {
+    new DataDirectory(configuration).bootstrap();
+  }
+
+  /**
+   * Declares that the copied data directory of a stopped node holds everything that the node ever
+   * wrote, so that it votes without recovery. If that is false, committed events can be lost.
+   *
+   * @throws ConfigurationException if the directory's log is empty or corrupt
+   */
+  public static void trustDataDirectory(ServerConfiguration configuration) throws IOException {
+    new DataDirectory(configuration).trust();
+  }
+
+  /**
+   * Starts a node, and returns once it listens. With an empty or damaged data directory, the node
+   * copies its partitions from the other replicas before it votes.
+   *
+   * @throws ConfigurationException if the stored data belongs to another node or placement
+   * @throws IOException if the data directory is in use or unreadable, or a port is taken
+   */
+  public static DockslipServer start(ServerConfiguration configuration, Application application)
+      throws IOException {
+    DockslipServer server = new DockslipServer(configuration);
+    try {
+      server.startNode(application);
+    } catch (IOException | RuntimeException exception) {
+      server.close();
+      throw exception;
+    }
+    return server;
+  }
+
+  /** Returns whether every partition of this node has a leader and the node has caught up. */
+  public boolean isReady() {
+    return !isClosing && readyUntilNanos - System.nanoTime() > 0;
+  }
+
+  /** Stops the node. Whatever it has acknowledged is already durable. */
+  @Override
+  public synchronized void close() {
+    isClosing = true;
+    while (!closeActions.isEmpty()) {
+      try {
+        closeActions.pop().close();
+      } catch (Exception exception) {
+        LOGGER.warn("A step of the shutdown failed", exception);
+      }
+    }
+  }
+
+  private void startNode(Application application) throws IOException {
+    ListenAddresses addresses = configuration.listenAddresses();
+    closeActions.push(new HttpServer(addresses.http(), this::isReady));
+    NettyNetwork network = new NettyNetwork(eventLoop);
+    NodeEnvironment environment = createEnvironment(application, network);
+    Node node =
+        callOnEventLoop(
+            () ->
+                new Node(
+                    configuration.nodeId(),
+                    configuration.placement(),
+                    application,
+                    configuration.nodeSettings(),
+                    environment));
+    closeActions.push(() -> runOnEventLoop(node::close));
+    runOnEventLoop(node::start);
+    closeActions.push(network.listen(addresses.peer(), callOnEventLoop(node::getPeerListener)));
+    closeActions.push(network.listen(addresses.client(), callOnEventLoop(node::getClientListener)));
+    eventLoop.execute(() -> sampleReadiness(node));
+    LOGGER.info(
+        "Node {} of cluster {} listens for clients on {}, for peers on {} and for HTTP on {}",
+        configuration.nodeId(),
+        configuration.placement().clusterId(),
+        addresses.client(),
+        addresses.peer(),
+        addresses.http());
+  }
+
+  private NodeEnvironment createEnvironment(Application application, NettyNetwork network)
+      throws IOException {
+    LogStore log = openLog();
+    RocksDbStateStore stateStore = dataDirectory.openStateStore();
+    closeActions.push(stateStore);
+
+    // Checkpoints take long, so they do not share the log's threads.
+    Executor backgroundExecutor =
+        startThreadPool("background", Math.max(2, configuration.workerThreadCount() / 2));
+    ThreadedServiceTransport serviceTransport =
+        new ThreadedServiceTransport(application.services().values());
+    closeActions.push(serviceTransport);
+    ThreadedWorkerScheduler scheduler =
+        new ThreadedWorkerScheduler(configuration.workerThreadCount(), this::haltAfterFatalError);
+    closeActions.push(
+        () -> {
+          if (!scheduler.stop(STOP_TIMEOUT)) {
+            LOGGER.warn("A handler ignores interrupts and is still running");
+          }
+        });
+    sampleDiskSpace(startThreadPool("disk-space", 1));
+
+    return new NodeEnvironment(
+        eventLoop,
+        network,
+        () -> ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now()),
+        new SplittableRandom(new SecureRandom().nextLong()),
+        log,
+        stateStore,
+        backgroundExecutor,
+        scheduler,
+        serviceTransport,
+        () -> isDiskSpaceLow,
+        this::haltAfterFatalError);
+  }
+
+  private LogStore openLog() throws IOException {
+    WriteAheadLog log =
+        dataDirectory.openLog(
+            eventLoop, startThreadPool("log-sync", 1), startThreadPool("log", LOG_THREAD_COUNT));
+    closeActions.push(() -> runOnEventLoop(log::close));
+    runOnEventLoop(
+        () -> {
+          if (log.getCondition() != LogStore.Condition.INTACT) {
+            LOGGER.warn(
+                "The log in {} is {}, so this node recovers from its peers before it votes. A new cluster needs 'dockslip bootstrap' on an empty directory first",
+                configuration.dataDirectory(),
+                log.getCondition());
+          }
+          dataDirectory.checkOrRecordPlacement(log);
+        });
+    return log;
+  }
+
+  /** The queue is unbounded because each user limits its own tasks, such as one per partition. */
+  private Executor startThreadPool(String name, int threadCount) {
+    ThreadFactory factory =
+        Thread.ofPlatform()
+            .name(name + "-", 0)
+            .daemon()
+            .uncaughtExceptionHandler((_, failure) -> haltAfterFatalError(failure))
+            .factory();
+    ExecutorService pool =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            factory,
+            new ThreadPoolExecutor.DiscardPolicy());
+    closeActions.push(
+        () -> {
+          pool.shutdown();
+          if (!pool.awaitTermination(STOP_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
+            LOGGER.warn("A task of thread pool {} is still running", name);
+          }
+        });
+    return pool;
+  }
+
+  private void sampleDiskSpace(Executor executor) {
+    executor.execute(
+        () -> {
+          boolean isLow = dataDirectory.isSpaceLow();
+          if (isLow && !isDiskSpaceLow) {
+            LOGGER.warn(
+                "The free space of {} is below limits.min-free-disk; refusing input",
+                configuration.dataDirectory());
+          }
+          isDiskSpaceLow = isLow;
+          eventLoop.schedule(DISK_SPACE_INTERVAL.toNanos(), () -> sampleDiskSpace(executor));
+        });
+  }
+
+  private void sampleReadiness(Node node) {
+    if (!isClosing) {
+      readyUntilNanos = System.nanoTime() + (node.isReady() ? READINESS_VALIDITY.toNanos() : 0);
+      eventLoop.schedule(READINESS_INTERVAL.toNanos(), () -> sampleReadiness(node));
+    }
+  }
+
+  private void runOnEventLoop(Runnable task) {
+    var _ =
+        callOnEventLoop(
+            () -> {
+              task.run();
+              return true;
+            });
+  }
+
+  private <T> T callOnEventLoop(Supplier<T> task) {
+    try {
+      return CompletableFuture.supplyAsync(task, eventLoop).join();
+    } catch (CompletionException exception) {
+      throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
+    }
+  }
+
+  private void haltAfterFatalError(Throwable failure) {
+    if (isClosing) {
+      LOGGER.debug("A task failed during the shutdown", failure);
+      return;
+    }
+    try {
+      LOGGER.error("Node {} stops after a fatal error", configuration.nodeId(), failure);
+    } finally {
+      Runtime.getRuntime().halt(FATAL_EXIT_STATUS);
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package dev.dockslip.server.cli;
+
+import dev.dockslip.storage.state.StateStoreException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of the command line. */
+@Command(
+    name = "dockslip",
+    description = "Runs and operates Dockslip clusters.",
+    footer = "%n'bin/dockslip demo' runs the freight example through the loss of a node.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      ClusterCommand.class,
+      NodeCommands.Server.class,
+      NodeCommands.Bootstrap.class,
+      NodeCommands.TrustDataDirectory.class
+    })
+public final class DockslipCommand {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean isHelpRequested;
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  static CommandLine createCommandLine() {
+    return new CommandLine(new DockslipCommand())
+        .setExpandAtFiles(false) // A key may start with '@'.
+        .setExecutionExceptionHandler(DockslipCommand::reportFailure);
+  }
+
+  /** Prints an expected failure as one message. Any other keeps its stack trace. */
+  private static int reportFailure(Exception exception, CommandLine command, ParseResult arguments)
+      throws Exception {
+    Throwable failure =
+        exception instanceof CompletionException && exception.getCause() != null
+            ? exception.getCause()
+            : exception;
+    String message =
+        switch (failure) {
+          case IllegalArgumentException _,
+              IllegalStateException _,
+              UncheckedIOException _,
+              StateStoreException _ ->
+              String.valueOf(failure.getMessage());
+          case IOException _ -> failure.toString();
+          default -> throw exception;
+        };
+    command.getErr().println("error: " + message);
+    if (command.getParseResult().hasMatchedOption(OutputFormat.JSON_OPTION)) {
+      OutputFormat.printJson(command, Map.of("error", message));
+    }
+    return CommandLine.ExitCode.SOFTWARE;
+  }
+}

@@ -1,0 +1,68 @@
+package dev.dockslip.server.cli;
+
+import dev.dockslip.server.DockslipServer;
+import dev.dockslip.server.config.ServerConfiguration;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The commands that work on one node's configuration and data directory. */
+final class NodeCommands {
+  private NodeCommands() {}
+
+  abstract static class NodeCommand implements Callable<Integer> {
+    @Option(
+        names = "--config",
+        required = true,
+        paramLabel = "FILE",
+        description = "The node's configuration file.")
+    Path configurationFile = Path.of("");
+
+    abstract void run(ServerConfiguration configuration) throws IOException, InterruptedException;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      run(ServerConfiguration.load(configurationFile));
+      return 0;
+    }
+  }
+
+  @Command(name = "server", description = "Run one node until it is terminated.")
+  static final class Server extends NodeCommand {
+    @Override
+    void run(ServerConfiguration configuration) throws IOException, InterruptedException {
+      DockslipServer server =
+          DockslipServer.start(configuration, configuration.application().loadApplication());
+      Runtime.getRuntime().addShutdownHook(new Thread(server::close, "shutdown"));
+      Thread.currentThread().join();
+    }
+  }
+
+  @Command(
+      name = "bootstrap",
+      description = {
+        "Prepare an empty data directory as a founding member of a new cluster.",
+        "Never use this to replace a lost disk. Start the server instead; it recovers by itself."
+      })
+  static final class Bootstrap extends NodeCommand {
+    @Override
+    void run(ServerConfiguration configuration) throws IOException {
+      DockslipServer.bootstrap(configuration);
+    }
+  }
+
+  @Command(
+      name = "trust-data-directory",
+      description = {
+        "Declare that a stopped node's copied data directory holds everything the node ever wrote.",
+        "Use this after moving a majority to new disks. Trusting an old backup can lose committed events."
+      })
+  static final class TrustDataDirectory extends NodeCommand {
+    @Override
+    void run(ServerConfiguration configuration) throws IOException {
+      DockslipServer.trustDataDirectory(configuration);
+    }
+  }
+}

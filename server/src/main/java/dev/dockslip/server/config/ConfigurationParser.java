@@ -1,0 +1,167 @@
+package dev.dockslip.server.config;
+
+import static dev.dockslip.server.config.SettingsReader.createIntegerParser;
+
+import dev.dockslip.client.netty.NettyNetwork;
+import dev.dockslip.engine.NodeSettings;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.storage.log.WriteAheadLog;
+import dev.dockslip.storage.state.StateStoreSettings;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The names, defaults and ranges of all settings. */
+final class ConfigurationParser {
+  private static final int FORMAT_VERSION = 1;
+  private static final int DEFAULT_PARTITION_COUNT = 12;
+  private static final int DEFAULT_REPLICA_COUNT = 3;
+  private static final int MAX_PARTITION_COUNT = 4096;
+  private static final int MAX_NODE_ID = 9999;
+  private static final int MAX_WORKER_THREAD_COUNT = 512;
+  private static final long MEBIBYTE = 1 << 20;
+  private static final long DEFAULT_MIN_FREE_DISK_BYTES = 1024 * MEBIBYTE;
+  private static final Pattern MEMBER_SETTING = Pattern.compile("member\\.([1-9][0-9]{0,3})\\..*");
+  private static final Pattern UUID_FORMAT =
+      Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+
+  private final SettingsReader reader;
+  private final Path baseDirectory;
+
+  ConfigurationParser(Map<String, String> settings, Path baseDirectory) {
+    this.reader = new SettingsReader(settings);
+    this.baseDirectory = baseDirectory.toAbsolutePath();
+  }
+
+  ServerConfiguration parseConfiguration() {
+    var _ = reader.readOptional("format-version", createIntegerParser(1, FORMAT_VERSION));
+    int nodeId = reader.readRequired("node.id", createIntegerParser(1, MAX_NODE_ID));
+    Placement placement = parsePlacement();
+    Placement.Member member = placement.findMember(nodeId);
+    if (member == null) {
+      throw new ConfigurationException(
+          "setting node.id = %d: member.%d.peer-address is missing".formatted(nodeId, nodeId));
+    }
+    ServerConfiguration configuration =
+        new ServerConfiguration(
+            nodeId,
+            placement,
+            parseListenAddresses(member),
+            reader.readRequired("node.data-directory", this::parsePath),
+            new ApplicationSource(
+                reader.readOptional("application.jar", this::parsePath).orElse(null),
+                reader.readOptional("application.provider", Function.identity()).orElse(null),
+                reader.readPrefixed("application.property.")),
+            parseNodeSettings(),
+            parseLogSettings(),
+            new StateStoreSettings(
+                reader.readBytes(
+                    "state.cache-size", MEBIBYTE, StateStoreSettings.DEFAULT.blockCacheBytes())),
+            reader.readBytes("limits.min-free-disk", 0, DEFAULT_MIN_FREE_DISK_BYTES),
+            reader
+                .readOptional(
+                    "node.worker-threads", createIntegerParser(1, MAX_WORKER_THREAD_COUNT))
+                .orElse(Runtime.getRuntime().availableProcessors()));
+    reader.checkAllRead();
+    return configuration;
+  }
+
+  private Placement parsePlacement() {
+    List<Placement.Member> members =
+        reader.findNames("member.").stream()
+            .map(MEMBER_SETTING::matcher)
+            .filter(Matcher::matches)
+            .map(matcher -> Integer.parseInt(matcher.group(1)))
+            .distinct()
+            .sorted()
+            .map(this::parseMember)
+            .toList();
+    if (members.isEmpty()) {
+      throw new ConfigurationException(
+          "settings member.ID.peer-address and member.ID.client-address are missing");
+    }
+    Set<String> addresses = new HashSet<>();
+    for (Placement.Member member : members) {
+      if (!addresses.add(member.peerAddress()) || !addresses.add(member.clientAddress())) {
+        throw new ConfigurationException(
+            "settings member.%d.peer-address = %s and member.%d.client-address = %s: an address is used twice"
+                .formatted(member.id(), member.peerAddress(), member.id(), member.clientAddress()));
+      }
+    }
+    return Placement.createUniform(
+        reader.readRequired("cluster.id", ConfigurationParser::parseUuid),
+        members,
+        reader
+            .readOptional("cluster.partitions", createIntegerParser(1, MAX_PARTITION_COUNT))
+            .orElse(DEFAULT_PARTITION_COUNT),
+        reader
+            .readOptional("cluster.replicas", createIntegerParser(1, members.size()))
+            .orElse(Math.min(DEFAULT_REPLICA_COUNT, members.size())));
+  }
+
+  private Placement.Member parseMember(int id) {
+    return new Placement.Member(
+        id,
+        reader.readRequired("member." + id + ".peer-address", ConfigurationParser::parseAddress),
+        reader.readRequired("member." + id + ".client-address", ConfigurationParser::parseAddress));
+  }
+
+  private ListenAddresses parseListenAddresses(Placement.Member member) {
+    return new ListenAddresses(
+        reader
+            .readOptional("listen.peer", ConfigurationParser::parseAddress)
+            .orElse(member.peerAddress()),
+        reader
+            .readOptional("listen.client", ConfigurationParser::parseAddress)
+            .orElse(member.clientAddress()),
+        reader.readRequired("listen.http", ConfigurationParser::parseAddress));
+  }
+
+  private NodeSettings parseNodeSettings() {
+    NodeSettings defaults = NodeSettings.DEFAULT;
+    return new NodeSettings(
+        reader.readBytes("limits.dirty-state", 1, defaults.maxDirtyBytes()),
+        reader.readBytes("limits.queued-input", 1, defaults.maxQueuedInputBytes()),
+        reader.readBytes("limits.backlog", 1, defaults.maxBacklogBytes()),
+        reader.readDuration("timers.grace-period", Duration.ZERO, defaults.timerGracePeriod()),
+        reader.readDuration("handlers.timeout", Duration.ofMillis(1), defaults.handlerTimeout()));
+  }
+
+  private WriteAheadLog.Settings parseLogSettings() {
+    WriteAheadLog.Settings defaults = WriteAheadLog.Settings.DEFAULT;
+    long retentionBytes =
+        reader.readBytes("log.retention", 4 * MEBIBYTE, defaults.retentionBytes());
+    // Space is reclaimed in whole segments, so a short log needs short ones.
+    long segmentBytes =
+        Math.clamp(retentionBytes / 8 / MEBIBYTE * MEBIBYTE, MEBIBYTE, defaults.segmentBytes());
+    return new WriteAheadLog.Settings(
+        (int) segmentBytes,
+        retentionBytes,
+        reader.readBytes("log.cache-size", 0, defaults.cacheBytes()));
+  }
+
+  private Path parsePath(String text) {
+    return baseDirectory.resolve(text).normalize();
+  }
+
+  private static String parseAddress(String text) {
+    if (NettyNetwork.parseAddress(text).getPort() == 0) {
+      throw new IllegalArgumentException("expected a port other than 0");
+    }
+    return text;
+  }
+
+  private static UUID parseUuid(String text) {
+    if (!UUID_FORMAT.matcher(text).matches()) {
+      throw new IllegalArgumentException("expected a UUID, as uuidgen prints it");
+    }
+    return UUID.fromString(text);
+  }
+}

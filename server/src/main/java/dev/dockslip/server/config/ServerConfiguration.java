@@ -1,0 +1,59 @@
+package dev.dockslip.server.config;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.engine.NodeSettings;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.storage.log.WriteAheadLog;
+import dev.dockslip.storage.state.StateStoreSettings;
+import java.nio.file.Path;
+import java.util.Map;
+
+/**
+ * Everything that one node is told.
+ *
+ * @param minFreeDiskBytes the free space below which external input is refused
+ * @param workerThreadCount the threads that run partitions and their handlers
+ */
+public record ServerConfiguration(
+    int nodeId,
+    Placement placement,
+    ListenAddresses listenAddresses,
+    Path dataDirectory,
+    ApplicationSource application,
+    NodeSettings nodeSettings,
+    WriteAheadLog.Settings logSettings,
+    StateStoreSettings stateSettings,
+    long minFreeDiskBytes,
+    int workerThreadCount) {
+
+  /**
+   * Reads a configuration file. Relative paths in it start at the file's directory.
+   *
+   * @throws ConfigurationException naming the file and the setting
+   */
+  public static ServerConfiguration load(Path file) {
+    Path absoluteFile = file.toAbsolutePath().normalize();
+    Map<String, String> settings = SettingsFile.read(absoluteFile);
+    try {
+      ServerConfiguration configuration = parse(settings, requireNonNull(absoluteFile.getParent()));
+      if (absoluteFile.startsWith(configuration.dataDirectory())) {
+        throw new ConfigurationException(
+            "setting node.data-directory = %s: the directory contains this file, so the node could not restart after losing its disk"
+                .formatted(configuration.dataDirectory()));
+      }
+      return configuration;
+    } catch (ConfigurationException exception) {
+      throw new ConfigurationException(file + ": " + exception.getMessage(), exception);
+    }
+  }
+
+  /**
+   * Validates {@code settings}, whose relative paths start at {@code baseDirectory}.
+   *
+   * @throws ConfigurationException naming the setting
+   */
+  public static ServerConfiguration parse(Map<String, String> settings, Path baseDirectory) {
+    return new ConfigurationParser(settings, baseDirectory).parseConfiguration();
+  }
+}

@@ -1,0 +1,124 @@
+package dev.dockslip.server.config;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Converts settings to typed values, with errors that name the setting. */
+final class SettingsReader {
+  private static final Pattern QUANTITY = Pattern.compile("([0-9]{1,18}) *([a-z]*)");
+  private static final Map<String, Long> BYTES_BY_UNIT =
+      Map.of("", 1L, "b", 1L, "kib", 1L << 10, "mib", 1L << 20, "gib", 1L << 30, "tib", 1L << 40);
+  private static final Map<String, Long> MILLIS_BY_UNIT =
+      Map.of("ms", 1L, "s", 1000L, "m", 60_000L, "h", 3_600_000L);
+  private static final Duration MAX_DURATION = Duration.of(365, ChronoUnit.DAYS);
+
+  private final SortedMap<String, String> unreadSettings;
+
+  SettingsReader(Map<String, String> settings) {
+    unreadSettings = new TreeMap<>(settings);
+  }
+
+  /** Returns the value of {@code name}. {@code parser} rejects it by throwing. */
+  <T> Optional<T> readOptional(String name, Function<String, T> parser) {
+    String value = unreadSettings.remove(name);
+    if (value != null && value.isEmpty()) {
+      throw new ConfigurationException("setting " + name + " is empty");
+    }
+    try {
+      return Optional.ofNullable(value).map(parser);
+    } catch (IllegalArgumentException | ArithmeticException exception) {
+      throw new ConfigurationException(
+          "setting %s = %s: %s".formatted(name, value, exception.getMessage()), exception);
+    }
+  }
+
+  <T> T readRequired(String name, Function<String, T> parser) {
+    return readOptional(name, parser)
+        .orElseThrow(() -> new ConfigurationException("setting " + name + " is missing"));
+  }
+
+  long readBytes(String name, long minBytes, long defaultBytes) {
+    return readOptional(
+            name,
+            text -> {
+              long bytes =
+                  parseQuantity(
+                      text, BYTES_BY_UNIT, "a size in KiB, MiB, GiB or TiB, such as 64MiB");
+              if (bytes < minBytes) {
+                throw new IllegalArgumentException("expected at least " + minBytes + " bytes");
+              }
+              return bytes;
+            })
+        .orElse(defaultBytes);
+  }
+
+  Duration readDuration(String name, Duration minDuration, Duration defaultDuration) {
+    return readOptional(
+            name,
+            text -> {
+              Duration duration =
+                  Duration.ofMillis(
+                      parseQuantity(
+                          text, MILLIS_BY_UNIT, "a duration in ms, s, m or h, such as 30s"));
+              if (duration.compareTo(minDuration) < 0 || duration.compareTo(MAX_DURATION) > 0) {
+                throw new IllegalArgumentException(
+                    "expected from %d ms to %d days"
+                        .formatted(minDuration.toMillis(), MAX_DURATION.toDays()));
+              }
+              return duration;
+            })
+        .orElse(defaultDuration);
+  }
+
+  /** Returns the settings whose name starts with {@code prefix}, by the rest of their name. */
+  Map<String, String> readPrefixed(String prefix) {
+    Map<String, String> values = new TreeMap<>();
+    for (String name : findNames(prefix)) {
+      values.put(name.substring(prefix.length()), requireNonNull(unreadSettings.remove(name)));
+    }
+    return Collections.unmodifiableMap(values);
+  }
+
+  List<String> findNames(String prefix) {
+    return unreadSettings.keySet().stream().filter(name -> name.startsWith(prefix)).toList();
+  }
+
+  void checkAllRead() {
+    if (!unreadSettings.isEmpty()) {
+      throw new ConfigurationException(
+          "unknown setting " + String.join(", ", unreadSettings.keySet()));
+    }
+  }
+
+  static Function<String, Integer> createIntegerParser(int minValue, int maxValue) {
+    return text -> {
+      long value = text.matches("[0-9]{1,18}") ? Long.parseLong(text) : Long.MIN_VALUE;
+      if (value < minValue || value > maxValue) {
+        throw new IllegalArgumentException(
+            "expected an integer from " + minValue + " to " + maxValue);
+      }
+      return (int) value;
+    };
+  }
+
+  private static long parseQuantity(String text, Map<String, Long> units, String expectedForm) {
+    Matcher matcher = QUANTITY.matcher(text.toLowerCase(Locale.ROOT));
+    Long unit = matcher.matches() ? units.get(matcher.group(2)) : null;
+    if (unit == null) {
+      throw new IllegalArgumentException("expected " + expectedForm);
+    }
+    return Math.multiplyExact(Long.parseLong(matcher.group(1)), unit.longValue());
+  }
+}

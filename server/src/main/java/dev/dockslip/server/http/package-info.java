@@ -1,0 +1,5 @@
+/** A node's HTTP listener. */
+@NullMarked
+package dev.dockslip.server.http;
+
+import org.jspecify.annotations.NullMarked;

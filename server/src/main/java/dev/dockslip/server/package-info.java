@@ -1,0 +1,5 @@
+/** Runs a node on real threads, disks and sockets. */
+@NullMarked
+package dev.dockslip.server;
+
+import org.jspecify.annotations.NullMarked;

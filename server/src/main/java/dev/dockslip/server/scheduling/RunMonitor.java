@@ -1,0 +1,140 @@
+package dev.dockslip.server.scheduling;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.engine.spi.HandlerRun;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
+import java.lang.management.ThreadMXBean;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes runs on one thread, in a way that the {@link Watchdog} can observe. A run costs one
+ * ordered store and one compare-and-set, which decides whether it ended or was found slow first.
+ */
+final class RunMonitor implements AutoCloseable {
+  /** Called on the watchdog's thread, at most once per method. */
+  interface Listener {
+    /** The run is slow, and {@link #execute} will return false. */
+    default void onSlowRun(HandlerRun run) {}
+
+    /** The slow run has used so much CPU time that it may never end. */
+    default void onRunawayRun() {}
+  }
+
+  /** The ticks after a run was first seen before it can count as slow. */
+  private static final int MIN_SLOW_TICK_COUNT = 2;
+
+  /** The ticks after which a run counts as blocking, even if its thread appears runnable. */
+  private static final int MAX_TICK_COUNT = 50;
+
+  private static final long SLOW_CPU_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+  private static final long RUNAWAY_CPU_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long NO_RUN = 0;
+  private static final long SLOW_RUN = -1;
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+  private final Thread thread = Thread.currentThread();
+  private final SlowRunPredictor predictor;
+  private final Listener listener;
+  private final Consumer<RunMonitor> closeAction;
+
+  /** The sequence number of the executing run, {@link #NO_RUN} or {@link #SLOW_RUN}. */
+  private final AtomicLong state = new AtomicLong(NO_RUN);
+
+  // Written by the monitored thread. The watchdog reads currentRun only after it has set SLOW_RUN.
+  private long runCount;
+  private @Nullable HandlerRun currentRun;
+
+  // Guarded by this.
+  private boolean mayInterrupt = true;
+
+  // Used by the watchdog only.
+  private long observedState = NO_RUN;
+  private int tickCount;
+  private long startCpuNanos;
+  private boolean isRunaway;
+
+  RunMonitor(SlowRunPredictor predictor, Listener listener, Consumer<RunMonitor> closeAction) {
+    this.predictor = predictor;
+    this.listener = listener;
+    this.closeAction = closeAction;
+  }
+
+  /** Executes {@code run}. Returns false if it was reported slow; no further run may follow. */
+  boolean execute(HandlerRun run) {
+    long sequence = ++runCount;
+    currentRun = run;
+    state.setRelease(sequence);
+    run.execute();
+    boolean wasFast = state.compareAndSet(sequence, NO_RUN);
+    if (!wasFast) {
+      synchronized (this) {
+        mayInterrupt = false;
+      }
+    }
+    // An interrupt, ours or the handler's own, must not reach the engine or the next handler.
+    var _ = Thread.interrupted();
+    return wasFast;
+  }
+
+  /** Takes one sample. A run is reported slow only if {@code mayReport}. */
+  void inspect(boolean mayReport) {
+    long currentState = state.get();
+    if (currentState == SLOW_RUN) {
+      inspectSlowRun(mayReport);
+    } else if (currentState != observedState) {
+      observedState = currentState;
+      tickCount = 0;
+      startCpuNanos = THREADS.getThreadCpuTime(thread.threadId());
+    } else if (currentState != NO_RUN && ++tickCount >= MIN_SLOW_TICK_COUNT && mayReport) {
+      SlowRunCause cause = findCause();
+      if (cause != null && state.compareAndSet(currentState, SLOW_RUN)) {
+        HandlerRun run = requireNonNull(currentRun);
+        predictor.recordSlowRun(run, cause);
+        listener.onSlowRun(run);
+      }
+    }
+  }
+
+  /** Returns null if the thread only waits for a core, which a replacement would do too. */
+  private @Nullable SlowRunCause findCause() {
+    if (getUsedCpuNanos() >= SLOW_CPU_NANOS) {
+      return SlowRunCause.CPU_BOUND;
+    }
+    ThreadInfo info = THREADS.getThreadInfo(thread.threadId());
+    boolean isBlocked =
+        info != null && (info.getThreadState() != Thread.State.RUNNABLE || info.isInNative());
+    return isBlocked || tickCount >= MAX_TICK_COUNT ? SlowRunCause.BLOCKING : null;
+  }
+
+  private void inspectSlowRun(boolean mayReport) {
+    if (requireNonNull(currentRun).isAbandoned()) {
+      synchronized (this) {
+        if (mayInterrupt) {
+          mayInterrupt = false;
+          thread.interrupt();
+        }
+      }
+    }
+    if (mayReport
+        && !isRunaway
+        && thread.getState() == Thread.State.RUNNABLE
+        && getUsedCpuNanos() >= RUNAWAY_CPU_NANOS) {
+      isRunaway = true;
+      listener.onRunawayRun();
+    }
+  }
+
+  private long getUsedCpuNanos() {
+    return THREADS.getThreadCpuTime(thread.threadId()) - startCpuNanos;
+  }
+
+  @Override
+  public void close() {
+    closeAction.accept(this);
+  }
+}

@@ -1,0 +1,149 @@
+package dev.dockslip.server.scheduling;
+
+import dev.dockslip.engine.spi.HandlerRun;
+import dev.dockslip.engine.spi.PartitionWorker;
+import dev.dockslip.engine.spi.WorkerScheduler;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs partitions on a fixed number of platform threads, and keeps slow handlers off them.
+ *
+ * <p>A handler normally runs inline, on the thread that drives its partition. If the {@link
+ * Watchdog} finds the run slow, a replacement thread detaches it and takes over the partition, and
+ * the old thread leaves the pool when the handler returns. Runs that {@link SlowRunPredictor}
+ * expects to be slow are detached before they start, and go to an {@link IsolatedPool}.
+ */
+public final class ThreadedWorkerScheduler implements WorkerScheduler {
+  /** The isolated runs that may block at once. Further ones wait for a thread. */
+  private static final int MAX_BLOCKING_RUN_COUNT = 1024;
+
+  /** The threads inside handlers, above which no further thread is replaced. */
+  private static final int MAX_HANDLER_THREAD_COUNT = 2 * MAX_BLOCKING_RUN_COUNT;
+
+  // The bits of a partition's state. Neither is set while it is idle.
+  private static final int SCHEDULED = 1;
+  private static final int WOKEN = 2;
+
+  private final Consumer<Throwable> fatalErrorHandler;
+  private final ExecutorService threads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("worker-", 0).daemon().factory());
+  private final RunQueue<Partition> runQueue = new RunQueue<>();
+  private final SlowRunPredictor predictor = new SlowRunPredictor();
+  private final Watchdog watchdog = new Watchdog(predictor, MAX_HANDLER_THREAD_COUNT);
+  private final IsolatedPool blockingPool;
+  private final IsolatedPool cpuBoundPool;
+
+  /** Starts {@code threadCount} workers and the watchdog. */
+  public ThreadedWorkerScheduler(int threadCount, Consumer<Throwable> fatalErrorHandler) {
+    this.fatalErrorHandler = fatalErrorHandler;
+    blockingPool = new IsolatedPool(MAX_BLOCKING_RUN_COUNT, this::startThread, watchdog, predictor);
+    cpuBoundPool =
+        new IsolatedPool(Math.max(1, threadCount / 2), this::startThread, watchdog, predictor);
+    startThread(watchdog::inspectUntilInterrupted);
+    for (int index = 0; index < threadCount; index++) {
+      startThread(() -> drivePartitions(runQueue.take(null)));
+    }
+  }
+
+  @Override
+  public Runnable register(PartitionWorker worker) {
+    return new Partition(worker)::wake;
+  }
+
+  /**
+   * Interrupts all handlers and stops all threads.
+   *
+   * @return false if a thread was still running after {@code timeout}
+   */
+  public boolean stop(Duration timeout) throws InterruptedException {
+    runQueue.close();
+    threads.shutdownNow();
+    return threads.awaitTermination(timeout.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  private void startThread(Runnable task) {
+    try {
+      threads.execute(
+          () -> {
+            try {
+              task.run();
+            } catch (RuntimeException | Error failure) {
+              fatalErrorHandler.accept(failure);
+            }
+          });
+    } catch (RejectedExecutionException _) {
+      // The scheduler has stopped.
+    }
+  }
+
+  /** The body of a worker thread. Returns when the thread is replaced or the scheduler stops. */
+  private void drivePartitions(@Nullable Partition firstPartition) {
+    Partition partition = firstPartition;
+    while (partition != null && partition.runBatch()) {
+      partition = runQueue.take(partition.tryBecomeIdle() ? null : partition);
+    }
+  }
+
+  private final class Partition implements RunMonitor.Listener {
+    private final PartitionWorker worker;
+    private final AtomicInteger state = new AtomicInteger();
+
+    Partition(PartitionWorker worker) {
+      this.worker = worker;
+    }
+
+    void wake() {
+      if (state.getAndSet(SCHEDULED | WOKEN) == 0) {
+        runQueue.add(this);
+      }
+    }
+
+    /** Returns false if the partition was woken since its batch began. */
+    boolean tryBecomeIdle() {
+      return state.compareAndSet(SCHEDULED, 0);
+    }
+
+    /** Runs handlers until the worker has none. Returns false if this thread was replaced. */
+    boolean runBatch() {
+      // An exchange, so that the batch sees whatever preceded the wake-up that it consumes.
+      var _ = state.getAndSet(SCHEDULED);
+      HandlerRun run = worker.poll();
+      if (run == null) {
+        return true;
+      }
+      try (RunMonitor monitor = watchdog.monitorCurrentThread(this)) {
+        for (; run != null; run = worker.poll()) {
+          SlowRunCause expectedCause = predictor.predictCause(run);
+          if (expectedCause != null) {
+            worker.detach(run);
+            (expectedCause == SlowRunCause.CPU_BOUND ? cpuBoundPool : blockingPool)
+                .submit(worker, run);
+            continue;
+          }
+          boolean wasFast = monitor.execute(run);
+          worker.complete(run);
+          if (!wasFast) {
+            return false;
+          }
+        }
+      }
+      return true;
+    }
+
+    @Override
+    public void onSlowRun(HandlerRun run) {
+      startThread(
+          () -> {
+            worker.detach(run);
+            drivePartitions(this);
+          });
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package dev.dockslip.server.scheduling;
+
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Samples the threads that run handlers. It counts its own ticks instead of reading a clock, so a
+ * pause of the whole JVM counts as one tick. While no handler runs, it does not tick.
+ */
+final class Watchdog {
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
+  private final Set<RunMonitor> monitors = ConcurrentHashMap.newKeySet();
+  private final SlowRunPredictor predictor;
+  private final int maxThreadCount;
+  private volatile boolean wasUsedSinceTick;
+  private volatile @Nullable Thread parkedThread;
+
+  /**
+   * Creates a watchdog that reports no slow run while over {@code maxThreadCount} are monitored.
+   */
+  Watchdog(SlowRunPredictor predictor, int maxThreadCount) {
+    this.predictor = predictor;
+    this.maxThreadCount = maxThreadCount;
+  }
+
+  /** Monitors the calling thread until the result is closed. */
+  RunMonitor monitorCurrentThread(RunMonitor.Listener listener) {
+    RunMonitor monitor = new RunMonitor(predictor, listener, monitors::remove);
+    monitors.add(monitor);
+    wasUsedSinceTick = true;
+    LockSupport.unpark(parkedThread);
+    return monitor;
+  }
+
+  /** The body of the watchdog's thread. */
+  void inspectUntilInterrupted() {
+    while (!Thread.currentThread().isInterrupted()) {
+      wasUsedSinceTick = false;
+      LockSupport.parkNanos(this, TICK_NANOS);
+      boolean mayReport = monitors.size() <= maxThreadCount;
+      monitors.forEach(monitor -> monitor.inspect(mayReport));
+      if (monitors.isEmpty()) {
+        parkWhileUnused();
+      }
+    }
+  }
+
+  private void parkWhileUnused() {
+    parkedThread = Thread.currentThread();
+    if (!wasUsedSinceTick && !monitors.iterator().hasNext()) {
+      LockSupport.park(this);
+    }
+    parkedThread = null;
+  }
+}

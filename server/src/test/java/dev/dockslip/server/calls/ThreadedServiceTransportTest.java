@@ -1,0 +1,388 @@
+package dev.dockslip.server.calls;
+
+import static dev.dockslip.server.Conditions.awaitResult;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import dev.dockslip.api.Application;
+import dev.dockslip.api.ServiceEndpoint;
+import dev.dockslip.api.ServicePolicy;
+import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.engine.spi.AttemptResult.Ambiguous;
+import dev.dockslip.engine.spi.AttemptResult.Definite;
+import dev.dockslip.protocol.Limits;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ThreadedServiceTransportTest {
+  private static final InetSocketAddress ANY_LOOPBACK_PORT =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+  private static final ServicePolicy LONG_TIMEOUT =
+      ServicePolicy.DEFAULT.withTimeout(Duration.ofSeconds(50));
+  private static final ServicePolicy SHORT_TIMEOUT =
+      ServicePolicy.DEFAULT.withTimeout(Duration.ofMillis(500));
+
+  private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+  private final Queue<HttpExchange> exchanges = new ConcurrentLinkedQueue<>();
+  private Application.ServiceBinding service;
+  private ThreadedServiceTransport transport;
+
+  @AfterEach
+  void closeResources() throws Exception {
+    while (!resources.isEmpty()) {
+      resources.pop().close();
+    }
+  }
+
+  @Test
+  void postsRequestWithCallIdAndFreshHeadersOnOneConnection() throws IOException {
+    AtomicInteger tokenCount = new AtomicInteger();
+    URI uri =
+        startServer(ThreadedServiceTransportTest::echoRequest).resolve("/holds?unit=%E2%82%AC");
+    bindService(
+        new ServiceEndpoint.Http(
+            uri,
+            () ->
+                Map.of(
+                    "Authorization",
+                    "token-" + tokenCount.incrementAndGet(),
+                    "idempotency-key",
+                    "wrong")),
+        LONG_TIMEOUT);
+
+    assertThat(readBody(sendAttempt("id-1", "first"))).isEqualTo("first");
+    assertThat(readBody(sendAttempt("id-2", "second"))).isEqualTo("second");
+
+    assertThat(exchanges)
+        .map(
+            exchange ->
+                "%s %s %s %s"
+                    .formatted(
+                        exchange.getRequestMethod(),
+                        exchange.getRequestURI(),
+                        exchange.getRequestHeaders().get("Idempotency-Key"),
+                        exchange.getRequestHeaders().get("Authorization")))
+        .containsExactly(
+            "POST /holds?unit=%E2%82%AC [id-1] [token-1]",
+            "POST /holds?unit=%E2%82%AC [id-2] [token-2]");
+    assertThat(exchanges.stream().map(HttpExchange::getRemoteAddress).distinct()).hasSize(1);
+  }
+
+  @Test
+  void matchesConcurrentResponsesToTheirAttempts() throws IOException {
+    bindHttpService(startServer(ThreadedServiceTransportTest::echoRequest), LONG_TIMEOUT);
+
+    for (int round = 0; round < 5; round++) {
+      List<CompletableFuture<AttemptResult>> attempts =
+          IntStream.range(0, 40)
+              .mapToObj(index -> startAttempt("id-" + index, "body-" + index))
+              .toList();
+      for (int index = 0; index < attempts.size(); index++) {
+        assertThat(readBody(awaitResult(attempts.get(index)))).isEqualTo("body-" + index);
+      }
+    }
+    assertThat(exchanges).hasSize(200);
+  }
+
+  @Test
+  void tellsRefusalFromThrottlingAndReadsRetryAfter() throws IOException {
+    bindHttpService(
+        startServer(
+            exchange -> {
+              String[] fields =
+                  new String(exchange.getRequestBody().readAllBytes(), UTF_8).split(";", -1);
+              exchange.getResponseHeaders().set("Retry-After", fields[1]);
+              respond(exchange, Integer.parseInt(fields[0]), "reason".getBytes(UTF_8));
+            }),
+        LONG_TIMEOUT);
+    String inOneHour =
+        DateTimeFormatter.RFC_1123_DATE_TIME.format(
+            Instant.now().plusSeconds(3600).atOffset(ZoneOffset.UTC));
+
+    assertThat(((Definite) sendAttempt("id", "402;0")).refusalStatus()).isEqualTo(402);
+    assertThat(sendAttempt("id", "429;7")).isEqualTo(new Ambiguous("HTTP status 429", 7000));
+    assertThat(sendAttempt("id", "503;soon")).isEqualTo(new Ambiguous("HTTP status 503", 0));
+    assertThat(((Ambiguous) sendAttempt("id", "503;" + inOneHour)).retryAfterMillis())
+        .isBetween(3_000_000L, 3_600_000L);
+  }
+
+  @Test
+  void oversizedResponseIsAmbiguous() throws IOException {
+    bindHttpService(
+        startServer(
+            exchange ->
+                respond(
+                    exchange,
+                    200,
+                    new byte
+                        [Integer.parseInt(
+                            new String(exchange.getRequestBody().readAllBytes(), UTF_8))])),
+        LONG_TIMEOUT);
+
+    assertThat(readReason(sendAttempt("id", "1048577")))
+        .isEqualTo("the response exceeds the limit of 1048576 bytes");
+    assertThat(((Definite) sendAttempt("id", "1048576")).body()).hasSize(Limits.MAX_PAYLOAD_BYTES);
+  }
+
+  @Test
+  void droppedResponseIsAmbiguousAndNotRepeated() throws IOException {
+    bindHttpService(startServer(HttpExchange::close), LONG_TIMEOUT);
+
+    assertThat(sendAttempt("id", "")).isInstanceOf(Ambiguous.class);
+    assertThat(exchanges).hasSize(1);
+  }
+
+  @Test
+  void skipsInterimResponseAndRejectsTruncatedOrMalformedOnes() throws IOException {
+    ServerSocket listener = bindRawService(LONG_TIMEOUT);
+
+    assertThat(
+            readBody(
+                answerRaw(
+                    listener,
+                    "HTTP/1.1 103 Early Hints\r\n\r\nHTTP/1.1 200 OK\r\nConnection: close\r\n\r\ndone")))
+        .isEqualTo("done");
+    assertThat(answerRaw(listener, "HTTP/1.1 200 OK\r\nContent-Length: 10\r\n\r\nhalf"))
+        .isInstanceOf(Ambiguous.class);
+    assertThat(
+            answerRaw(
+                listener, "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n4\r\nhalf\r\n"))
+        .isInstanceOf(Ambiguous.class);
+    assertThat(readReason(answerRaw(listener, "not http at all\r\n\r\n")))
+        .startsWith("malformed response");
+  }
+
+  @Test
+  void timeoutClosesConnection() throws IOException {
+    ServerSocket listener = bindRawService(SHORT_TIMEOUT);
+
+    assertThat(readReason(sendAttempt("id", "body"))).isEqualTo("no response within 500 ms");
+
+    try (Socket socket = listener.accept()) {
+      socket.setSoTimeout(50_000);
+      var _ = socket.getInputStream().readAllBytes(); // Throws unless the transport has closed it.
+    }
+  }
+
+  @Test
+  void sendsNothingAfterHeaderSupplierHasUsedUpTimeout() throws IOException {
+    URI uri = startServer(ThreadedServiceTransportTest::echoRequest);
+    bindService(
+        new ServiceEndpoint.Http(
+            uri,
+            () -> {
+              long endNanos = System.nanoTime() + SHORT_TIMEOUT.timeout().toNanos();
+              while (endNanos - System.nanoTime() > 0) {
+                LockSupport.parkNanos(endNanos - System.nanoTime());
+              }
+              return Map.of();
+            }),
+        SHORT_TIMEOUT);
+
+    assertThat(readReason(sendAttempt("id", ""))).isEqualTo("no response within 500 ms");
+    assertThat(exchanges).isEmpty();
+  }
+
+  @Test
+  void headerWithLineBreakIsNotSent() throws IOException {
+    URI uri = startServer(ThreadedServiceTransportTest::echoRequest);
+    bindService(
+        new ServiceEndpoint.Http(uri, () -> Map.of("Authorization", "secret\r\nOther: 1")),
+        LONG_TIMEOUT);
+
+    assertThat(readReason(sendAttempt("id", "")))
+        .startsWith("cannot create the headers")
+        .doesNotContain("secret");
+    assertThat(exchanges).isEmpty();
+  }
+
+  @Test
+  void refusedConnectionIsAmbiguous() throws IOException {
+    bindRawService(LONG_TIMEOUT).close();
+
+    assertThat(readReason(sendAttempt("id", ""))).startsWith("cannot connect");
+  }
+
+  @Test
+  void httpsVerifiesCertificateAndHostName(@TempDir Path directory) throws Exception {
+    SSLContext context = createSelfSignedContext(directory, "ip:127.0.0.1");
+    HttpsServer server = HttpsServer.create(ANY_LOOPBACK_PORT, 0);
+    server.setHttpsConfigurator(new HttpsConfigurator(context));
+    int port = startServer(server, ThreadedServiceTransportTest::echoRequest).getPort();
+    bindHttpService(URI.create("https://127.0.0.1:" + port), LONG_TIMEOUT);
+    assertThat(readReason(sendAttempt("id", "untrusted"))).contains("SSLHandshakeException");
+
+    SSLContext defaultContext = SSLContext.getDefault();
+    resources.push(() -> SSLContext.setDefault(defaultContext));
+    SSLContext.setDefault(context);
+    assertThat(readBody(sendAttempt("id", "trusted"))).isEqualTo("trusted");
+
+    bindHttpService(URI.create("https://localhost:" + port), LONG_TIMEOUT);
+    assertThat(readReason(sendAttempt("id", "other name"))).contains("No name matching localhost");
+    assertThat(exchanges).hasSize(1);
+  }
+
+  @Test
+  void functionRunsOnVirtualThread() {
+    bindService(
+        new ServiceEndpoint.Local(
+            (callId, _) -> (callId + Thread.currentThread().isVirtual()).getBytes(UTF_8)),
+        LONG_TIMEOUT);
+
+    assertThat(readBody(sendAttempt("virtual=", ""))).isEqualTo("virtual=true");
+  }
+
+  @Test
+  void functionIsInterruptedAfterTimeout() {
+    bindService(
+        new ServiceEndpoint.Local(
+            (_, request) -> {
+              new CountDownLatch(1).await();
+              return request;
+            }),
+        SHORT_TIMEOUT);
+
+    assertThat(readReason(sendAttempt("id", ""))).contains("InterruptedException");
+  }
+
+  private URI startServer(HttpHandler handler) throws IOException {
+    return startServer(HttpServer.create(ANY_LOOPBACK_PORT, 100), handler);
+  }
+
+  private URI startServer(HttpServer server, HttpHandler handler) {
+    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+    server.createContext(
+        "/",
+        exchange -> {
+          exchanges.add(exchange);
+          handler.handle(exchange);
+        });
+    server.start();
+    resources.push(() -> server.stop(0));
+    return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+  }
+
+  private static void echoRequest(HttpExchange exchange) throws IOException {
+    respond(exchange, 200, exchange.getRequestBody().readAllBytes());
+  }
+
+  private static void respond(HttpExchange exchange, int status, byte[] body) throws IOException {
+    try (exchange) {
+      exchange.sendResponseHeaders(status, 0);
+      exchange.getResponseBody().write(body);
+    }
+  }
+
+  private ServerSocket bindRawService(ServicePolicy policy) throws IOException {
+    ServerSocket listener = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
+    resources.push(listener);
+    bindHttpService(URI.create("http://127.0.0.1:" + listener.getLocalPort()), policy);
+    return listener;
+  }
+
+  /** Reads one request, writes {@code response} and closes the connection. */
+  private AttemptResult answerRaw(ServerSocket listener, String response) throws IOException {
+    CompletableFuture<AttemptResult> attempt = startAttempt("id", "~");
+    try (Socket socket = listener.accept()) {
+      InputStream input = socket.getInputStream();
+      for (int character = input.read(); character != '~'; character = input.read()) {
+        assertThat(character).isNotNegative();
+      }
+      socket.getOutputStream().write(response.getBytes(UTF_8));
+    }
+    return awaitResult(attempt);
+  }
+
+  private void bindHttpService(URI uri, ServicePolicy policy) {
+    bindService(new ServiceEndpoint.Http(uri, Map::of), policy);
+  }
+
+  private void bindService(ServiceEndpoint endpoint, ServicePolicy policy) {
+    service = new Application.ServiceBinding("payments", endpoint, policy);
+    transport = new ThreadedServiceTransport(List.of(service));
+    resources.push(transport);
+  }
+
+  private CompletableFuture<AttemptResult> startAttempt(String callId, String body) {
+    CompletableFuture<AttemptResult> result = new CompletableFuture<>();
+    transport.send(service, callId, body.getBytes(UTF_8), result::complete);
+    return result;
+  }
+
+  private AttemptResult sendAttempt(String callId, String body) {
+    return awaitResult(startAttempt(callId, body));
+  }
+
+  private static String readBody(AttemptResult result) {
+    assertThat(result).isInstanceOf(Definite.class);
+    return new String(((Definite) result).body(), UTF_8);
+  }
+
+  private static String readReason(AttemptResult result) {
+    return ((Ambiguous) result).reason();
+  }
+
+  private static SSLContext createSelfSignedContext(Path directory, String subjectName)
+      throws Exception {
+    String password = "password";
+    Path file = directory.resolve("keys.p12");
+    Process keytool =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "keytool").toString(),
+                "-genkeypair",
+                "-keyalg",
+                "EC",
+                "-dname",
+                "CN=test",
+                "-ext",
+                "san=" + subjectName,
+                "-storepass",
+                password,
+                "-keystore",
+                file.toString())
+            .start();
+    assertThat(keytool.waitFor()).isZero();
+    KeyStore store = KeyStore.getInstance(file.toFile(), password.toCharArray());
+    KeyManagerFactory keys = KeyManagerFactory.getInstance("PKIX");
+    keys.init(store, password.toCharArray());
+    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(store);
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+    return context;
+  }
+}
