@@ -1,0 +1,35 @@
+# Time: bounds from a majority of clocks
+
+## Problem
+A timer must never fire early, even if one node's clock is minutes wrong or jumps. A fast clock fires early. A slow clock does too, by arming a relative timer from a time that is too low.
+
+## Options
+These were compared by reasoning, not by measurement.
+
+| option | verdict |
+| --- | --- |
+| The leader's clock | One wrong clock fires every timer of its partitions. |
+| The median of the replicas' clocks | Undefined when one of three is down and the other two disagree. |
+| The intersection of a majority of intervals (Marzullo) | Gives no answer in that same case, and needs a configured tolerance. |
+| A lower and an upper order statistic | Chosen. Disagreement widens the bounds, so timers run late instead of early. |
+
+## How it works
+A node pings each peer every 100 ms. The pong carries the peer's wall clock, read at some point of the round trip. That confines the offset between the peer's wall clock and the local monotonic clock to an interval, with no assumption of symmetric delay.
+
+- Successive intervals are intersected, so a round trip that queued behind entries does not loosen the estimate. Intervals widen by 0.1% of their age to cover drift.
+- An interval that is disjoint from the current one means a jump, and replaces it.
+- An interval expires 500 ms after its last pong.
+
+With a majority of *m* replicas, `earliest` is the *m*-th highest lower end and `latest` the *m*-th lowest upper end. Any *m* clocks include a right one if a majority is right, so the true time lies between the two, up to that clock's own error. Timers are armed from `latest` and fired by `earliest`.
+
+| three replicas | bounds |
+| --- | --- |
+| all agree | about one round trip wide |
+| one is five minutes off | the same; the wrong clock is outvoted |
+| one is five minutes off and another is down | five minutes wide; timers can be that late |
+| two are down | none; nothing commits either |
+
+Pings belong to the node pair and not to a group, so a new leader already has samples and receives bounds together with its election.
+
+## Limits
+Two clocks of three that are wrong in the same direction are believed. A sample outlives a correction of its clock by up to 500 ms, so "a majority is right" has to hold over that window.
