@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -21,12 +22,12 @@ final class FakeLogStore implements LogStore {
     final Map<String, byte[]> metadata = new HashMap<>();
 
     /** By partition and index. The first entry of each log stands for its base. */
-    final Map<Integer, TreeMap<Long, Entry>> logs = new HashMap<>();
+    final Map<Integer, NavigableMap<Long, Entry>> logs = new HashMap<>();
 
     Condition condition = Condition.EMPTY;
     long position;
 
-    TreeMap<Long, Entry> getEntries(int partition) {
+    NavigableMap<Long, Entry> getEntries(int partition) {
       return logs.computeIfAbsent(partition, _ -> new TreeMap<>(Map.of(0L, createBase(0, 0))));
     }
 
@@ -161,7 +162,7 @@ final class FakeLogStore implements LogStore {
 
   private final class Log implements PartitionLog {
     private final int partition;
-    private final TreeMap<Long, Entry> entries;
+    private final NavigableMap<Long, Entry> entries;
     private long releasedIndex;
 
     Log(int partition) {
