@@ -1,0 +1,177 @@
+package dev.dockslip.benchmarks;
+
+import dev.dockslip.benchmarks.load.LoadGenerator;
+import dev.dockslip.benchmarks.load.Measurement;
+import dev.dockslip.benchmarks.load.Rate;
+import dev.dockslip.benchmarks.verify.EmitChecker;
+import dev.dockslip.benchmarks.verify.ExpectedResults;
+import dev.dockslip.benchmarks.verify.RunVerifier;
+import dev.dockslip.benchmarks.verify.Violations;
+import dev.dockslip.benchmarks.workload.Workload;
+import dev.dockslip.benchmarks.workload.WorkloadApplication;
+import dev.dockslip.client.DockslipClient;
+import dev.dockslip.examples.freight.FreightApplication;
+import dev.dockslip.examples.freight.mock.Behavior;
+import dev.dockslip.examples.freight.mock.MockProcess;
+import dev.dockslip.examples.freight.mock.ServiceName;
+import dev.dockslip.server.cluster.LocalCluster;
+import dev.dockslip.server.cluster.LocalClusterBuilder;
+import dev.dockslip.server.cluster.LocalNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** One run of the benchmark: starts the cluster, measures each rate, and verifies the results. */
+final class Bench {
+  private record Result(Measurement measurement, @Nullable ServerFootprint footprint) {}
+
+  private final BenchOptions options;
+  private final PrintWriter progress;
+  private final Workload workload;
+  private final Violations violations = new Violations();
+  private final List<Result> results = new ArrayList<>();
+
+  Bench(BenchOptions options, PrintWriter progress) {
+    this.options = options;
+    this.progress = progress;
+    workload = new Workload(options.distribution, options.keyCount, options.seed);
+  }
+
+  List<BenchReport> run() throws IOException, InterruptedException {
+    if (options.clientCores != null) {
+      // Later threads and the mock service inherit the affinity.
+      Tools.runTool(
+          "taskset",
+          "--all-tasks",
+          "--cpu-list",
+          "--pid",
+          options.clientCores,
+          Long.toString(ProcessHandle.current().pid()));
+    }
+    try (RunDirectory directory = new RunDirectory(options.dataDirectory, "bench-");
+        MockProcess services = startServices(directory)) {
+      if (options.remote != null) {
+        measureAndVerify(options.remote.addresses, null, directory);
+      } else {
+        try (LocalCluster cluster = startCluster(directory, services.getUri())) {
+          measureAndVerify(cluster.getClientAddresses(), cluster, directory);
+          // A profiler writes its output when its JVM exits normally.
+          cluster.getNodes().parallelStream().forEach(LocalNode::stop);
+        }
+      }
+      if (violations.getCount() > 0) {
+        return List.of(createReport(null, null));
+      }
+      directory.markSuccessful();
+    }
+    return results.stream()
+        .map(result -> createReport(result.measurement(), result.footprint()))
+        .toList();
+  }
+
+  private MockProcess startServices(RunDirectory directory) throws IOException {
+    InetSocketAddress address =
+        options.remote == null
+            ? new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)
+            : new InetSocketAddress(options.remote.serviceHost, options.remote.servicePort);
+    Behavior behavior = Behavior.HEALTHY.withLatencyMs(Workload.SERVICE_LATENCY_MS);
+    return MockProcess.start(
+        address,
+        directory.getServiceLogDirectory(),
+        options.seed,
+        Map.of(ServiceName.PAYMENTS, behavior));
+  }
+
+  private LocalCluster startCluster(RunDirectory directory, URI servicesUri) {
+    progress.println("Starting three nodes in " + directory.getClusterDirectory());
+    LocalClusterBuilder builder =
+        LocalCluster.builder(directory.getClusterDirectory())
+            .applicationProvider(WorkloadApplication.class)
+            .applicationProperty(FreightApplication.SERVICES_URL, servicesUri.toString())
+            .jvmOptions(options.serverJvmOptions);
+    options.serverSettings.forEach(builder::setting);
+    Optional.ofNullable(options.serverCores).ifPresent(builder::cores);
+    Optional.ofNullable(options.partitionCount).ifPresent(builder::partitionCount);
+    Optional.ofNullable(options.basePort).ifPresent(builder::basePort);
+    return builder.start();
+  }
+
+  private void measureAndVerify(
+      List<String> addresses, @Nullable LocalCluster cluster, RunDirectory directory)
+      throws IOException, InterruptedException {
+    try (DockslipClient client = DockslipClient.connect(addresses)) {
+      if (RunVerifier.readState(client.getStateReader(), 0).join().isPresent()) {
+        throw new IllegalStateException(
+            "key " + Workload.formatKey(0) + " already has state; a run needs an empty cluster");
+      }
+      EmitChecker emitChecker = new EmitChecker(workload, violations);
+      int sentCount;
+      try (LoadGenerator generator =
+          new LoadGenerator(
+              addresses,
+              workload,
+              emitChecker,
+              violations,
+              options.senderCount,
+              options.inFlightCount)) {
+        progress.printf("Preloading %,d keys%n", workload.getKeyCount());
+        generator.preloadKeys();
+        for (Rate rate : options.rates) {
+          results.add(measureRate(generator, rate, cluster));
+        }
+        sentCount = generator.getSentCount();
+      }
+      progress.printf("Verifying %,d events%n", sentCount);
+      RunVerifier.verifyRun(
+          new ExpectedResults(workload, sentCount),
+          emitChecker,
+          directory.getServiceLogDirectory(),
+          client.getStateReader(),
+          violations);
+    }
+  }
+
+  private Result measureRate(LoadGenerator generator, Rate rate, @Nullable LocalCluster cluster)
+      throws IOException, InterruptedException {
+    progress.printf(
+        "Rate %s: %d s of warm-up, then %d s%n",
+        rate, options.warmUpSeconds, options.durationSeconds);
+    List<ProcessHandle> serverProcesses =
+        cluster == null ? List.of() : cluster.getNodes().stream().map(Bench::findProcess).toList();
+    Measurement measurement =
+        generator.measureRate(
+            rate,
+            Duration.ofSeconds(options.warmUpSeconds),
+            Duration.ofSeconds(options.durationSeconds),
+            serverProcesses);
+    return new Result(measurement, cluster == null ? null : ServerFootprint.measure(cluster));
+  }
+
+  private static ProcessHandle findProcess(LocalNode node) {
+    node.checkAlive();
+    return ProcessHandle.of(node.getPid()).orElseThrow();
+  }
+
+  private BenchReport createReport(
+      @Nullable Measurement measurement, @Nullable ServerFootprint footprint) {
+    return new BenchReport(
+        violations.getCount() == 0,
+        options.distribution.name().toLowerCase(Locale.ROOT),
+        workload.getKeyCount(),
+        options.seed,
+        options.durationSeconds,
+        measurement,
+        footprint,
+        violations.getCount(),
+        violations.getDescriptions());
+  }
+}

@@ -1,0 +1,191 @@
+package dev.dockslip.benchmarks;
+
+import dev.dockslip.benchmarks.load.Rate;
+import dev.dockslip.benchmarks.workload.Distribution;
+import dev.dockslip.benchmarks.workload.Workload;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
+
+/** The options of {@link BenchCommand}. */
+final class BenchOptions {
+  /** How events reach the cluster. */
+  enum ClientInterface {
+    JAVA
+  }
+
+  /** A cluster that already runs the workload's application. */
+  static final class Remote {
+    @Option(
+        names = "--addresses",
+        required = true,
+        split = ",",
+        paramLabel = "HOST:PORT",
+        description =
+            "Client addresses of an empty cluster that runs dev.dockslip.benchmarks.workload.WorkloadApplication.")
+    List<String> addresses = List.of();
+
+    @Option(
+        names = "--service-port",
+        required = true,
+        description = "The port of the mock service; the nodes' services.url must lead to it.")
+    int servicePort;
+
+    @Option(
+        names = "--service-host",
+        description =
+            "The address of this machine on which the mock service listens, without authentication (default: loopback).")
+    InetAddress serviceHost = InetAddress.getLoopbackAddress();
+  }
+
+  static final class RateConverter implements CommandLine.ITypeConverter<Rate> {
+    @Override
+    public Rate convert(String text) {
+      try {
+        return Rate.parse(text);
+      } catch (IllegalArgumentException exception) {
+        throw new TypeConversionException(exception.getMessage());
+      }
+    }
+  }
+
+  @Option(names = "--distribution", description = "uniform, skewed or hub (default: skewed).")
+  Distribution distribution = Distribution.SKEWED;
+
+  @Option(
+      names = "--rate",
+      split = ",",
+      paramLabel = "N|max",
+      converter = RateConverter.class,
+      description = "Events per second. Several rates run in turn on one cluster (default: max).")
+  List<Rate> rates = List.of(Rate.MAX);
+
+  @Option(
+      names = "--duration",
+      paramLabel = "SECONDS",
+      description = "The measured time of each rate (default: ${DEFAULT-VALUE}).")
+  int durationSeconds = 60;
+
+  @Option(
+      names = "--warm-up",
+      paramLabel = "SECONDS",
+      description = "The unmeasured time before it (default: ${DEFAULT-VALUE}).")
+  int warmUpSeconds = 15;
+
+  @Option(
+      names = "--keys",
+      paramLabel = "N",
+      description =
+          "The keys, all of which are preloaded; hub has one (default: ${DEFAULT-VALUE}).")
+  int keyCount = 1_000_000;
+
+  @Option(names = "--seed", description = "The seed of the events (default: a new one).")
+  long seed = new SplittableRandom().nextInt(Integer.MAX_VALUE);
+
+  @Option(names = "--interface", description = "How events are submitted: java.")
+  ClientInterface clientInterface = ClientInterface.JAVA;
+
+  @Option(
+      names = "--senders",
+      paramLabel = "N",
+      description =
+          "Sending threads, each with its own client and partitions (default: ${DEFAULT-VALUE}).")
+  int senderCount = 2;
+
+  @Option(
+      names = "--in-flight",
+      paramLabel = "N",
+      description =
+          "Unacknowledged events at --rate max and in the preload (default: ${DEFAULT-VALUE}).")
+  int inFlightCount = 50_000;
+
+  @Option(
+      names = "--client-cores",
+      paramLabel = "LIST",
+      description =
+          "Pins the generator, consumer and mock service, as in 8-15 (default: no pinning).")
+  @Nullable String clientCores;
+
+  @Option(
+      names = "--server-cores",
+      paramLabel = "LIST",
+      description = "Pins the three nodes, as in 0-7 (default: the generator's cores).")
+  @Nullable String serverCores;
+
+  @Option(
+      names = "--partitions",
+      paramLabel = "N",
+      description = "The partitions of the local cluster (default: the server's).")
+  @Nullable Integer partitionCount;
+
+  @Option(
+      names = "--base-port",
+      description = "The first of the local nodes' ports (default: free ones).")
+  @Nullable Integer basePort;
+
+  @Option(
+      names = "--server-jvm-option",
+      paramLabel = "OPTION",
+      description = "An option for the nodes' JVMs, such as a profiler's agent. Repeatable.")
+  List<String> serverJvmOptions = new ArrayList<>();
+
+  @Option(
+      names = "--server-setting",
+      paramLabel = "NAME=VALUE",
+      description = "A setting of every local node. Repeatable.")
+  Map<String, String> serverSettings = new TreeMap<>();
+
+  @Option(
+      names = "--data-directory",
+      paramLabel = "DIRECTORY",
+      description =
+          "Holds the run's temporary directory, so its disk is the one measured (default: ${DEFAULT-VALUE}).")
+  Path dataDirectory = Path.of(System.getProperty("dockslip.home", "."), "target");
+
+  @Option(names = "--json", description = "Prints one JSON object per rate instead of the table.")
+  boolean printsJson;
+
+  @ArgGroup(exclusive = false, heading = "%nRemote cluster:%n")
+  @Nullable Remote remote;
+
+  /** Throws {@link IllegalArgumentException}, naming the option, if the values are invalid. */
+  void validate() {
+    checkRange("--duration", durationSeconds, 1, 86_400);
+    checkRange("--warm-up", warmUpSeconds, 0, 86_400);
+    checkRange("--keys", keyCount, Workload.HUB_KEY_COUNT + 1, Workload.MAX_KEY_COUNT);
+    checkRange("--senders", senderCount, 1, 64);
+    checkRange("--in-flight", inFlightCount, 1, 1_000_000);
+    long fixedRateSum = rates.stream().mapToLong(Rate::eventsPerSecond).sum();
+    checkRange(
+        "the event count from --rate, --warm-up, --duration and --keys",
+        fixedRateSum * (warmUpSeconds + durationSeconds) + keyCount,
+        1,
+        Integer.MAX_VALUE);
+    boolean hasLocalOption =
+        serverCores != null
+            || partitionCount != null
+            || basePort != null
+            || !serverJvmOptions.isEmpty()
+            || !serverSettings.isEmpty();
+    if (remote != null && hasLocalOption) {
+      throw new IllegalArgumentException(
+          "--addresses excludes --partitions, --base-port and the --server options");
+    }
+  }
+
+  private static void checkRange(String name, long value, long min, long max) {
+    if (value < min || value > max) {
+      throw new IllegalArgumentException(
+          name + " is " + value + "; expected " + min + " to " + max);
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package dev.dockslip.benchmarks.load;
+
+import dev.dockslip.benchmarks.verify.Violations;
+import dev.dockslip.benchmarks.workload.Workload;
+import dev.dockslip.benchmarks.workload.WorkloadApplication;
+import dev.dockslip.client.DockslipClient;
+import dev.dockslip.client.Outcome;
+import dev.dockslip.client.Producer;
+import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.client.Submission;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Submits the events of a share of the partitions, through a client of its own. Every sender walks
+ * through all sequence numbers and skips the others' keys, so each key's events stay in order.
+ */
+final class Sender implements AutoCloseable {
+  private static final long IDLE_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
+
+  private final Workload workload;
+  private final Violations violations;
+  private final DockslipClient client;
+  private final Producer producer;
+  private final BitSet ownKeyIndexes = new BitSet();
+
+  /** Each key's unacknowledged events that make a call. Events behind them are not call-free. */
+  private final AtomicIntegerArray openCallCounts;
+
+  Sender(
+      List<String> addresses,
+      Workload workload,
+      Violations violations,
+      int senderIndex,
+      int senderCount) {
+    this.workload = workload;
+    this.violations = violations;
+    client = DockslipClient.connect(addresses);
+    producer = client.openProducer(ProducerSettings.anonymous());
+    openCallCounts = new AtomicIntegerArray(workload.getKeyCount());
+    for (int keyIndex = 0; keyIndex < workload.getKeyCount(); keyIndex++) {
+      int partition = client.getPlacement().findPartition(Workload.formatKey(keyIndex)).id();
+      ownKeyIndexes.set(keyIndex, partition % senderCount == senderIndex);
+    }
+  }
+
+  /** Submits this sender's events as {@code phase} releases them, and returns after the last. */
+  void sendEvents(Phase phase) {
+    int visitedCount = 0;
+    while (!phase.schedule.isFinalCount(visitedCount) && !Thread.currentThread().isInterrupted()) {
+      int releasedCount =
+          phase.schedule.releaseEvents(phase.getElapsedNanos(), phase.acknowledgedCount.sum());
+      if (visitedCount == releasedCount) {
+        LockSupport.parkNanos(IDLE_NANOS);
+      }
+      for (; visitedCount < releasedCount; visitedCount++) {
+        int sequence = phase.firstSequence + visitedCount;
+        int keyIndex = workload.getKeyIndex(sequence);
+        if (ownKeyIndexes.get(keyIndex)) {
+          sendEvent(phase, sequence, keyIndex);
+        }
+      }
+    }
+  }
+
+  private void sendEvent(Phase phase, int sequence, int keyIndex) {
+    boolean makesCall = Workload.requiresCall(keyIndex, workload.formatEventId(sequence));
+    if (makesCall) {
+      openCallCounts.incrementAndGet(keyIndex);
+    }
+    boolean isCallFree = openCallCounts.get(keyIndex) == 0;
+    String key = Workload.formatKey(keyIndex);
+    byte[] event = workload.encodeEvent(sequence, key, System.currentTimeMillis());
+    var _ =
+        producer
+            .submit(Submission.ofBytes(WorkloadApplication.SHIPMENTS.name(), key, event))
+            .thenAccept(
+                outcome -> {
+                  if (makesCall) {
+                    openCallCounts.decrementAndGet(keyIndex);
+                  }
+                  if (outcome.status() != Outcome.Status.PROCESSED) {
+                    violations.add(
+                        "event " + workload.formatEventId(sequence) + " ended as " + outcome);
+                  }
+                  phase.recordAcknowledgement(sequence, isCallFree);
+                });
+    phase.recordSend(sequence);
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}

@@ -1,0 +1,92 @@
+package dev.dockslip.benchmarks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.benchmarks.workload.WorkloadApplication;
+import dev.dockslip.examples.freight.FreightApplication;
+import dev.dockslip.examples.freight.mock.MockServer;
+import dev.dockslip.server.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+class BenchCommandTest {
+  @TempDir Path directory;
+
+  @Test
+  void measuresAndVerifiesEachRateOnLocalCluster() {
+    CommandRun run = runBench("--rate=500,max");
+
+    assertThat(run.exitStatus()).as(run.toString()).isZero();
+    assertThat(run.parseJsonLines())
+        .extracting(report -> report.get("rate").asString())
+        .containsExactly("500", "max");
+    for (JsonNode report : run.parseJsonLines()) {
+      assertThat(report.get("verified").asBoolean()).isTrue();
+      for (String field :
+          List.of(
+              "events_per_second",
+              "commit_p99_ms",
+              "call_free_commit_p99_ms",
+              "emit_p99_ms",
+              "cpu_us_per_event",
+              "server_rss_mib")) {
+        assertThat(report.get(field).asDouble()).as(field).isPositive();
+      }
+    }
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void runWhoseCallsWentElsewhereFailsWithoutFiguresAndIsNotRepeated() throws IOException {
+    try (MockServer otherServices = MockServer.start(0, directory.resolve("other"), 1, Map.of());
+        LocalCluster cluster =
+            LocalCluster.builder(directory.resolve("cluster"))
+                .nodeCount(1)
+                .applicationProvider(WorkloadApplication.class)
+                .applicationProperty(
+                    FreightApplication.SERVICES_URL, otherServices.getUri().toString())
+                .start()) {
+      String[] arguments = {
+        "--rate=500", "--service-port=0", "--addresses=" + cluster.getNode(1).getClientAddress()
+      };
+      CommandRun run = runBench(arguments);
+
+      assertThat(run.exitStatus()).isEqualTo(1);
+      JsonNode report = run.parseJsonLines().getLast();
+      assertThat(report.get("verified").asBoolean()).isFalse();
+      assertThat(report.has("events_per_second")).isFalse();
+      assertThat(report.get("violations").get(0).asString()).contains("was never executed");
+      assertThat(runBench(arguments).errorOutput()).contains("needs an empty cluster");
+    }
+  }
+
+  @Test
+  void invalidOptionIsNamed() {
+    assertThat(CommandRun.execute(new BenchCommand(), "--rate=0").errorOutput())
+        .contains("rate '0' must be max");
+    assertThat(CommandRun.execute(new BenchCommand(), "--duration=0").errorOutput())
+        .contains("--duration is 0");
+    assertThat(CommandRun.execute(new BenchCommand(), "--keys=5").exitStatus()).isNotZero();
+  }
+
+  private CommandRun runBench(String... extraArguments) {
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "--json",
+                "--seed=1",
+                "--keys=2000",
+                "--in-flight=500",
+                "--warm-up=1",
+                "--duration=3",
+                "--data-directory=" + directory));
+    arguments.addAll(List.of(extraArguments));
+    return CommandRun.execute(new BenchCommand(), arguments.toArray(String[]::new));
+  }
+}
