@@ -17,7 +17,8 @@ public record Application(
     Map<String, List<String>> outputs,
     Map<String, ServiceBinding> services) {
   /** A key type and its handler. */
-  public record KeyTypeBinding<E>(KeyType<E> keyType, KeyedHandler<E> handler) {}
+  public record KeyTypeBinding<E>(
+      KeyType<E> keyType, KeyedHandler<E> handler, FailurePolicy failurePolicy) {}
 
   /** Where a service's calls go, and their limits. */
   public record ServiceBinding(String name, ServiceEndpoint endpoint, ServicePolicy policy) {}
@@ -36,7 +37,10 @@ public record Application(
 
     public <E> Builder addKeyType(KeyType<E> keyType, KeyedHandler<E> handler) {
       return addUnique(
-          keyTypes, "key type", keyType.name(), new KeyTypeBinding<>(keyType, handler));
+          keyTypes,
+          "key type",
+          keyType.name(),
+          new KeyTypeBinding<>(keyType, handler, handler.getFailurePolicy()));
     }
 
     /**

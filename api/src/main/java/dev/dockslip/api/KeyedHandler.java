@@ -33,7 +33,7 @@ public interface KeyedHandler<E> {
     result.throwIfRefused();
   }
 
-  /** Returns what happens when a method of this handler throws. */
+  /** Returns what happens when a method of this handler throws. It is read once, at the start. */
   default FailurePolicy getFailurePolicy() {
     return FailurePolicy.DEFAULT;
   }

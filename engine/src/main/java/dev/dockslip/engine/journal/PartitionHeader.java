@@ -26,6 +26,9 @@ public final class PartitionHeader {
   /** No timer hint is earlier than this, so a scan skips the tombstones of fired hints. */
   public long firstHintTime;
 
+  /** The first day since the epoch that may have {@link Table#IDEMPOTENCY_KEY} rows, or 0. */
+  public long firstIdempotencyDay;
+
   static PartitionHeader load(RowReader rows) {
     PartitionHeader header = new PartitionHeader();
     byte[] value = rows.get(ROW_KEY);
@@ -41,6 +44,7 @@ public final class PartitionHeader {
       header.lastCallSequence = reader.readVarint();
       header.backlogBytes = reader.readVarint();
       header.firstHintTime = reader.readVarint();
+      header.firstIdempotencyDay = reader.readVarint();
     }
     return header;
   }
@@ -55,6 +59,7 @@ public final class PartitionHeader {
             .writeVarint(lastCallSequence)
             .writeVarint(backlogBytes)
             .writeVarint(firstHintTime)
+            .writeVarint(firstIdempotencyDay)
             .toByteArray());
   }
 }

@@ -33,7 +33,9 @@ public enum Table {
   /** Key, call id: a request that is past its deadline and waits for an operator. */
   EXPIRED_CALL(12),
   /** Key, invocation id: a failed invocation that can be redriven. */
-  DEAD_LETTER(13);
+  DEAD_LETTER(13),
+  /** Day, key, idempotency key: the payload hash and outcome of a single event. */
+  IDEMPOTENCY_KEY(14);
 
   private final int tag;
 

@@ -19,13 +19,12 @@ import org.jspecify.annotations.Nullable;
  * advances in the same log entry that holds the input, so a position alone identifies duplicates.
  */
 final class InputAdmission {
-  /**
-   * A {@code Produce}, or an {@code OpenProducer}, which must not overtake the batches it fences.
-   */
+  /** Input, or an {@code OpenProducer}, which must not overtake the batches it fences. */
   private record QueuedRequest(Caller caller, Request request, long arrivalTime, int byteCount) {}
 
   private final LeaderContext context;
   private final ProducerTable producers;
+  private final IdempotencyTable idempotencyKeys;
   private final InvocationStarter starter;
   private final Streams streams;
   private final ArrayDeque<QueuedRequest> queue = new ArrayDeque<>();
@@ -38,9 +37,14 @@ final class InputAdmission {
   private int inputIndex;
 
   InputAdmission(
-      LeaderContext context, ProducerTable producers, InvocationStarter starter, Streams streams) {
+      LeaderContext context,
+      ProducerTable producers,
+      IdempotencyTable idempotencyKeys,
+      InvocationStarter starter,
+      Streams streams) {
     this.context = context;
     this.producers = producers;
+    this.idempotencyKeys = idempotencyKeys;
     this.starter = starter;
     this.streams = streams;
   }
@@ -67,6 +71,9 @@ final class InputAdmission {
   /** Admits the next input, and returns its run unless it is a duplicate or has to wait. */
   @Nullable Execution admitNext() {
     QueuedRequest head = queue.element();
+    if (head.request() instanceof Request.SubmitEvent submission) {
+      return admitSingleEvent(removeHead(), submission);
+    }
     if (producer == null) {
       beginRequest(head);
       return null;
@@ -93,6 +100,26 @@ final class InputAdmission {
     if (producer != null && context.journal().hasOpenEntry()) {
       producers.markChanged(producer);
     }
+  }
+
+  private @Nullable Execution admitSingleEvent(
+      QueuedRequest request, Request.SubmitEvent submission) {
+    KeyId keyId = new KeyId(submission.keyType(), submission.key());
+    Trigger.Event event;
+    try {
+      RequestException.validate(
+          () -> {
+            context.checkKey(submission.keyType(), submission.key());
+            Limits.checkKey("idempotency key", submission.idempotencyKey());
+            Limits.checkPayload("event", submission.payload());
+          });
+      checkQuota();
+      event = idempotencyKeys.admitEvent(request.caller(), keyId, submission);
+    } catch (RequestException exception) {
+      context.respondAfterCommit(request.caller(), exception.toFailure());
+      return null;
+    }
+    return event == null ? null : starter.startEvent(keyId, event, request.arrivalTime());
   }
 
   private void beginRequest(QueuedRequest head) {
@@ -132,9 +159,13 @@ final class InputAdmission {
   }
 
   private void finishRequest(Response response) {
+    context.respondAfterCommit(removeHead().caller(), response);
+  }
+
+  private QueuedRequest removeHead() {
     QueuedRequest head = queue.remove();
     queuedBytes -= head.byteCount();
-    context.respondAfterCommit(head.caller(), response);
+    return head;
   }
 
   private void checkInputs(Request.Produce batch) {

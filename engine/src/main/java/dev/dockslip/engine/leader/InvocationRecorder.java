@@ -17,6 +17,7 @@ import dev.dockslip.protocol.message.InputResult;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,7 +37,7 @@ final class InvocationRecorder {
   private final Journal journal;
   private final KeyStore keys;
   private final RunQueue runQueue;
-  private final ProducerTable producers;
+  private final Function<Trigger.Event, InputOutcomes> outcomes;
   private final Streams streams;
   private final CallQueues calls;
   private final DeadLetters deadLetters;
@@ -46,7 +47,7 @@ final class InvocationRecorder {
       LeaderContext context,
       KeyStore keys,
       RunQueue runQueue,
-      ProducerTable producers,
+      Function<Trigger.Event, InputOutcomes> outcomes,
       Streams streams,
       CallQueues calls,
       DeadLetters deadLetters) {
@@ -54,7 +55,7 @@ final class InvocationRecorder {
     this.journal = context.journal();
     this.keys = keys;
     this.runQueue = runQueue;
-    this.producers = producers;
+    this.outcomes = outcomes;
     this.streams = streams;
     this.calls = calls;
     this.deadLetters = deadLetters;
@@ -152,9 +153,7 @@ final class InvocationRecorder {
     RunResult.Recovery recovery = failure.recovery();
     if (recovery == RunResult.Recovery.RETRY) {
       FailurePolicy policy =
-          requireNonNull(context.application().keyTypes().get(run.getKeyType()))
-              .handler()
-              .getFailurePolicy();
+          requireNonNull(context.application().keyTypes().get(run.getKeyType())).failurePolicy();
       if (failureCount < policy.maxAttempts()) {
         long backoffMillis =
             Math.min(
@@ -196,7 +195,8 @@ final class InvocationRecorder {
     if (run.source == Execution.Source.INBOX) {
       keys.removeInboxHead(row);
     } else if (run.source == Execution.Source.BATCH) {
-      producers.reportAccepted((Trigger.Event) invocation.trigger());
+      Trigger.Event event = (Trigger.Event) invocation.trigger();
+      outcomes.apply(event).reportAccepted(row.id, event);
     }
     keys.putOpenInvocation(row, invocation);
     run.source = Execution.Source.OPEN_INVOCATION;
@@ -227,8 +227,13 @@ final class InvocationRecorder {
       InputResult.Status status,
       byte[] detail) {
     if (invocation.trigger() instanceof Trigger.Event event && !invocation.redriven()) {
-      producers.reportFinished(
-          event, status, detail, /* wasAccepted= */ source != Execution.Source.BATCH);
+      outcomes
+          .apply(event)
+          .reportFinished(
+              row.id,
+              event,
+              new InputResult(event.position(), status, detail),
+              /* wasAccepted= */ source != Execution.Source.BATCH);
     }
     keys.save(row);
     journal.endRecord();

@@ -4,6 +4,7 @@ import dev.dockslip.engine.invocation.Invocation;
 import dev.dockslip.engine.invocation.Trigger;
 import dev.dockslip.engine.journal.KeyId;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what each key runs next, which gives every key one serial order. */
@@ -14,14 +15,17 @@ final class InvocationStarter {
   private final LeaderContext context;
   private final KeyStore keys;
   private final TimerIndex timers;
-  private final ProducerTable producers;
+  private final Function<Trigger.Event, InputOutcomes> outcomes;
 
   InvocationStarter(
-      LeaderContext context, KeyStore keys, TimerIndex timers, ProducerTable producers) {
+      LeaderContext context,
+      KeyStore keys,
+      TimerIndex timers,
+      Function<Trigger.Event, InputOutcomes> outcomes) {
     this.context = context;
     this.keys = keys;
     this.timers = timers;
-    this.producers = producers;
+    this.outcomes = outcomes;
   }
 
   /** Starts a new event, or puts it into the inbox if anything has to run before it. */
@@ -32,7 +36,7 @@ final class InvocationStarter {
     }
     keys.appendToInbox(row, new KeyStore.InboxItem(arrivalTime, Invocation.createUnstarted(event)));
     keys.save(row);
-    producers.reportAccepted(event);
+    outcomes.apply(event).reportAccepted(keyId, event);
     return null;
   }
 

@@ -2,6 +2,7 @@ package dev.dockslip.engine.leader;
 
 import dev.dockslip.engine.NodeSettings;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
+import dev.dockslip.engine.invocation.Trigger;
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.PartitionHeader;
 import dev.dockslip.protocol.Placement;
@@ -39,6 +40,7 @@ public final class Leader {
   private final TimerIndex timers;
   private final RunQueue runQueue;
   private final ProducerTable producers;
+  private final IdempotencyTable idempotencyKeys;
   private final Streams streams;
   private final InvocationRecorder recorder;
   private final InputAdmission admission;
@@ -63,21 +65,22 @@ public final class Leader {
     timers = new TimerIndex(journal);
     runQueue = new RunQueue(journal);
     producers = new ProducerTable(context);
+    idempotencyKeys = new IdempotencyTable(context);
     streams = new Streams(context);
     KeyStore keys = new KeyStore(context, timers, runQueue);
     CallResults callResults = new CallResults(context, keys);
     DeadLetters deadLetters = new DeadLetters(journal, streams);
-    InvocationStarter starter = new InvocationStarter(context, keys, timers, producers);
+    InvocationStarter starter = new InvocationStarter(context, keys, timers, this::getOutcomes);
     recorder =
         new InvocationRecorder(
             context,
             keys,
             runQueue,
-            producers,
+            this::getOutcomes,
             streams,
             new CallQueues(context, callResults),
             deadLetters);
-    admission = new InputAdmission(context, producers, starter, streams);
+    admission = new InputAdmission(context, producers, idempotencyKeys, starter, streams);
     subscriptions = new Subscriptions(context, streams);
     router =
         new RequestRouter(
@@ -195,6 +198,10 @@ public final class Leader {
     runQueue.getDetachedRuns().forEach(Execution::abandon);
   }
 
+  private InputOutcomes getOutcomes(Trigger.Event event) {
+    return IdempotencyTable.isIdempotent(event) ? idempotencyKeys : producers;
+  }
+
   private boolean isRoundFull() {
     return roundStepCount >= MAX_STEPS_PER_ROUND
         || isEntryFull()
@@ -207,6 +214,7 @@ public final class Leader {
     runQueue.endBackoffs(nowNanos);
     recorder.pauseTimedOutRuns(nowNanos);
     subscriptions.answerWaitingFetches();
+    idempotencyKeys.expireEntries(nowNanos);
     streams.getOutboxes().forEach(outbox -> outbox.retryIfDue(nowNanos));
     if (nowNanos - lastProducerExpiryNanos >= PRODUCER_EXPIRY_INTERVAL_NANOS) {
       lastProducerExpiryNanos = nowNanos;

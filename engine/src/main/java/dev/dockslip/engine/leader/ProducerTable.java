@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.engine.invocation.Trigger;
 import dev.dockslip.engine.journal.Journal;
+import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.protocol.ByteReader;
@@ -26,7 +27,7 @@ import java.util.Set;
  * The deduplication state of a partition: one position per producer, and the outcome of each input
  * that its producer may still ask about. An input without an outcome row was simply processed.
  */
-final class ProducerTable {
+final class ProducerTable implements InputOutcomes {
   private static final int MAX_CACHED_COUNT = 65_536;
   private static final int EXPIRY_PAGE_SIZE = 1024;
   private static final long EPHEMERAL_LIFETIME_MILLIS = Duration.ofDays(1).toMillis();
@@ -119,20 +120,22 @@ final class ProducerTable {
     }
   }
 
-  /** Reports that an input of the batch in progress is durable but not processed. */
-  void reportAccepted(Trigger.Event event) {
-    reportInBatch(event, InputResult.Status.ACCEPTED, RowWriter.EMPTY_VALUE);
+  @Override
+  public void reportAccepted(KeyId keyId, Trigger.Event event) {
+    reportInBatch(
+        event,
+        new InputResult(event.position(), InputResult.Status.ACCEPTED, RowWriter.EMPTY_VALUE));
   }
 
-  /** Reports the final outcome of an input, which was either accepted earlier or is in progress. */
-  void reportFinished(
-      Trigger.Event event, InputResult.Status status, byte[] detail, boolean wasAccepted) {
+  @Override
+  public void reportFinished(
+      KeyId keyId, Trigger.Event event, InputResult result, boolean wasAccepted) {
     if (!wasAccepted) {
-      reportInBatch(event, status, detail);
+      reportInBatch(event, result);
     } else if (!Producer.isOutbox(event.producerId())) {
       Producer producer = getProducer(event.producerId());
-      InputResult result = new InputResult(event.position(), status, detail);
-      if (status == InputResult.Status.PROCESSED || event.position() <= producer.settledPosition) {
+      if (result.status() == InputResult.Status.PROCESSED
+          || event.position() <= producer.settledPosition) {
         journal.delete(createResultKey(producer.id, event.position()));
       } else {
         putResult(producer, result);
@@ -188,10 +191,10 @@ final class ProducerTable {
     }
   }
 
-  private void reportInBatch(Trigger.Event event, InputResult.Status status, byte[] detail) {
-    if (status != InputResult.Status.PROCESSED && !Producer.isOutbox(event.producerId())) {
+  private void reportInBatch(Trigger.Event event, InputResult result) {
+    if (result.status() != InputResult.Status.PROCESSED && !Producer.isOutbox(event.producerId())) {
       Producer producer = getProducer(event.producerId());
-      InputResult result = new InputResult(event.position(), status, detail);
+
       producer.batchResults.add(result);
       putResult(producer, result);
     }

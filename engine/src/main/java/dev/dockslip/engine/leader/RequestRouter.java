@@ -38,7 +38,7 @@ final class RequestRouter {
   void routeRequest(Caller caller, Request.ToPartition request, long arrivalNanos, int byteCount) {
     try {
       switch (request) {
-        case Request.Produce _, Request.OpenProducer _ ->
+        case Request.Produce _, Request.SubmitEvent _, Request.OpenProducer _ ->
             admission.enqueueRequest(caller, request, arrivalNanos, byteCount);
         case Request.Fetch fetch -> subscriptions.fetchEmits(caller, fetch);
         case Request.JoinSubscription join ->

@@ -46,7 +46,9 @@ public final class Partition implements ReplicaListener {
 
   /** Queues a request of {@code byteCount} bytes, or refuses it. */
   public void handleRequest(Caller caller, Request.ToPartition request, int byteCount) {
-    boolean isExternalInput = request instanceof Request.Produce && !caller.session().isPeer();
+    boolean isExternalInput =
+        (request instanceof Request.Produce || request instanceof Request.SubmitEvent)
+            && !caller.session().isPeer();
     long maxBytes =
         services.settings().maxQueuedInputBytes() + (isExternalInput ? 0 : RESERVED_QUEUE_BYTES);
     if (!isElected) {

@@ -73,6 +73,22 @@ public sealed interface Request extends Message {
       implements ToPartition {}
 
   /**
+   * Submits one event without a producer. The same {@code idempotencyKey} for the same key within
+   * 24 hours is not applied again and gets the current outcome, or {@code CONFLICT} if the payload
+   * differs. Answered by {@link Response.Submitted}.
+   *
+   * @param maxWaitMillis how long the answer may wait for an accepted event to be processed
+   */
+  record SubmitEvent(
+      int partition,
+      String keyType,
+      String key,
+      String idempotencyKey,
+      byte[] payload,
+      long maxWaitMillis)
+      implements ToKey {}
+
+  /**
    * Reads a key linearizably. Answered by {@link Response.KeyState}.
    *
    * @param valueName the value state to return, or empty for all

@@ -45,6 +45,22 @@ final class RequestFormats {
           new MessageFormat<>(
               5, Request.Produce.class, ProduceFormat::writeFields, ProduceFormat::readFields),
           new MessageFormat<>(
+              17,
+              Request.SubmitEvent.class,
+              (request, writer) ->
+                  writeKey(request, writer)
+                      .writeString(request.idempotencyKey())
+                      .writeBytes(request.payload())
+                      .writeVarint(request.maxWaitMillis()),
+              reader ->
+                  new Request.SubmitEvent(
+                      reader.readVarintAsInt(),
+                      reader.readString(),
+                      reader.readString(),
+                      reader.readString(),
+                      reader.readBytes(),
+                      reader.readVarint())),
+          new MessageFormat<>(
               6,
               Request.ReadKey.class,
               (request, writer) -> writeKey(request, writer).writeString(request.valueName()),

@@ -62,6 +62,9 @@ public sealed interface Response extends Message {
   record InputsCompleted(int partition, String producer, List<InputResult> results)
       implements Response {}
 
+  /** The outcome of a single event, with the {@code detail} of an {@link InputResult}. */
+  record Submitted(InputResult.Status status, byte[] detail) implements Response {}
+
   /**
    * A key's state.
    *

@@ -124,6 +124,14 @@ final class ResponseFormats {
                   writer.writeVarint(response.epoch()).writeVarint(response.acknowledgedSequence()),
               reader -> new Response.Claimed(reader.readVarint(), reader.readVarint())),
           new MessageFormat<>(
+              143,
+              Response.Submitted.class,
+              (response, writer) ->
+                  writer.writeEnum(response.status()).writeBytes(response.detail()),
+              reader ->
+                  new Response.Submitted(
+                      reader.readEnum(InputResult.Status.values()), reader.readBytes())),
+          new MessageFormat<>(
               141,
               Response.Emits.class,
               (response, writer) -> writer.writeBytes(response.block()),

@@ -1,0 +1,191 @@
+package dev.dockslip.engine.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.dockslip.engine.invocation.Trigger;
+import dev.dockslip.engine.journal.Journal;
+import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.engine.journal.PartitionHeader;
+import dev.dockslip.engine.journal.RowWriter;
+import dev.dockslip.engine.journal.Table;
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.message.ErrorCode;
+import dev.dockslip.protocol.message.InputResult;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deduplicates single events by the idempotency keys of their senders. Rows are grouped by the day
+ * of their creation and dropped a day at a time, so each is kept for 24 to 48 hours.
+ */
+final class IdempotencyTable implements InputOutcomes {
+  /**
+   * Such an event's producer id is this prefix and its idempotency key. Its position is the day.
+   */
+  private static final String PRODUCER_PREFIX = "i";
+
+  private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
+  private static final long MAX_WAIT_MILLIS = 60_000;
+  private static final int MAX_WAITER_COUNT = 65_536;
+  private static final InputResult.Status[] STATUSES = InputResult.Status.values();
+
+  private record Waiter(Caller caller, long deadlineNanos) {}
+
+  private record WaitKey(KeyId keyId, String producerId) {}
+
+  private final LeaderContext context;
+  private final Journal journal;
+  private final Map<WaitKey, List<Waiter>> waiters = new LinkedHashMap<>();
+  private int waiterCount;
+
+  /** The sender of the event being admitted. */
+  private @Nullable Waiter submitter;
+
+  IdempotencyTable(LeaderContext context) {
+    this.context = context;
+    this.journal = context.journal();
+  }
+
+  static boolean isIdempotent(Trigger.Event event) {
+    return event.producerId().startsWith(PRODUCER_PREFIX);
+  }
+
+  /** Returns the event to run, or null if it is a duplicate, which is answered from its row. */
+  Trigger.@Nullable Event admitEvent(Caller caller, KeyId keyId, Request.SubmitEvent request) {
+    long today = context.clock().getTime() / DAY_MILLIS;
+    String producerId = PRODUCER_PREFIX + request.idempotencyKey();
+    long waitNanos =
+        TimeUnit.MILLISECONDS.toNanos(Math.clamp(request.maxWaitMillis(), 0, MAX_WAIT_MILLIS));
+    Waiter waiter = new Waiter(caller, context.clock().getNanoTime() + waitNanos);
+    PartitionHeader header = journal.getHeader();
+    for (long day = today;
+        header.firstIdempotencyDay != 0 && day >= header.firstIdempotencyDay;
+        day--) {
+      byte[] value = journal.get(createKey(day, keyId, producerId));
+      if (value != null) {
+        answerDuplicate(waiter, new WaitKey(keyId, producerId), request, new ByteReader(value));
+        return null;
+      }
+    }
+    if (header.firstIdempotencyDay == 0) {
+      header.firstIdempotencyDay = today;
+    }
+    submitter = waiter;
+    return new Trigger.Event(producerId, today, request.payload());
+  }
+
+  @Override
+  public void reportAccepted(KeyId keyId, Trigger.Event event) {
+    putResult(keyId, event, InputResult.Status.ACCEPTED, RowWriter.EMPTY_VALUE);
+    addWaiter(new WaitKey(keyId, event.producerId()), requireNonNull(submitter));
+  }
+
+  @Override
+  public void reportFinished(
+      KeyId keyId, Trigger.Event event, InputResult result, boolean wasAccepted) {
+    putResult(keyId, event, result.status(), result.detail());
+    Response response = new Response.Submitted(result.status(), result.detail());
+    if (!wasAccepted) {
+      context.respondAfterCommit(requireNonNull(submitter).caller(), response);
+      return;
+    }
+    List<Waiter> finished = waiters.remove(new WaitKey(keyId, event.producerId()));
+    if (finished != null) {
+      waiterCount -= finished.size();
+      finished.forEach(waiter -> context.respondAfterCommit(waiter.caller(), response));
+    }
+  }
+
+  /** Answers the senders that have waited long enough, and drops the rows of expired days. */
+  void expireEntries(long nowNanos) {
+    waiters
+        .values()
+        .removeIf(
+            list -> {
+              list.removeIf(waiter -> endWaitIfDue(waiter, nowNanos));
+              return list.isEmpty();
+            });
+    PartitionHeader header = journal.getHeader();
+    while (header.firstIdempotencyDay != 0
+        && header.firstIdempotencyDay < context.clock().getTime() / DAY_MILLIS - 1) {
+      journal.deletePrefix(
+          Table.IDEMPOTENCY_KEY.startKey().writeLong(header.firstIdempotencyDay++).toByteArray());
+    }
+  }
+
+  private void answerDuplicate(
+      Waiter waiter, WaitKey waitKey, Request.SubmitEvent request, ByteReader row) {
+    if (row.readLong() != hashPayload(request.payload())) {
+      throw new RequestException(
+          ErrorCode.CONFLICT,
+          "idempotency key '"
+              + request.idempotencyKey()
+              + "' was already used for a different event of key "
+              + waitKey.keyId());
+    }
+    InputResult.Status status = row.readEnum(STATUSES);
+    if (status == InputResult.Status.ACCEPTED) {
+      addWaiter(waitKey, waiter);
+    } else {
+      context.respondAfterCommit(waiter.caller(), new Response.Submitted(status, row.readBytes()));
+    }
+  }
+
+  private void addWaiter(WaitKey waitKey, Waiter waiter) {
+    if (waiterCount < MAX_WAITER_COUNT && waiter.deadlineNanos() != context.clock().getNanoTime()) {
+      waiters.computeIfAbsent(waitKey, _ -> new ArrayList<>(1)).add(waiter);
+      waiterCount++;
+    } else {
+      answerAccepted(waiter);
+    }
+  }
+
+  private boolean endWaitIfDue(Waiter waiter, long nowNanos) {
+    boolean isDue = nowNanos - waiter.deadlineNanos() >= 0;
+    if (isDue) {
+      waiterCount--;
+      answerAccepted(waiter);
+    }
+    return isDue;
+  }
+
+  private void answerAccepted(Waiter waiter) {
+    context.respondAfterCommit(
+        waiter.caller(),
+        new Response.Submitted(InputResult.Status.ACCEPTED, RowWriter.EMPTY_VALUE));
+  }
+
+  /** Stores an outcome, unless the event has waited so long that its day was dropped. */
+  private void putResult(
+      KeyId keyId, Trigger.Event event, InputResult.Status status, byte[] detail) {
+    if (event.position() >= journal.getHeader().firstIdempotencyDay) {
+      journal.put(
+          createKey(event.position(), keyId, event.producerId()),
+          new ByteWriter()
+              .writeLong(hashPayload(event.payload()))
+              .writeEnum(status)
+              .writeBytes(detail)
+              .toByteArray());
+    }
+  }
+
+  private static long hashPayload(byte[] payload) {
+    return Hashing.xxh3_64().hashBytesToLong(payload);
+  }
+
+  private static byte[] createKey(long day, KeyId keyId, String producerId) {
+    return keyId
+        .writeTo(Table.IDEMPOTENCY_KEY.startKey().writeLong(day))
+        .writeString(producerId)
+        .toByteArray();
+  }
+}
