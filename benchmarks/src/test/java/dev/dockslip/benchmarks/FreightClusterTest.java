@@ -95,7 +95,7 @@ class FreightClusterTest {
   private static CompletableFuture<Outcome> submitTender(DockslipClient client, String carrierId) {
     TenderAccepted tender =
         new TenderAccepted("tender-" + carrierId, carrierId, "+15550100", "CHICAGO", 180_000, 0);
-    return client.openProducer(ProducerSettings.anonymous()).submit(SHIPMENTS, SHIPMENT_ID, tender);
+    return client.openProducer(ProducerSettings.named(carrierId)).submit(SHIPMENTS, SHIPMENT_ID, tender);
   }
 
   private static Optional<Shipment> readShipment(DockslipClient client) throws Exception {

@@ -39,7 +39,7 @@ final class Sender implements AutoCloseable {
     this.workload = workload;
     this.violations = violations;
     client = DockslipClient.connect(addresses);
-    producer = client.openProducer(ProducerSettings.anonymous());
+    producer = client.openProducer(ProducerSettings.named("bench-" + senderIndex));
     openCallCounts = new AtomicIntegerArray(workload.getKeyCount());
     for (int keyIndex = 0; keyIndex < workload.getKeyCount(); keyIndex++) {
       int partition = client.getPlacement().findPartition(Workload.formatKey(keyIndex)).id();
