@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A partition's current rows: its uncheckpointed changes in memory, over its {@link
  * PartitionStore}. One thread uses it at a time. It holds only heap memory, and may be dropped at
- * any time, even while its frozen changes are being written.
+ * any time, even while its frozen changes are being written. No other changes may be written to the
+ * store while it is in use.
  *
  * <p>Keys that start with {@link #POINT_ROW_TAG} are point rows, the per-event path. They are held
  * in a hash table, and are never scanned or deleted by prefix. All other rows are ordered. A key
@@ -24,6 +25,7 @@ public final class RowCache implements RowReader {
   public static final byte POINT_ROW_TAG = 0;
 
   private final PartitionStore store;
+  private final EmptyRangeCache storedRows;
   private RowChanges active = new RowChanges(new PointRowTable());
   private @Nullable RowChanges frozen;
   private @Nullable PointRowTable keptTable;
@@ -31,6 +33,7 @@ public final class RowCache implements RowReader {
 
   public RowCache(PartitionStore store) {
     this.store = store;
+    storedRows = new EmptyRangeCache(store);
   }
 
   @Override
@@ -41,7 +44,7 @@ public final class RowCache implements RowReader {
   @Override
   public void scan(byte[] prefix, byte[] startKey, RowVisitor visitor) {
     checkOrderedPrefix(prefix);
-    RowScanner olderRows = frozen == null ? store::scan : frozen.orderedRows.layerOver(store::scan);
+    RowScanner olderRows = frozen == null ? storedRows : frozen.orderedRows.layerOver(storedRows);
     active.orderedRows.layerOver(olderRows).scan(prefix, startKey, visitor);
   }
 
@@ -115,6 +118,7 @@ public final class RowCache implements RowReader {
       throw new IllegalStateException("there are no frozen changes to release");
     }
     frozen.release();
+    storedRows.clear();
     spareTable = keepForReads ? keptTable : frozen.pointRows;
     keptTable = keepForReads ? frozen.pointRows : null;
     frozen = null;

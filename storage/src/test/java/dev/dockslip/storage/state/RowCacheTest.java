@@ -3,6 +3,7 @@ package dev.dockslip.storage.state;
 import static dev.dockslip.storage.state.TestRows.POINT;
 import static dev.dockslip.storage.state.TestRows.getValue;
 import static dev.dockslip.storage.state.TestRows.readAllRows;
+import static dev.dockslip.storage.state.TestRows.scanRows;
 import static dev.dockslip.storage.state.TestRows.toBytes;
 import static dev.dockslip.storage.state.TestRows.writeRows;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -63,7 +64,18 @@ final class RowCacheTest {
     cache.deletePrefix(toBytes("q"));
     cache.put(toBytes("q2"), toBytes("new"));
 
-    assertThat(TestRows.scanRows(cache, "q", "", 9)).containsExactly(Map.entry("q2", "new"));
+    assertThat(scanRows(cache, "q", "", 9)).containsExactly(Map.entry("q2", "new"));
+  }
+
+  @Test
+  void queueTailIsScannedWithoutTheStoreOnceKnownToHaveNoStoredRows() {
+    writeRows(store, 1, Map.of("q1", "stored"));
+    assertThat(scanRows(cache, "q", "q2", 9)).isEmpty();
+    store.close();
+    cache.put(toBytes("q3"), toBytes("new"));
+
+    assertThat(scanRows(cache, "q", "q3", 9)).containsExactly(Map.entry("q3", "new"));
+    assertThatIllegalStateException().isThrownBy(() -> scanRows(cache, "q", "q1", 9));
   }
 
   @Test
