@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public record ConsumerSettings(
     String subscription, @Nullable Executor executor, int maxBatchBytes, Duration sessionTimeout) {
   private static final int DEFAULT_BATCH_BYTES = 512 << 10;
-  private static final int MAX_BATCH_BYTES = 8 << 20;
+  private static final int MAX_BATCH_BYTES = 4 << 20;
   private static final Duration DEFAULT_SESSION_TIMEOUT = Duration.ofSeconds(5);
 
   public ConsumerSettings {

@@ -68,15 +68,17 @@ final class InputLedger {
   void prepareResend() {
     batches.removeIf(InputBatch::isQuery);
     batches.forEach(InputBatch::abandonAttempt);
-    addQueries();
+    addQueries(List.copyOf(acceptedInputs.values()));
   }
 
-  /** Adds batches that ask for the outcome of the accepted inputs, unless there are some. */
-  void addQueries() {
-    if (!batches.isEmpty() && batches.element().isQuery()) {
-      return;
+  /** Adds one query for the oldest accepted inputs, unless a query is unanswered. */
+  void queryOldestAccepted() {
+    if (batches.isEmpty() || !batches.element().isQuery()) {
+      addQueries(acceptedInputs.values().stream().limit(MAX_QUERY_INPUT_COUNT).toList());
     }
-    List<PendingInput> inputs = List.copyOf(acceptedInputs.values());
+  }
+
+  private void addQueries(List<PendingInput> inputs) {
     for (int end = inputs.size(); end > 0; end -= MAX_QUERY_INPUT_COUNT) {
       // With acceptedPosition as the previous one, no partition can take the emptied payloads for
       // new inputs.

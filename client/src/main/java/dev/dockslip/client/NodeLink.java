@@ -177,6 +177,8 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
       if (pending != null) {
         pending.callback().accept(response);
       }
+    } else if (response instanceof Response.Failure failure) {
+      disconnect("refused a frame: " + failure.message());
     } else if (ready) {
       listener.onNotification(this, response);
     }

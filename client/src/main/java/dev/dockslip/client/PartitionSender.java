@@ -21,17 +21,16 @@ final class PartitionSender implements Route.Observer {
   static final int PIPELINE_STEP_BYTES = 64 << 10;
   static final int MAX_BATCH_BYTES = 512 << 10;
 
-  /** After this long without a request, an anonymous producer opens again, in case it expired. */
-  private static final long REOPEN_IDLE_NANOS = TimeUnit.HOURS.toNanos(1);
+  /** How often an anonymous producer opens again, so that an idle partition does not forget it. */
+  private static final long REOPEN_INTERVAL_NANOS = TimeUnit.HOURS.toNanos(1);
 
   /**
-   * How often the outcome of accepted inputs is asked for. A batch that arrives late on a replaced
-   * connection draws the notifications there, and they are lost without a route reset.
+   * How often the outcome of the oldest accepted inputs is asked for. A batch that arrives late on
+   * a replaced connection draws the notifications there, and they are lost without a route reset.
    */
   private static final long QUERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private enum State {
-    UNOPENED,
     OPENING,
     OPEN,
     STOPPED
@@ -45,10 +44,10 @@ final class PartitionSender implements Route.Observer {
   private final ProducerBuffer.PartitionQueue queue;
   private final InputLedger ledger;
   private final Backoff backoff;
-  private State state = State.UNOPENED;
+  private State state = State.OPENING;
   private @Nullable PartitionCall<?> openCall;
   private int inFlightCount;
-  private long lastSendTimeNanos;
+  private long lastOpenTimeNanos;
   private long lastQueryTimeNanos;
 
   /** Set from a refusal until the resend. */
@@ -69,9 +68,16 @@ final class PartitionSender implements Route.Observer {
             session.getSettings().acknowledgement(),
             byteCount -> buffer.releaseBytes(queue, byteCount));
     backoff = Backoff.createForOverload(loop.getRandom());
-    lastQueryTimeNanos = loop.getNanoTime();
+    lastOpenTimeNanos = loop.getNanoTime();
+    lastQueryTimeNanos = lastOpenTimeNanos;
+  }
+
+  void start() {
+    route.addObserver(this);
     Long lastPosition = session.getIdentity().lastPositions().get(route.getPartition());
-    if (lastPosition != null) {
+    if (lastPosition == null) {
+      openPartition();
+    } else {
       ledger.resumeAt(lastPosition);
       state = State.OPEN;
     }
@@ -114,8 +120,13 @@ final class PartitionSender implements Route.Observer {
         && nowNanos - accepted.getSubmitTimeNanos() >= QUERY_INTERVAL_NANOS
         && nowNanos - lastQueryTimeNanos >= QUERY_INTERVAL_NANOS) {
       lastQueryTimeNanos = nowNanos;
-      ledger.addQueries();
+      ledger.queryOldestAccepted();
       sendBatches();
+    }
+    if (session.getIdentity().anonymous()
+        && openCall == null
+        && nowNanos - lastOpenTimeNanos >= REOPEN_INTERVAL_NANOS) {
+      openPartition();
     }
   }
 
@@ -142,13 +153,10 @@ final class PartitionSender implements Route.Observer {
   }
 
   private void sendBatches() {
-    if (state == State.STOPPED || state == State.OPENING || !route.isConnected()) {
+    if (state != State.OPEN || !route.isConnected()) {
       return;
     }
-    if (state == State.UNOPENED || mayHaveExpired()) {
-      openPartition();
-      return;
-    }
+
     if (backingOff && (inFlightCount > 0 || loop.getNanoTime() - resendTimeNanos < 0)) {
       return;
     }
@@ -168,38 +176,27 @@ final class PartitionSender implements Route.Observer {
     }
   }
 
-  private boolean mayHaveExpired() {
-    return session.getIdentity().anonymous()
-        && ledger.isEmpty()
-        && loop.getNanoTime() - lastSendTimeNanos >= REOPEN_IDLE_NANOS;
-  }
-
-  /** Opens an anonymous producer on the partition, once it has an input for it. */
   private void openPartition() {
-    if (buffer.peekInput(queue) == null) {
-      return;
-    }
-    state = State.OPENING;
     openCall =
         new PartitionCall<>(
             router,
             session.getIdentity().createOpenRequest(route.getPartition()),
             Response.ProducerOpened.class,
-            this::handleOpened,
+            opened -> handleOpened(),
             session::fail);
     openCall.start(PartitionCall.NO_TIMEOUT);
   }
 
-  private void handleOpened(Response.ProducerOpened opened) {
+  private void handleOpened() {
     state = State.OPEN;
-    lastSendTimeNanos = loop.getNanoTime();
-    ledger.resumeAt(opened.lastPosition());
+    openCall = null;
+    lastOpenTimeNanos = loop.getNanoTime();
     sendBatches();
   }
 
   private void sendBatch(InputBatch batch) {
     inFlightCount++;
-    lastSendTimeNanos = loop.getNanoTime();
+
     boolean previousAccepted = batch.getPreviousPosition() <= ledger.getAcceptedPosition();
     Request.Produce request =
         batch.startAttempt(

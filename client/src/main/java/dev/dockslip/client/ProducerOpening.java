@@ -1,5 +1,7 @@
 package dev.dockslip.client;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.util.ArrayList;
@@ -10,8 +12,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** Establishes a producer's epoch and positions, and creates the {@link Producer}. */
 final class ProducerOpening {
-  /** An anonymous producer's name is unique, so it needs no partition to allocate an epoch. */
-  private static final long ANONYMOUS_EPOCH = 1;
 
   private static final long ALLOCATE_EPOCH = 0;
 
@@ -31,17 +31,14 @@ final class ProducerOpening {
   }
 
   void start() {
-    String name = settings.name();
-    if (name == null) {
-      createProducer("anonymous-" + router.getLoop().createUniqueName(), ANONYMOUS_EPOCH);
-    } else {
-      openPartition(router.findPartition(name), name, ALLOCATE_EPOCH);
-    }
+    String name =
+        requireNonNullElseGet(
+            settings.name(), () -> "anonymous-" + router.getLoop().createUniqueName());
+    openPartition(router.findPartition(name), name, ALLOCATE_EPOCH);
   }
 
   private void openPartition(int partition, String name, long epoch) {
-    var request =
-        new Request.OpenProducer(partition, name, epoch, instanceId, /* ephemeral= */ false);
+    var request = new Request.OpenProducer(partition, name, epoch, instanceId, isAnonymous());
     var call =
         new PartitionCall<>(
             router,
@@ -56,7 +53,8 @@ final class ProducerOpening {
   private void handleOpened(Request.OpenProducer request, Response.ProducerOpened opened) {
     lastPositions.put(request.partition(), opened.lastPosition());
     resumePosition = Math.max(resumePosition, opened.settledPosition());
-    if (lastPositions.size() == router.getRoutes().size()) {
+    // An anonymous producer has no earlier positions, so its senders open the other partitions.
+    if (isAnonymous() || lastPositions.size() == router.getRoutes().size()) {
       createProducer(request.producer(), opened.epoch());
     } else if (request.epoch() == ALLOCATE_EPOCH) {
       for (Route route : router.getRoutes()) {
@@ -69,13 +67,16 @@ final class ProducerOpening {
 
   private void createProducer(String name, long epoch) {
     var identity =
-        new ProducerIdentity(
-            name, settings.name() == null, epoch, instanceId, resumePosition, lastPositions);
+        new ProducerIdentity(name, isAnonymous(), epoch, instanceId, resumePosition, lastPositions);
     var buffer =
         new ProducerBuffer(router.getLoop(), settings, identity, router.getRoutes().size());
     var session = new ProducerSession(router, settings, identity, buffer);
     session.start();
     result.complete(new Producer(router, buffer, session));
+  }
+
+  private boolean isAnonymous() {
+    return settings.name() == null;
   }
 
   private void fail(DockslipException cause) {
