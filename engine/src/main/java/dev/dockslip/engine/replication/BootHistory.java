@@ -10,8 +10,11 @@ final class BootHistory {
   /** Where each boot started, which is also where the previous one ended. */
   private final List<DiskPosition> starts;
 
+  private final NodeMetadata metadata;
+
   /** Records a new boot, which continues after the store's {@code startPosition}. */
   BootHistory(NodeMetadata metadata, long bootId, long startPosition) {
+    this.metadata = metadata;
     starts = new ArrayList<>(metadata.getBootStarts());
     long bootNumber = starts.isEmpty() ? 1 : starts.getLast().bootNumber() + 1;
     starts.add(new DiskPosition(bootNumber, bootId, startPosition));
@@ -23,6 +26,19 @@ final class BootHistory {
 
   DiskPosition getCurrentBoot() {
     return starts.getLast();
+  }
+
+  /**
+   * Forgets all earlier boots, and numbers the current one above {@code seen}. Every replica is in
+   * a recovery, which covers every earlier loss. A peer that is later restored from a backup
+   * remembers those boots again, and must not cause a second recovery while it needs this node.
+   */
+  void restartAfter(DiskPosition seen) {
+    DiskPosition current = getCurrentBoot();
+    long bootNumber = Math.max(current.bootNumber(), seen.bootNumber() + 1);
+    starts.clear();
+    starts.add(new DiskPosition(bootNumber, current.bootId(), current.position()));
+    metadata.putBootStarts(starts);
   }
 
   /** Returns whether a peer that remembers {@code seen} has seen writes that this store lacks. */

@@ -191,22 +191,30 @@ final class OutboundLink implements PeerConnections.Handler {
 
   private void handleWelcome(Welcome welcome) {
     peerBootId = welcome.bootId();
+    if (host.bootHistory.isRolledBack(welcome.rememberedPosition())) {
+      handleRollback(welcome.rememberedPosition());
+    }
+    state = State.AWAITING_FSYNC;
+    onDurable();
+  }
+
+  private void handleRollback(DiskPosition seen) {
     // A recovery cannot end without a response from every replica, which replaces what that peer
     // remembers. So if all shared partitions are recovering, the evidence has been acted on.
-    if (host.bootHistory.isRolledBack(welcome.rememberedPosition())
-        && !host.getSharedReplicas(peer.id()).stream().allMatch(PartitionReplica::isRecovering)) {
+    if (!host.getSharedReplicas(peer.id()).stream().allMatch(PartitionReplica::isRecovering)) {
       LOGGER.warn(
           "The log of node {} was rolled back: it started at {}, but node {} has seen {}. Rejoining as a non-voter",
           host.nodeId,
           host.bootHistory.getCurrentBoot(),
           peer.id(),
-          welcome.rememberedPosition());
+          seen);
       host.replicas.values().forEach(PartitionReplica::startRecovery);
+    }
+    if (host.replicas.values().stream().allMatch(PartitionReplica::isRecovering)) {
+      host.bootHistory.restartAfter(seen);
       long position = host.logStore.getWrittenPosition();
       host.outboundLinks.values().forEach(link -> link.requiredPosition = position);
     }
-    state = State.AWAITING_FSYNC;
-    onDurable();
   }
 
   private void sendPing() {

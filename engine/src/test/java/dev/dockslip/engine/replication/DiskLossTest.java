@@ -86,6 +86,29 @@ final class DiskLossTest extends ClusterScenario {
   }
 
   @Test
+  void restoredPeerDoesNotRepeatFinishedRecovery() {
+    startCluster(3, 1);
+    commitCommand(1, 10);
+    clock.runFor(2_500);
+    TestNode restored = getNode(3);
+    FakeLogStore oldLog = restored.logStore.reopen();
+    InMemoryStateStore oldState = restored.stateStore.copy();
+    getNode(2).wipe();
+    getNode(2).start();
+    awaitCommands(List.of(1));
+    clock.runFor(2_500);
+
+    restored.crash();
+    restored.logStore = oldLog.reopenAsCopy();
+    restored.stateStore = oldState;
+    getNode(2).crash();
+    getNode(2).start();
+    restored.start();
+    clock.runFor(5_000);
+    assertThat(nodes).noneMatch(node -> node.host.isRecovering());
+  }
+
+  @Test
   void emptyNodesNeverFormCluster() {
     createCluster(3, 1);
     nodes.forEach(TestNode::start);
