@@ -201,6 +201,11 @@ public final class ReplicationHost {
     host.loop.stop();
   }
 
+  /** Renders a frame of a peer connection, for traces. */
+  public static String formatPeerFrame(byte[] frame) {
+    return PeerMessage.decodeFrame(frame).toString();
+  }
+
   static void checkPayloadSize(String name, byte[] payload) {
     if (payload.length > MAX_PAYLOAD_BYTES) {
       throw new IllegalArgumentException(

@@ -1,0 +1,75 @@
+package dev.dockslip.verification.simulation;
+
+import dev.dockslip.api.ServicePolicy;
+import dev.dockslip.engine.NodeSettings;
+import dev.dockslip.storage.log.WriteAheadLog;
+import dev.dockslip.verification.simulation.fault.FaultType;
+import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
+import dev.dockslip.verification.simulation.kernel.SimulatedNetwork;
+import dev.dockslip.verification.simulation.kernel.SimulatedWorkerScheduler;
+import dev.dockslip.verification.simulation.kernel.Simulator;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * What one seed tests. Every seed draws its own limits, rates and subset of the faults, because a
+ * run with all features at moderate levels reaches fewer extreme states than many varied runs do.
+ *
+ * @param meanFaultIntervalMillis the mean time between the starts of two faults
+ * @param eventsPerSecond the mean rate of all producers together
+ */
+record RunConfiguration(
+    ClusterConfiguration cluster,
+    ServicePolicy servicePolicy,
+    double maxServiceLatencyMillis,
+    List<FaultType> faultTypes,
+    double meanFaultIntervalMillis,
+    Duration faultDuration,
+    int keyCount,
+    int eventsPerSecond) {
+  static RunConfiguration draw(Simulator simulator) {
+    double faultShare = simulator.drawElement(List.of(0.1, 0.25, 0.25, 0.5, 1.0));
+    return new RunConfiguration(
+        drawCluster(simulator),
+        new ServicePolicy(
+            Duration.ofMillis(300),
+            Duration.ofSeconds(simulator.drawElement(List.of(3, 86_400, 86_400))),
+            simulator.drawElement(List.of(2, 1024, 1024)),
+            simulator.drawElement(List.of(200.0, Double.POSITIVE_INFINITY))),
+        simulator.drawElement(List.of(1.0, 20.0, 100.0)),
+        Arrays.stream(FaultType.values()).filter(_ -> simulator.drawChance(faultShare)).toList(),
+        simulator.drawElement(List.of(150.0, 400.0, 1_000.0)),
+        Duration.ofSeconds(simulator.getRandom().nextInt(6, 15)),
+        simulator.drawElement(List.of(2, 6, 12, 40)),
+        simulator.drawElement(List.of(10, 25, 50)));
+  }
+
+  private static ClusterConfiguration drawCluster(Simulator simulator) {
+    int replicaCount = simulator.drawElement(List.of(1, 3, 3, 3, 3, 3, 5, 5));
+    int segmentBytes = simulator.drawElement(List.of(4 << 10, 16 << 10, 64 << 10));
+    return new ClusterConfiguration(
+        Math.max(replicaCount, simulator.drawElement(List.of(3, 3, 3, 4, 5))),
+        replicaCount,
+        simulator.drawElement(List.of(1, 2, 2, 3, 3, 5)),
+        new NodeSettings(
+            simulator.drawElement(List.of(8L << 10, 128L << 10, 1L << 20, 64L << 20)),
+            simulator.drawElement(List.of(1L << 10, 4L << 20, 4L << 20)),
+            simulator.drawElement(List.of(8L << 10, 128L << 10, 1L << 30, 1L << 30)),
+            Duration.ofMillis(simulator.drawElement(List.of(0, 1_000))),
+            Duration.ofMillis(simulator.drawElement(List.of(50, 30_000, 30_000)))),
+        new WriteAheadLog.Settings(
+            segmentBytes,
+            (long) segmentBytes * simulator.drawElement(List.of(2, 4, 16)),
+            simulator.drawElement(List.of(0, 4 << 10, 1 << 20))),
+        new SimulatedNetwork.Settings(
+            simulator.drawElement(List.of(0.5, 5.0, 30.0)),
+            simulator.drawElement(List.of(2 << 10, 4 << 20, 4 << 20))),
+        new SimulatedWorkerScheduler.Settings(
+            simulator.drawElement(List.of(0.1, 2.0, 30.0)),
+            simulator.drawElement(List.of(0.0, 0.05, 0.5)),
+            simulator.drawElement(List.of(1.0, 200.0))),
+        simulator.drawElement(List.of(0.5, 5.0, 30.0)),
+        simulator.drawElement(List.of(512, 8 << 10, 1 << 20)));
+  }
+}

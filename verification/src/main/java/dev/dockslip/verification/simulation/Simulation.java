@@ -1,0 +1,172 @@
+package dev.dockslip.verification.simulation;
+
+import dev.dockslip.engine.replication.PartitionStatus;
+import dev.dockslip.verification.simulation.application.Command;
+import dev.dockslip.verification.simulation.application.InvocationReport;
+import dev.dockslip.verification.simulation.application.KeyId;
+import dev.dockslip.verification.simulation.application.ScriptGenerator;
+import dev.dockslip.verification.simulation.application.ScriptedApplication;
+import dev.dockslip.verification.simulation.checker.Checker;
+import dev.dockslip.verification.simulation.checker.CompletedRun;
+import dev.dockslip.verification.simulation.checker.Violation;
+import dev.dockslip.verification.simulation.fault.FaultInjector;
+import dev.dockslip.verification.simulation.history.History;
+import dev.dockslip.verification.simulation.kernel.SimulatedCluster;
+import dev.dockslip.verification.simulation.kernel.SimulatedNode;
+import dev.dockslip.verification.simulation.kernel.Simulator;
+import dev.dockslip.verification.simulation.workload.SimulatedServices;
+import dev.dockslip.verification.simulation.workload.Workload;
+import dev.dockslip.verification.simulation.workload.WorkloadContext;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One seeded run: a workload under faults, then the same workload on the healed cluster, which has
+ * to finish all work, and then the checkers.
+ */
+public final class Simulation {
+  /** The checker name of an exception, or a livelock, that no injected fault explains. */
+  public static final String NO_FATAL_ERROR = "NoFatalError";
+
+  /** The checker name of a healed cluster that does not recover or does not finish its work. */
+  public static final String PROGRESS = "Progress";
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration HEALTHY_LOAD_DURATION = Duration.ofSeconds(4);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(300);
+
+  /** The time after an election in which the timer grace period may still apply. */
+  private static final Duration SETTLING_DURATION = Duration.ofSeconds(2);
+
+  /** Long enough for every timer that is not distant to be more than 5 s late. */
+  private static final Duration QUIET_DURATION =
+      Duration.ofMillis(ScriptGenerator.MAX_NEAR_DELAY_MILLIS + 5_200);
+
+  private final Simulator simulator;
+  private final RunConfiguration configuration;
+  private final History history = new History();
+  private final ScriptGenerator scripts;
+  private final SimulatedCluster cluster;
+  private final Workload workload;
+  private final FaultInjector faults;
+  private long termSum;
+  private long lastUnhealthyNanos;
+
+  private Simulation(Simulator simulator) {
+    this.simulator = simulator;
+    configuration = RunConfiguration.draw(simulator);
+    simulator.trace("simulation", configuration::toString);
+    List<KeyId> keys = ScriptedApplication.createKeys(configuration.keyCount());
+    scripts = new ScriptGenerator(simulator.getRandom(), keys);
+    var application = new ScriptedApplication(simulator, scripts, this::recordHandlerStart);
+    var services =
+        new SimulatedServices(simulator, history, configuration.maxServiceLatencyMillis());
+    cluster =
+        new SimulatedCluster(
+            simulator,
+            configuration.cluster(),
+            application.createApplication(configuration.servicePolicy()),
+            services);
+    workload =
+        new Workload(
+            new WorkloadContext(cluster, application, scripts, keys, history),
+            services,
+            configuration.eventsPerSecond());
+    faults =
+        new FaultInjector(
+            cluster,
+            workload.getHosts(),
+            workload::startFault,
+            configuration.faultTypes(),
+            configuration.meanFaultIntervalMillis());
+  }
+
+  /** Runs {@code seed}, and passes its trace to {@code traceSink} unless that is null. */
+  public static RunResult runSeed(long seed, @Nullable Consumer<String> traceSink) {
+    Simulator simulator = new Simulator(seed, traceSink);
+    List<Violation> violations = new Simulation(simulator).run();
+    return new RunResult(seed, violations, simulator.getCounters());
+  }
+
+  private List<Violation> run() {
+    faults.start();
+    simulator.runFor(configuration.faultDuration());
+    faults.heal();
+    String unfinishedWork = recoverAndDrain();
+    HistoryCoverage.countEvents(history, simulator);
+    if (!simulator.getFatalErrors().isEmpty()) {
+      return List.of(new Violation(NO_FATAL_ERROR, simulator.getFatalErrors().getFirst()));
+    }
+    if (unfinishedWork != null) {
+      return List.of(new Violation(PROGRESS, unfinishedWork + describeNodes()));
+    }
+    return Checker.findViolations(
+        new CompletedRun(
+            history,
+            scripts,
+            configuration.servicePolicy().idempotencyWindow(),
+            lastUnhealthyNanos + SETTLING_DURATION.toNanos(),
+            simulator.getNowNanos()));
+  }
+
+  /** Returns what was still unfinished at a timeout, or null. */
+  private @Nullable String recoverAndDrain() {
+    if (!pollUntil(this::isClusterReady, RECOVERY_TIMEOUT)) {
+      return "the cluster is not ready " + RECOVERY_TIMEOUT + " after the last fault";
+    }
+    pollUntil(() -> false, HEALTHY_LOAD_DURATION);
+    workload.stopLoad();
+    if (!pollUntil(() -> workload.findUnfinishedWork(QUIET_DURATION) == null, DRAIN_TIMEOUT)) {
+      return workload.findUnfinishedWork(QUIET_DURATION) + ", " + DRAIN_TIMEOUT + " after the load";
+    }
+    return null;
+  }
+
+  /** Runs until {@code condition} holds, and notes the last election on the way. */
+  private boolean pollUntil(BooleanSupplier condition, Duration timeout) {
+    for (long count = timeout.dividedBy(POLL_INTERVAL); count > 0; count--) {
+      simulator.runFor(POLL_INTERVAL);
+      long newTermSum =
+          cluster.getNodes().stream()
+              .flatMap(node -> node.getStatus().stream())
+              .mapToLong(PartitionStatus::term)
+              .sum();
+      if (newTermSum != termSum || !isClusterReady()) {
+        termSum = newTermSum;
+        lastUnhealthyNanos = simulator.getNowNanos();
+      }
+      if (condition.getAsBoolean()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isClusterReady() {
+    return cluster.getNodes().stream().allMatch(SimulatedNode::isReady);
+  }
+
+  private String describeNodes() {
+    StringBuilder text = new StringBuilder();
+    cluster.getNodes().forEach(node -> text.append("\n" + node.getHost() + " " + node.getStatus()));
+    return text.toString();
+  }
+
+  private void recordHandlerStart(
+      KeyId key, long invocationId, InvocationReport.Trigger trigger, Command command) {
+    var start =
+        new History.HandlerStart(
+            key,
+            invocationId,
+            trigger,
+            command,
+            simulator.getCurrentProcessId(),
+            simulator.getNowNanos());
+    history.handlerStarts.add(start);
+    simulator.trace("handler", () -> start + " " + scripts.getScript(command.id()));
+  }
+}

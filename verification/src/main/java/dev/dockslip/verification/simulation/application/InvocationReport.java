@@ -1,0 +1,65 @@
+package dev.dockslip.verification.simulation.application;
+
+import dev.dockslip.api.Codec;
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import java.util.List;
+
+/**
+ * What one invocation saw and did. It is the invocation's last emit, so it commits with it.
+ *
+ * @param triggerDetail for a timer, {@code name@dueTimeMillis}; for a call result, {@code
+ *     callId=>body}; else empty
+ * @param previousHead the id of the key's previous invocation, as the key's state held it
+ * @param runNanos the simulation time of the run that produced this report
+ * @param results one element per step of the command's script: what it read, wrote or received
+ */
+public record InvocationReport(
+    Trigger trigger,
+    String triggerDetail,
+    Command command,
+    long invocationId,
+    long nowMillis,
+    String previousHead,
+    long runNanos,
+    List<String> results) {
+  /** Separates a call's request or id from what the call returned. */
+  public static final String CALL_SEPARATOR = "=>";
+
+  /** The result of reading something that does not exist. */
+  public static final String ABSENT = "-";
+
+  static final Codec<InvocationReport> CODEC =
+      Codec.of(InvocationReport::encode, InvocationReport::decode);
+
+  /** The handler method that ran. */
+  public enum Trigger {
+    EVENT,
+    TIMER,
+    CALL_RESULT
+  }
+
+  private byte[] encode() {
+    return command
+        .writeTo(new ByteWriter(256).writeEnum(trigger).writeString(triggerDetail))
+        .writeVarint(invocationId)
+        .writeVarint(nowMillis)
+        .writeString(previousHead)
+        .writeVarint(runNanos)
+        .writeList(results, (result, writer) -> writer.writeString(result))
+        .toByteArray();
+  }
+
+  private static InvocationReport decode(byte[] bytes) {
+    ByteReader reader = new ByteReader(bytes);
+    return new InvocationReport(
+        reader.readEnum(Trigger.values()),
+        reader.readString(),
+        Command.readFrom(reader),
+        reader.readVarint(),
+        reader.readVarint(),
+        reader.readString(),
+        reader.readVarint(),
+        reader.readList(ByteReader::readString));
+  }
+}

@@ -1,0 +1,46 @@
+package dev.dockslip.verification.simulation.checker;
+
+import dev.dockslip.verification.simulation.application.Step;
+import dev.dockslip.verification.simulation.history.Submission;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** An acknowledged event is in its key's history, with the outcome and reply that were reported. */
+final class AcknowledgedInputsDurable implements Checker {
+  @Override
+  public void check(CompletedRun run, Consumer<String> violations) {
+    for (Submission submission : run.getHistory().submissions) {
+      if (submission.getAcceptedNanos() == Long.MAX_VALUE) {
+        continue;
+      }
+      List<CommittedInvocation> invocations = run.getInvocations(submission.getCommand().id());
+      if (invocations.isEmpty()) {
+        violations.accept(submission + " was acknowledged, but never committed");
+        continue;
+      }
+      CommittedInvocation first = invocations.getFirst();
+      boolean isProcessed = submission.getOutcome() == Submission.Outcome.PROCESSED;
+      boolean isFailed = submission.getOutcome() == Submission.Outcome.FAILED;
+      if (first.report() == null ? isProcessed : isFailed) {
+        violations.accept(submission + " committed as " + first);
+      } else if (isProcessed) {
+        String expectedReply = findReply(run, first);
+        if (!Objects.equals(submission.getReplyDigest(), expectedReply)) {
+          violations.accept(
+              "%s got reply %s, expected %s"
+                  .formatted(submission, submission.getReplyDigest(), expectedReply));
+        }
+      }
+    }
+  }
+
+  private static @Nullable String findReply(CompletedRun run, CommittedInvocation invocation) {
+    return run.getSteps(invocation).reversed().stream()
+        .filter(step -> step.step().kind() == Step.Kind.REPLY)
+        .map(CommittedStep::result)
+        .findFirst()
+        .orElse(null);
+  }
+}

@@ -1,0 +1,71 @@
+package dev.dockslip.verification.simulation.checker;
+
+import dev.dockslip.verification.simulation.application.InvocationReport;
+import dev.dockslip.verification.simulation.application.Step;
+import dev.dockslip.verification.simulation.history.History;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every committed call was sent, and its invocation holds an answer to that call. Services vary
+ * their answer with each attempt, and later requests depend on earlier results, so a replay that
+ * saw another result has sent a request that differs from the committed one.
+ */
+final class CallResultsStable implements Checker {
+  @Override
+  public void check(CompletedRun run, Consumer<String> violations) {
+    History history = run.getHistory();
+    Map<String, String> callIdsByRequest = new HashMap<>();
+    history.callAttempts.forEach(
+        attempt -> callIdsByRequest.put(attempt.request(), attempt.callId()));
+    for (CommittedStep step : run.getSteps(Step.Kind.CALL)) {
+      String callId = callIdsByRequest.get(step.getRequest());
+      if (!isAnswer(history, callId, step.getReturnValue())) {
+        violations.accept(step + " holds " + step.result() + ", which is no answer to " + callId);
+      }
+    }
+    for (CommittedStep step : run.getSteps(Step.Kind.DIVERGENT_CALL)) {
+      violations.accept(step + " committed although its replay changed the request");
+    }
+    for (CommittedStep step : run.getSteps(Step.Kind.CALL_ASYNC)) {
+      checkAsyncResult(run, step, callIdsByRequest.get(step.getRequest()), violations);
+    }
+    for (List<CommittedInvocation> invocations : run.getInvocationsByCommand().values()) {
+      CommittedInvocation first = invocations.getFirst();
+      if (first.trigger() == InvocationReport.Trigger.CALL_RESULT
+          && run.findStep(first.command().id()) == null) {
+        violations.accept(first + " received the result of a call that never committed");
+      }
+    }
+  }
+
+  private static void checkAsyncResult(
+      CompletedRun run, CommittedStep step, @Nullable String sentId, Consumer<String> violations) {
+    List<CommittedInvocation> invocations = run.getInvocations(step.id());
+    if (invocations.isEmpty() || !invocations.getLast().key().equals(step.invocation().key())) {
+      violations.accept("the result of " + step + " never reached its key");
+      return;
+    }
+    String callId = step.getReturnValue();
+    if (sentId != null && !sentId.equals(callId)) {
+      violations.accept(step + " returned id " + callId + ", but was sent with id " + sentId);
+    }
+    InvocationReport report = invocations.getLast().report();
+    String prefix = callId + InvocationReport.CALL_SEPARATOR;
+    if (report != null
+        && !(report.triggerDetail().startsWith(prefix)
+            && isAnswer(
+                run.getHistory(), sentId, report.triggerDetail().substring(prefix.length())))) {
+      violations.accept(step + " got " + report.triggerDetail() + ", which is no answer to it");
+    }
+  }
+
+  /** An operator may resolve a call that was never sent, in which case {@code callId} is null. */
+  private static boolean isAnswer(History history, @Nullable String callId, String body) {
+    String answeredId = callId != null ? callId : body.replaceFirst("^resolved ", "");
+    return history.callAnswers.contains(new History.CallAnswer(answeredId, body));
+  }
+}

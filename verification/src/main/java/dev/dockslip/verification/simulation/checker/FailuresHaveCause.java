@@ -1,0 +1,52 @@
+package dev.dockslip.verification.simulation.checker;
+
+import dev.dockslip.api.DeadLetter;
+import dev.dockslip.verification.simulation.application.ScriptedApplication;
+import dev.dockslip.verification.simulation.application.Step;
+import dev.dockslip.verification.simulation.history.History;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+
+/**
+ * A key pauses, and an input is dead-lettered, only for a cause that the run injected. In
+ * particular, the replay of a deterministic script never diverges from its journal.
+ */
+final class FailuresHaveCause implements Checker {
+  private static final Pattern EXTERNAL_CAUSE =
+      Pattern.compile("paused by an operator|reached its deadline|did not return within");
+
+  @Override
+  public void check(CompletedRun run, Consumer<String> violations) {
+    for (List<CommittedInvocation> invocations : run.getInvocationsByCommand().values()) {
+      for (CommittedInvocation invocation : invocations) {
+        DeadLetter letter = invocation.deadLetter();
+        if (letter != null
+            && !isInjected(letter.error())
+            && run.getScript(invocation.command().id()).isDecodable()
+            && !run.hasCommand("SKIP", invocation)) {
+          violations.accept(invocation + " failed with: " + letter.error());
+        }
+      }
+    }
+    for (History.Pause pause : run.getHistory().pauses) {
+      if (!isInjected(pause.error()) && !isExplained(run, pause)) {
+        violations.accept(pause + " has no injected cause");
+      }
+    }
+  }
+
+  private static boolean isInjected(String error) {
+    return error.contains(ScriptedApplication.INJECTED_FAILURE);
+  }
+
+  private static boolean isExplained(CompletedRun run, History.Pause pause) {
+    if (pause.error().contains("nondeterministic")) {
+      return run.getHistory().handlerStarts.stream()
+          .filter(start -> start.invocationId() == pause.invocationId())
+          .filter(start -> start.key().equals(pause.key()))
+          .anyMatch(start -> run.getScript(start.command().id()).hasStep(Step.Kind.DIVERGENT_CALL));
+    }
+    return EXTERNAL_CAUSE.matcher(pause.error()).find();
+  }
+}

@@ -1,0 +1,124 @@
+package dev.dockslip.verification.simulation.fault;
+
+import dev.dockslip.storage.state.InMemoryStateStore;
+import dev.dockslip.verification.simulation.disk.SimulatedDisk;
+import dev.dockslip.verification.simulation.kernel.NodeStorage;
+import dev.dockslip.verification.simulation.kernel.SimulatedCluster;
+import dev.dockslip.verification.simulation.kernel.SimulatedNode;
+import dev.dockslip.verification.simulation.kernel.Simulator;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Faults that destroy durable data. They stay within the fault model: fewer than a majority of the
+ * replicas are damaged at once, and a rollback that the disk hides was witnessed by every peer.
+ * Each method returns the action that restarts the node, or null if the model forbids the fault.
+ */
+final class DataLossFaults {
+  /** Peers save each other's durable position once a second, and those saves advance it. */
+  private static final Duration WITNESS_PERIOD = Duration.ofMillis(2_500);
+
+  private static final Duration RECOVERY_POLL_INTERVAL = Duration.ofMillis(10);
+
+  private final SimulatedCluster cluster;
+  private final Simulator simulator;
+  private final Set<SimulatedNode> damagedNodes = new HashSet<>();
+  private final Map<SimulatedNode, NodeStorage> backups = new HashMap<>();
+  private final Map<SimulatedNode, NodeStorage> witnessedSnapshots = new HashMap<>();
+
+  DataLossFaults(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    this.simulator = cluster.getSimulator();
+    for (SimulatedNode node : cluster.getNodes()) {
+      simulator.schedule(
+          simulator.drawNanos(10, 3_000), () -> backups.put(node, node.getStorage().copyFiles()));
+    }
+  }
+
+  /** Schedules disk snapshots, and returns the time before which no fault may hide them. */
+  long prepareRollback() {
+    long delayNanos = simulator.drawNanos(10, 1_500);
+    simulator.schedule(
+        delayNanos,
+        () ->
+            cluster
+                .getNodes()
+                .forEach(node -> witnessedSnapshots.put(node, node.getStorage().takeSnapshot())));
+    return simulator.getNowNanos() + delayNanos + WITNESS_PERIOD.toNanos();
+  }
+
+  @Nullable Runnable corruptLog(SimulatedNode node) {
+    return damageNode(
+        node,
+        () -> {
+          SimulatedDisk disk = node.getStorage().logDisk();
+          if (simulator.drawChance(0.3) && !disk.listFiles().isEmpty()) {
+            disk.loseFile(simulator.drawElement(disk.listFiles()));
+          } else {
+            disk.corruptRandomByte();
+          }
+        });
+  }
+
+  @Nullable Runnable emptyDisk(SimulatedNode node) {
+    return damageNode(node, () -> node.replaceStorage(NodeStorage.createEmpty(simulator)));
+  }
+
+  @Nullable Runnable emptyStateStore(SimulatedNode node) {
+    return damageNode(
+        node,
+        () ->
+            node.replaceStorage(
+                new NodeStorage(node.getStorage().logDisk(), new InMemoryStateStore())));
+  }
+
+  @Nullable Runnable restoreBackup(SimulatedNode node) {
+    NodeStorage backup = backups.get(node);
+    return backup == null ? null : restoreStorage(node, backup.copyFiles());
+  }
+
+  @Nullable Runnable rollBackDisk(SimulatedNode node) {
+    NodeStorage snapshot = witnessedSnapshots.get(node);
+    return snapshot == null || !damagedNodes.isEmpty() ? null : restoreStorage(node, snapshot);
+  }
+
+  /**
+   * A restored node forgets what it witnessed. An empty one saves that again before it recovers.
+   */
+  private @Nullable Runnable restoreStorage(SimulatedNode node, NodeStorage storage) {
+    return damageNode(
+        node,
+        () -> {
+          witnessedSnapshots.clear();
+          node.replaceStorage(storage);
+        });
+  }
+
+  private @Nullable Runnable damageNode(SimulatedNode node, Runnable damage) {
+    if (damagedNodes.contains(node)
+        || damagedNodes.size() >= cluster.getConfiguration().getMinoritySize()) {
+      return null;
+    }
+    damagedNodes.add(node);
+
+    node.losePower();
+    damage.run();
+    pollRecovery(node, /* hasStarted= */ false);
+    return node::start;
+  }
+
+  /** A node that never starts a recovery counts as damaged for the rest of the run. */
+  private void pollRecovery(SimulatedNode node, boolean hasStarted) {
+    if (hasStarted && node.isRunning() && !node.isRecovering()) {
+      damagedNodes.remove(node);
+      simulator.incrementCounter("storage.recoveries_completed");
+    } else {
+      boolean isStarted = hasStarted || node.isRecovering();
+      simulator.schedule(RECOVERY_POLL_INTERVAL.toNanos(), () -> pollRecovery(node, isStarted));
+    }
+  }
+}

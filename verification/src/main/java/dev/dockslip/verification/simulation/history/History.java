@@ -1,0 +1,82 @@
+package dev.dockslip.verification.simulation.history;
+
+import dev.dockslip.api.DeadLetter;
+import dev.dockslip.verification.simulation.application.Command;
+import dev.dockslip.verification.simulation.application.InvocationReport;
+import dev.dockslip.verification.simulation.application.KeyId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The observations of one run, each list in order of time. The workload appends to them. */
+public final class History {
+  /** An emit that a consumer received. */
+  public record Delivery<T>(KeyId key, long invocationId, T value, long timeNanos) {}
+
+  /** A run of a handler, which may never have committed, in the process with id {@code process}. */
+  public record HandlerStart(
+      KeyId key,
+      long invocationId,
+      InvocationReport.Trigger trigger,
+      Command command,
+      int process,
+      long timeNanos) {}
+
+  /** A request that a node sent to a service, whether or not it arrived. */
+  public record CallAttempt(String service, String callId, String request, long timeNanos) {
+    /** Returns the id of the step that made the call. */
+    public String getStepId() {
+      return request.substring(0, request.indexOf(' '));
+    }
+
+    /** Returns the id of the command whose script made the call. */
+    public String getCommandId() {
+      return getStepId().substring(0, getStepId().lastIndexOf('/'));
+    }
+  }
+
+  /** A result that a service or an operator gave to a call. */
+  public record CallAnswer(String callId, String body) {}
+
+  /**
+   * A completed read.
+   *
+   * @param mapName the map that was read, or empty for the key's values and timers
+   * @param content as {@link StateFormat} renders it
+   */
+  public record Read(KeyId key, String mapName, String content, long startNanos, long endNanos) {}
+
+  /** An operator's command, whether or not it took effect. {@code action} is in upper case. */
+  public record OperatorCommand(KeyId key, String action, long invocationId, long timeNanos) {
+    public boolean isAbout(String action, KeyId key, long invocationId) {
+      return this.invocationId == invocationId
+          && this.action.equals(action)
+          && this.key.equals(key);
+    }
+  }
+
+  /** A paused key, as an operator saw it. */
+  public record Pause(KeyId key, long invocationId, String error, long timeNanos) {}
+
+  public final List<Submission> submissions = new ArrayList<>();
+  public final List<HandlerStart> handlerStarts = new ArrayList<>();
+  public final List<Delivery<InvocationReport>> reports = new ArrayList<>();
+  public final List<Delivery<DeadLetter>> deadLetters = new ArrayList<>();
+
+  /** The digests of the notes that took effect downstream, by subscription. */
+  public final Map<String, List<Delivery<String>>> notes = new TreeMap<>();
+
+  public final List<CallAttempt> callAttempts = new ArrayList<>();
+  public final Set<CallAnswer> callAnswers = new HashSet<>();
+
+  /** By call id, when an operator's resolution was confirmed. */
+  public final Map<String, Long> resolutionNanos = new HashMap<>();
+
+  public final List<Read> reads = new ArrayList<>();
+  public final List<OperatorCommand> operatorCommands = new ArrayList<>();
+  public final List<Pause> pauses = new ArrayList<>();
+}

@@ -1,0 +1,53 @@
+package dev.dockslip.verification.simulation.kernel;
+
+import dev.dockslip.engine.NodeSettings;
+import dev.dockslip.storage.log.WriteAheadLog;
+
+/**
+ * The shape and timing of a simulated cluster.
+ *
+ * @param maxDiskLatencyMillis the upper bound of one write, fsync or background task
+ * @param snapshotChunkBytes the upper bound of a snapshot chunk, so that small states need many
+ */
+public record ClusterConfiguration(
+    int nodeCount,
+    int replicaCount,
+    int partitionCount,
+    NodeSettings nodeSettings,
+    WriteAheadLog.Settings logSettings,
+    SimulatedNetwork.Settings networkSettings,
+    SimulatedWorkerScheduler.Settings workerSettings,
+    double maxDiskLatencyMillis,
+    int snapshotChunkBytes) {
+  /** Returns a fast cluster with three replicas, default limits and a small log. */
+  public static ClusterConfiguration createDefault(int nodeCount, int partitionCount) {
+    return new ClusterConfiguration(
+        nodeCount,
+        3,
+        partitionCount,
+        NodeSettings.DEFAULT,
+        new WriteAheadLog.Settings(64 << 10, 1 << 20, 256 << 10),
+        SimulatedNetwork.Settings.DEFAULT,
+        SimulatedWorkerScheduler.Settings.DEFAULT,
+        1,
+        64 << 10);
+  }
+
+  public ClusterConfiguration withNodeSettings(NodeSettings settings) {
+    return new ClusterConfiguration(
+        nodeCount,
+        replicaCount,
+        partitionCount,
+        settings,
+        logSettings,
+        networkSettings,
+        workerSettings,
+        maxDiskLatencyMillis,
+        snapshotChunkBytes);
+  }
+
+  /** Returns how many nodes may have a wrong clock, or a damaged disk, at the same time. */
+  public int getMinoritySize() {
+    return (replicaCount - 1) / 2;
+  }
+}

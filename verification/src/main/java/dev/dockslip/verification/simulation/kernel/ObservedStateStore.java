@@ -1,0 +1,102 @@
+package dev.dockslip.verification.simulation.kernel;
+
+import dev.dockslip.storage.state.Checkpoint;
+import dev.dockslip.storage.state.PartitionStore;
+import dev.dockslip.storage.state.RowChanges;
+import dev.dockslip.storage.state.RowVisitor;
+import dev.dockslip.storage.state.SnapshotReader;
+import dev.dockslip.storage.state.SnapshotWriter;
+import dev.dockslip.storage.state.StateStore;
+import org.jspecify.annotations.Nullable;
+
+/** Counts checkpoints and snapshots, and cuts snapshots into small chunks. */
+record ObservedStateStore(StateStore delegate, Simulator simulator, int maxChunkBytes)
+    implements StateStore {
+  @Override
+  public PartitionStore openPartition(int partition) {
+    return new ObservedPartition(delegate.openPartition(partition));
+  }
+
+  @Override
+  public SnapshotWriter createSnapshotWriter(int partition) {
+    SnapshotWriter writer = delegate.createSnapshotWriter(partition);
+    return new SnapshotWriter() {
+      @Override
+      public void writeChunk(byte[] chunk) {
+        writer.writeChunk(chunk);
+      }
+
+      @Override
+      public PartitionStore install(Checkpoint checkpoint) {
+        simulator.incrementCounter("storage.snapshots_installed");
+        return new ObservedPartition(writer.install(checkpoint));
+      }
+
+      @Override
+      public void close() {
+        writer.close();
+      }
+    };
+  }
+
+  @Override
+  public void close() {
+    delegate.close();
+  }
+
+  private final class ObservedPartition implements PartitionStore {
+    private final PartitionStore store;
+
+    ObservedPartition(PartitionStore store) {
+      this.store = store;
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      return store.get(key);
+    }
+
+    @Override
+    public void scan(byte[] prefix, byte[] startKey, RowVisitor visitor) {
+      store.scan(prefix, startKey, visitor);
+    }
+
+    @Override
+    public Checkpoint getCheckpoint() {
+      return store.getCheckpoint();
+    }
+
+    @Override
+    public void writeCheckpoint(Checkpoint checkpoint, RowChanges changes) {
+      simulator.incrementCounter("storage.checkpoints_written");
+      store.writeCheckpoint(checkpoint, changes);
+    }
+
+    @Override
+    public SnapshotReader openSnapshot() {
+      simulator.incrementCounter("storage.snapshots_opened");
+      SnapshotReader reader = store.openSnapshot();
+      return new SnapshotReader() {
+        @Override
+        public Checkpoint getCheckpoint() {
+          return reader.getCheckpoint();
+        }
+
+        @Override
+        public byte @Nullable [] readChunk(int maxBytes) {
+          return reader.readChunk(Math.min(maxBytes, maxChunkBytes));
+        }
+
+        @Override
+        public void close() {
+          reader.close();
+        }
+      };
+    }
+
+    @Override
+    public void close() {
+      store.close();
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package dev.dockslip.verification.simulation.kernel;
+
+import dev.dockslip.api.Application;
+import dev.dockslip.engine.spi.ServiceTransport;
+import dev.dockslip.protocol.Placement;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+
+/** A bootstrapped cluster of production nodes, on hosts {@code node1}, {@code node2} and so on. */
+public final class SimulatedCluster {
+  private final Simulator simulator;
+  private final ClusterConfiguration configuration;
+  private final Application application;
+  private final ServiceTransport services;
+  private final SimulatedNetwork network;
+  private final Placement placement;
+  private final List<SimulatedNode> nodes = new ArrayList<>();
+
+  /** Creates and starts the nodes, which send their calls to {@code services}. */
+  public SimulatedCluster(
+      Simulator simulator,
+      ClusterConfiguration configuration,
+      Application application,
+      ServiceTransport services) {
+    this.simulator = simulator;
+    this.configuration = configuration;
+    this.application = application;
+    this.services = services;
+    this.network = new SimulatedNetwork(simulator, configuration.networkSettings());
+    List<Placement.Member> members = new ArrayList<>();
+    for (int id = 1; id <= configuration.nodeCount(); id++) {
+      members.add(new Placement.Member(id, "node" + id + ":1", "node" + id + ":2"));
+    }
+    this.placement =
+        Placement.createUniform(
+            new UUID(simulator.getRandom().nextLong(), simulator.getRandom().nextLong()),
+            members,
+            configuration.partitionCount(),
+            configuration.replicaCount());
+    members.forEach(member -> nodes.add(new SimulatedNode(this, member)));
+    nodes.forEach(SimulatedNode::bootstrap);
+    nodes.forEach(SimulatedNode::start);
+  }
+
+  /** Returns the nodes in order of id. */
+  public List<SimulatedNode> getNodes() {
+    return Collections.unmodifiableList(nodes);
+  }
+
+  /** Returns the running node that leads {@code partition} in the highest term, if there is one. */
+  public Optional<SimulatedNode> findLeader(int partition) {
+    return nodes.stream()
+        .filter(node -> node.getLeadingTerm(partition) > 0)
+        .max(Comparator.comparingLong(node -> node.getLeadingTerm(partition)));
+  }
+
+  public List<String> getClientAddresses() {
+    return placement.members().stream().map(Placement.Member::clientAddress).toList();
+  }
+
+  public Simulator getSimulator() {
+    return simulator;
+  }
+
+  public ClusterConfiguration getConfiguration() {
+    return configuration;
+  }
+
+  public SimulatedNetwork getNetwork() {
+    return network;
+  }
+
+  public Placement getPlacement() {
+    return placement;
+  }
+
+  Application getApplication() {
+    return application;
+  }
+
+  ServiceTransport getServices() {
+    return services;
+  }
+}

@@ -1,0 +1,261 @@
+package dev.dockslip.verification.simulation.kernel;
+
+import dev.dockslip.engine.Node;
+import dev.dockslip.engine.NodeEnvironment;
+import dev.dockslip.engine.replication.PartitionStatus;
+import dev.dockslip.engine.replication.ReplicationHost;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.FrameCodec;
+import dev.dockslip.storage.log.LogStore;
+import dev.dockslip.storage.log.WriteAheadLog;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Locale;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** One machine: its storage, its wall clock and the production node that runs on it, if any. */
+public final class SimulatedNode {
+  private static final double MIN_DISK_LATENCY_MILLIS = 0.02;
+
+  private final SimulatedCluster cluster;
+  private final Simulator simulator;
+  private final Placement.Member member;
+  private NodeStorage storage;
+  private @Nullable SimulatedProcess process;
+  private @Nullable Node node;
+  private long clockOffsetNanos;
+  private long diskStalledUntilNanos;
+  private boolean isDiskSpaceLow;
+  private boolean expectsDiskFailure;
+
+  SimulatedNode(SimulatedCluster cluster, Placement.Member member) {
+    this.cluster = cluster;
+    this.simulator = cluster.getSimulator();
+    this.member = member;
+    this.storage = NodeStorage.createEmpty(simulator);
+  }
+
+  /** Marks the empty storage as that of a founding member. */
+  void bootstrap() {
+    Queue<Runnable> tasks = new ArrayDeque<>();
+    try (WriteAheadLog log = openLog(tasks::add, tasks::add, tasks::add)) {
+      log.setListener(new BootstrapListener());
+      ReplicationHost.bootstrap(log, member.id(), cluster.getPlacement());
+      log.flush();
+      while (!tasks.isEmpty()) {
+        tasks.remove().run();
+      }
+    }
+  }
+
+  /** Starts a process on the current storage, unless one is running. */
+  public void start() {
+    if (process == null) {
+      simulator.trace(getHost(), () -> "starts");
+      SimulatedProcess newProcess = new SimulatedProcess(simulator, getHost(), this::handleError);
+      process = newProcess;
+      newProcess.runTask(() -> startNode(newProcess));
+    }
+  }
+
+  /** Kills the process. Its unsynced writes stay in the page cache, and peers see resets. */
+  public void kill() {
+    stopProcess(/* isPowerLoss= */ false);
+    storage.logDisk().crashProcess();
+  }
+
+  /** Cuts the power. Unsynced writes are lost or torn, and peers see silence. */
+  public void losePower() {
+    stopProcess(/* isPowerLoss= */ true);
+    storage.logDisk().losePower();
+  }
+
+  /** Pauses the process, if there is one. */
+  public void pause() {
+    if (process != null) {
+      process.pause();
+    }
+  }
+
+  /** Resumes the process, if it is paused. */
+  public void resume() {
+    if (process != null) {
+      process.resume();
+    }
+  }
+
+  /** Delays every disk operation that starts within {@code durationNanos} until their end. */
+  public void stallDisk(long durationNanos) {
+    diskStalledUntilNanos = simulator.getNowNanos() + durationNanos;
+  }
+
+  /** Lets the current process stop on an I/O error, which is otherwise a fatal error of the run. */
+  public void expectDiskFailure() {
+    expectsDiskFailure = true;
+  }
+
+  public void setDiskSpaceLow(boolean isLow) {
+    isDiskSpaceLow = isLow;
+  }
+
+  /** Makes the wall clock jump to the true time plus {@code offsetNanos}. */
+  public void setClockOffset(long offsetNanos) {
+    clockOffsetNanos = offsetNanos;
+  }
+
+  public NodeStorage getStorage() {
+    return storage;
+  }
+
+  /** Cuts the power and exchanges the storage. The node stays down until {@link #start}. */
+  public void replaceStorage(NodeStorage newStorage) {
+    losePower();
+    storage = newStorage;
+  }
+
+  public int getId() {
+    return member.id();
+  }
+
+  public String getHost() {
+    return "node" + member.id();
+  }
+
+  public boolean isRunning() {
+    return node != null;
+  }
+
+  /** Returns whether the node runs, votes in all its partitions and knows their leaders. */
+  public boolean isReady() {
+    return node != null && node.isReady();
+  }
+
+  /** Returns whether the node runs, and has a replica that recovers from a loss of data. */
+  public boolean isRecovering() {
+    return node != null && node.getReplication().isRecovering();
+  }
+
+  /** Returns the status of each replica, or nothing if the node is down. */
+  public List<PartitionStatus> getStatus() {
+    return node == null ? List.of() : node.getReplication().getStatus();
+  }
+
+  /** Returns the term in which this node believes it leads {@code partition}, or 0. */
+  public long getLeadingTerm(int partition) {
+    return getStatus().stream()
+        .filter(status -> status.partition() == partition && status.leaderId() == getId())
+        .mapToLong(PartitionStatus::term)
+        .findAny()
+        .orElse(0);
+  }
+
+  /** Asks this node to hand {@code partition} over to {@code target}, if it is the leader. */
+  public void transferLeadership(int partition, SimulatedNode target) {
+    if (process != null && node != null) {
+      ReplicationHost host = node.getReplication();
+      process.execute(() -> host.transferLeadership(partition, target.getId()));
+    }
+  }
+
+  private void startNode(SimulatedProcess process) {
+    ClusterConfiguration configuration = cluster.getConfiguration();
+    SimulatedNetwork network = cluster.getNetwork();
+    Executor diskExecutor = process.createThreadPool(this::drawDiskLatencyNanos);
+    WriteAheadLog log = openLog(process, diskExecutor, diskExecutor);
+    simulator.incrementCounter("disk.opened_" + log.getCondition().name().toLowerCase(Locale.ROOT));
+    NodeEnvironment environment =
+        new NodeEnvironment(
+            process,
+            network.attachProcess(process),
+            () -> simulator.getEpochNanos() + clockOffsetNanos,
+            simulator.getRandom().split(),
+            log,
+            new ObservedStateStore(
+                storage.stateStore(), simulator, configuration.snapshotChunkBytes()),
+            diskExecutor,
+            new SimulatedWorkerScheduler(simulator, process, configuration.workerSettings()),
+            (service, callId, request, callback) ->
+                cluster
+                    .getServices()
+                    .send(
+                        service,
+                        callId,
+                        request,
+                        result -> process.execute(() -> callback.accept(result))),
+            () -> isDiskSpaceLow,
+            this::handleError);
+    Node newNode =
+        new Node(
+            member.id(),
+            cluster.getPlacement(),
+            cluster.getApplication(),
+            configuration.nodeSettings(),
+            environment);
+    node = newNode;
+    newNode.start();
+    network.listen(
+        member.peerAddress(), process, newNode.getPeerListener(), ReplicationHost::formatPeerFrame);
+    network.listen(
+        member.clientAddress(),
+        process,
+        newNode.getClientListener(),
+        frame -> FrameCodec.decode(frame).toString());
+  }
+
+  private WriteAheadLog openLog(
+      Executor eventLoop, Executor syncExecutor, Executor backgroundExecutor) {
+    try {
+      return WriteAheadLog.open(
+          storage.logDisk().open(),
+          cluster.getConfiguration().logSettings(),
+          eventLoop,
+          syncExecutor,
+          backgroundExecutor);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private long drawDiskLatencyNanos() {
+    return Math.max(0, diskStalledUntilNanos - simulator.getNowNanos())
+        + simulator.drawNanos(
+            MIN_DISK_LATENCY_MILLIS, cluster.getConfiguration().maxDiskLatencyMillis());
+  }
+
+  private void handleError(Throwable error) {
+    if (expectsDiskFailure && error instanceof IOException) {
+      simulator.incrementCounter("disk.stops_on_io_error");
+      simulator.trace(getHost(), () -> "stops: " + error);
+    } else {
+      simulator.reportFatalError(getHost(), error);
+    }
+    kill();
+  }
+
+  private void stopProcess(boolean isPowerLoss) {
+    if (process != null) {
+      simulator.trace(getHost(), () -> isPowerLoss ? "loses power" : "is killed");
+      cluster.getNetwork().killProcess(process, isPowerLoss);
+      process = null;
+      node = null;
+      expectsDiskFailure = false;
+    }
+  }
+
+  private static final class BootstrapListener implements LogStore.Listener {
+    @Override
+    public void onDurable(long position) {}
+
+    @Override
+    public void onCheckpointNeeded(int partition, long index) {}
+
+    @Override
+    public void onFailure(Throwable cause) {
+      throw new IllegalStateException("the bootstrap of an empty disk failed", cause);
+    }
+  }
+}

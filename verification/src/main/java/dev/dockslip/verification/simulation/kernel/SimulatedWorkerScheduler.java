@@ -1,0 +1,117 @@
+package dev.dockslip.verification.simulation.kernel;
+
+import dev.dockslip.engine.spi.HandlerRun;
+import dev.dockslip.engine.spi.PartitionWorker;
+import dev.dockslip.engine.spi.WorkerScheduler;
+
+/**
+ * Runs partitions as a thread pool may: after random delays, interleaved with the event loop
+ * between any two calls, and with random handler runs detached.
+ */
+public final class SimulatedWorkerScheduler implements WorkerScheduler {
+  /**
+   * The timing of worker threads.
+   *
+   * @param maxWakeDelayMillis the upper bound of the time from a wake-up to the first poll
+   * @param detachProbability the share of handler runs that are detached
+   * @param maxDetachedMillis the upper bound of a detached run's duration
+   */
+  public record Settings(
+      double maxWakeDelayMillis, double detachProbability, double maxDetachedMillis) {
+    public static final Settings DEFAULT = new Settings(0.1, 0, 1);
+  }
+
+  private static final double MIN_DELAY_MILLIS = 0.005;
+  private static final double PREEMPTION_PROBABILITY = 0.25;
+
+  private final Simulator simulator;
+  private final SimulatedProcess process;
+  private final Settings settings;
+
+  SimulatedWorkerScheduler(Simulator simulator, SimulatedProcess process, Settings settings) {
+    this.simulator = simulator;
+    this.process = process;
+    this.settings = settings;
+  }
+
+  @Override
+  public Runnable register(PartitionWorker worker) {
+    return new WorkerLoop(worker)::wake;
+  }
+
+  private final class WorkerLoop {
+    private final PartitionWorker worker;
+    private boolean isRunning;
+    private boolean isWoken;
+
+    WorkerLoop(PartitionWorker worker) {
+      this.worker = worker;
+    }
+
+    void wake() {
+      isWoken = true;
+      if (!isRunning) {
+        isRunning = true;
+        scheduleStep(this::pollWorker);
+      }
+    }
+
+    private void pollWorker() {
+      isWoken = false;
+      HandlerRun run = worker.poll();
+      if (run == null) {
+        isRunning = false;
+        if (isWoken) {
+          wake();
+        }
+      } else if (simulator.drawChance(settings.detachProbability())) {
+        runDetached(run);
+      } else {
+        continueWith(
+            () -> {
+              run.execute();
+              continueWith(
+                  () -> {
+                    worker.complete(run);
+                    resumePolling();
+                  });
+            });
+      }
+    }
+
+    /** Executes {@code run} before or after detaching it, and completes it after both. */
+    private void runDetached(HandlerRun run) {
+      simulator.incrementCounter("worker.runs_detached");
+      boolean executesFirst = simulator.drawChance(0.5);
+      if (executesFirst) {
+        run.execute();
+      }
+      worker.detach(run);
+      process.schedule(
+          simulator.drawNanos(MIN_DELAY_MILLIS, settings.maxDetachedMillis()),
+          () -> {
+            if (!executesFirst) {
+              run.execute();
+            }
+            scheduleStep(() -> worker.complete(run));
+          });
+      resumePolling();
+    }
+
+    private void resumePolling() {
+      process.schedule(1_000, this::pollWorker);
+    }
+
+    private void continueWith(Runnable step) {
+      if (simulator.drawChance(PREEMPTION_PROBABILITY)) {
+        process.schedule(simulator.drawNanos(MIN_DELAY_MILLIS, 0.2), step);
+      } else {
+        step.run();
+      }
+    }
+
+    private void scheduleStep(Runnable step) {
+      process.schedule(simulator.drawNanos(MIN_DELAY_MILLIS, settings.maxWakeDelayMillis()), step);
+    }
+  }
+}

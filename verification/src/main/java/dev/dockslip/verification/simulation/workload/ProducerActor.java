@@ -1,0 +1,211 @@
+package dev.dockslip.verification.simulation.workload;
+
+import dev.dockslip.api.Codec;
+import dev.dockslip.client.DockslipException;
+import dev.dockslip.client.Outcome;
+import dev.dockslip.client.Producer;
+import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.verification.simulation.application.Command;
+import dev.dockslip.verification.simulation.application.KeyId;
+import dev.dockslip.verification.simulation.application.Payloads;
+import dev.dockslip.verification.simulation.history.Submission;
+import dev.dockslip.verification.simulation.kernel.SimulatedClient;
+import dev.dockslip.verification.simulation.kernel.Simulator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A source of events, and the producer instances that submit them. A failed one is replaced. */
+final class ProducerActor {
+  private static final long RETRY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** Source positions have gaps, as the offsets of a compacted topic do. */
+  private static final int POSITION_STRIDE = 3;
+
+  /** How instances identify themselves and their events. */
+  enum Mode {
+    /** Named, with the source's positions. A new instance resends from the resume position. */
+    SOURCE_POSITIONS,
+    /** Named, with its own sequence. A new instance continues with new events. */
+    OWN_SEQUENCE,
+    ANONYMOUS
+  }
+
+  private final WorkloadContext context;
+  private final Simulator simulator;
+  private final String name;
+  private final Mode mode;
+  private final List<KeyId> eventKeys = new ArrayList<>();
+  private final List<Instance> instances = new ArrayList<>();
+
+  ProducerActor(WorkloadContext context, String name, Mode mode) {
+    this.context = context;
+    this.simulator = context.getSimulator();
+    this.name = name;
+    this.mode = mode;
+    startInstance();
+  }
+
+  String getHost() {
+    return name;
+  }
+
+  /** Appends events to the source. Superseded instances that still run submit them too. */
+  void appendEvents(int eventCount) {
+    for (int count = 0; count < eventCount; count++) {
+      eventKeys.add(context.drawKey());
+    }
+    instances.forEach(instance -> instance.client.getProcess().execute(instance::submitEvents));
+  }
+
+  /** Kills the current instance, and returns the action that starts its successor. */
+  Runnable crash() {
+    Instance instance = instances.getLast();
+    instance.client.kill();
+    return instance::replace;
+  }
+
+  /** Starts a rival of the current instance, and returns the action that lets the latter run on. */
+  Runnable startTakeover() {
+    SimulatedClient superseded = instances.getLast().client;
+    if (simulator.drawChance(0.5)) {
+      superseded.getProcess().pause();
+    }
+    startInstance();
+    return () -> {
+      superseded.getProcess().resume();
+      simulator.schedule(Duration.ofSeconds(1).toNanos(), superseded::kill);
+    };
+  }
+
+  /** Returns whether the current instance has an outcome for every event that it has to submit. */
+  boolean isFinished() {
+    Instance instance = instances.getLast();
+    return instance.client.getProcess().isAlive()
+        && instance.producer != null
+        && instance.nextIndex == eventKeys.size()
+        && instance.pendingCount == 0;
+  }
+
+  private void startInstance() {
+    instances.add(new Instance(instances.size() + 1));
+  }
+
+  private ProducerSettings drawSettings() {
+    return (mode == Mode.ANONYMOUS ? ProducerSettings.anonymous() : ProducerSettings.named(name))
+        .withAcknowledgement(
+            simulator.drawChance(0.2)
+                ? ProducerSettings.Acknowledgement.ACCEPTED
+                : ProducerSettings.Acknowledgement.PROCESSED)
+        .withDeliveryTimeout(Duration.ofSeconds(simulator.drawChance(0.3) ? 2 : 3_600))
+        .withMaxBufferedBytes(simulator.drawChance(0.2) ? 4 << 10 : 1 << 20);
+  }
+
+  private final class Instance {
+    private final int number;
+    private final SimulatedClient client = new SimulatedClient(context.cluster(), name);
+    private @Nullable Producer producer;
+    private int nextIndex;
+    private int pendingCount;
+    private boolean hasFailed;
+
+    Instance(int number) {
+      this.number = number;
+      client.connect(
+          WorkloadContext.CLIENT_SETTINGS,
+          connected ->
+              client.awaitResult(
+                  connected.openProducerAsync(drawSettings()), this::onOpened, this::onFailure));
+    }
+
+    private void onOpened(Producer opened) {
+      producer = opened;
+      nextIndex =
+          mode == Mode.SOURCE_POSITIONS
+              ? Math.toIntExact(opened.getResumePosition() / POSITION_STRIDE)
+              : eventKeys.size();
+      submitEvents();
+    }
+
+    private void submitEvents() {
+      try {
+        while (producer != null && nextIndex < eventKeys.size() && trySubmitEvent(producer)) {
+          nextIndex++;
+        }
+      } catch (DockslipException failure) {
+        onFailure(failure);
+      }
+    }
+
+    private boolean trySubmitEvent(Producer target) {
+      boolean hasSourcePositions = mode == Mode.SOURCE_POSITIONS;
+      String streamName = hasSourcePositions ? name : name + "." + number;
+      long position = (nextIndex + 1L) * POSITION_STRIDE;
+      KeyId key = eventKeys.get(nextIndex);
+      Command command = new Command(streamName + ":" + position, number);
+      var input =
+          dev.dockslip.client.Submission.of(
+              context.application().getKeyType(key.keyType()), key.key(), command);
+      Optional<CompletableFuture<Outcome>> future =
+          target.trySubmit(hasSourcePositions ? input.withPosition(position) : input);
+      if (future.isEmpty()) {
+        return false;
+      }
+      var submission = new Submission(streamName, position, key, command, context.getNowNanos());
+      context.history().submissions.add(submission);
+      simulator.trace(name, () -> "submits " + command + " to " + key);
+      pendingCount++;
+      client.awaitResult(
+          future.get(),
+          outcome -> recordOutcome(submission, outcome),
+          failure -> simulator.reportFatalError(name, failure));
+      return true;
+    }
+
+    private void recordOutcome(Submission submission, Outcome outcome) {
+      submission.recordOutcome(
+          Submission.Outcome.valueOf(outcome.status().name()),
+          outcome.decodeReply(Codec.utf8()).map(Payloads::computeDigest).orElse(null),
+          context.getNowNanos());
+      simulator.trace(name, () -> submission + ": " + outcome);
+      if (outcome.isDurable()) {
+        pendingCount--;
+        submitEvents();
+      } else {
+        scheduleReplacement();
+      }
+    }
+
+    private void onFailure(DockslipException failure) {
+      simulator.trace(name, () -> "instance " + number + " failed: " + failure.getMessage());
+      switch (failure.getReason()) {
+        case FENCED -> simulator.incrementCounter("client.producers_fenced");
+        case TIMEOUT -> simulator.incrementCounter("client.producer_timeouts");
+        default -> simulator.reportFatalError(name, failure);
+      }
+      scheduleReplacement();
+    }
+
+    private void scheduleReplacement() {
+      if (!hasFailed) {
+        hasFailed = true;
+        // A failure for any reason but a fence or a timeout must surface, even between events.
+        if (producer != null) {
+          client.awaitResult(producer.flushAsync(), _ -> {}, this::onFailure);
+        }
+        producer = null;
+        client.getProcess().schedule(RETRY_DELAY_NANOS, this::replace);
+      }
+    }
+
+    private void replace() {
+      client.kill();
+      if (instances.getLast().equals(this)) {
+        startInstance();
+      }
+    }
+  }
+}

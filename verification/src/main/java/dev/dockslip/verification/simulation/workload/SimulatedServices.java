@@ -1,0 +1,106 @@
+package dev.dockslip.verification.simulation.workload;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.dockslip.api.Application;
+import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.engine.spi.ServiceTransport;
+import dev.dockslip.verification.simulation.application.ScriptedApplication;
+import dev.dockslip.verification.simulation.history.History;
+import dev.dockslip.verification.simulation.kernel.Simulator;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The outside services. They record every attempt. Whether a call is refused depends only on the
+ * call, but each answer names its attempt, which reveals a replay that got a second answer.
+ */
+public final class SimulatedServices implements ServiceTransport {
+  private static final int REFUSAL_STATUS = 422;
+  private static final int REFUSAL_INTERVAL = 12;
+
+  private enum Misbehavior {
+    SLOW,
+    THROTTLING,
+    FAILING,
+    DROPPING_RESPONSES
+  }
+
+  private record Outage(String service, Misbehavior misbehavior, double probability) {}
+
+  private final Simulator simulator;
+  private final History history;
+  private final double maxLatencyMillis;
+  private final List<Outage> outages = new ArrayList<>();
+  private final Set<String> seenCallIds = new HashSet<>();
+
+  public SimulatedServices(Simulator simulator, History history, double maxLatencyMillis) {
+    this.simulator = simulator;
+    this.history = history;
+    this.maxLatencyMillis = maxLatencyMillis;
+  }
+
+  /** Makes a service misbehave, and returns the action that ends the outage. */
+  Runnable startOutage() {
+    Outage outage =
+        new Outage(
+            simulator.drawElement(ScriptedApplication.SERVICE_NAMES),
+            simulator.drawElement(List.of(Misbehavior.values())),
+            simulator.drawChance(0.5) ? 1 : 0.5);
+    outages.add(outage);
+    return () -> outages.remove(outage);
+  }
+
+  @Override
+  public void send(
+      Application.ServiceBinding service,
+      String callId,
+      byte[] request,
+      Consumer<AttemptResult> callback) {
+    var attempt =
+        new History.CallAttempt(
+            service.name(), callId, new String(request, UTF_8), simulator.getNowNanos());
+    history.callAttempts.add(attempt);
+    simulator.trace("services", attempt::toString);
+    simulator.incrementCounter(seenCallIds.add(callId) ? "call.first_attempts" : "call.repeats");
+    Misbehavior misbehavior = drawMisbehavior(service.name());
+    AttemptResult result =
+        switch (misbehavior) {
+          case THROTTLING -> AttemptResult.classifyHttpResponse(429, new byte[0], 300);
+          case FAILING ->
+              AttemptResult.classifyHttpResponse(
+                  simulator.drawElement(List.of(409, 500, 503)), new byte[0], 0);
+          case DROPPING_RESPONSES -> null;
+          case SLOW -> answerCall(attempt);
+          case null -> answerCall(attempt);
+        };
+    long latencyNanos =
+        misbehavior == Misbehavior.SLOW
+            ? simulator.drawNanos(100, 5_000)
+            : simulator.drawNanos(0.1, maxLatencyMillis);
+    if (result != null) {
+      simulator.schedule(latencyNanos, () -> callback.accept(result));
+    }
+  }
+
+  private @Nullable Misbehavior drawMisbehavior(String service) {
+    for (Outage outage : outages) {
+      if (outage.service().equals(service) && simulator.drawChance(outage.probability())) {
+        return outage.misbehavior();
+      }
+    }
+    return null;
+  }
+
+  private AttemptResult answerCall(History.CallAttempt attempt) {
+    String body = "answer " + history.callAttempts.size();
+    history.callAnswers.add(new History.CallAnswer(attempt.callId(), body));
+    boolean isRefused = attempt.getStepId().hashCode() % REFUSAL_INTERVAL == 0;
+    return AttemptResult.classifyHttpResponse(
+        isRefused ? REFUSAL_STATUS : 200, body.getBytes(UTF_8), 0);
+  }
+}
