@@ -1,0 +1,257 @@
+package dev.dockslip.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.dockslip.client.DockslipException.Reason;
+import dev.dockslip.client.ScriptedCluster.Exchange;
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.message.Emit;
+import dev.dockslip.protocol.message.ErrorCode;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class OutputConsumerTest {
+  private static final long EPOCH = 4;
+
+  /** Sorts after every generated member name, which leaves partition 0 to the consumer. */
+  private static final String LATER_MEMBER = "z";
+
+  private final ScriptedCluster cluster = new ScriptedCluster();
+  private final DockslipClient client = cluster.connectClient();
+  private final ArrayDeque<Runnable> handlerTasks = new ArrayDeque<>();
+  private final ConsumerSettings settings =
+      ConsumerSettings.named("billing").withExecutor(handlerTasks::add);
+  private final List<EmitBatch<String>> batches = new ArrayList<>();
+
+  @Test
+  void prefetchesOneBatchAndAcknowledgesAfterTheHandlerReturns() {
+    client.subscribe(ScriptedCluster.OUTPUT, settings, batches::add);
+    grantPartition(10);
+    takeFetch(10).respond(createEmits("a", "b"));
+    takeFetch(12).respond(createEmits("c"));
+    cluster.advanceMillis(300);
+    assertThat(cluster.takeRequests(Request.Fetch.class)).isEmpty();
+    assertThat(cluster.takeRequests(Request.Acknowledge.class)).isEmpty();
+    assertThat(handlerTasks).hasSize(1);
+
+    runHandlerTasks();
+    cluster.advanceMillis(50);
+
+    assertThat(batches.get(0).emits())
+        .containsExactly(
+            new Emitted<>(0, 11, "shipment", "key", 1, "a"),
+            new Emitted<>(0, 12, "shipment", "key", 1, "b"));
+    assertThat(batches.get(1).getPreviousCursor()).isEqualTo(new Cursor(EPOCH, 12));
+    assertThat(batches.get(1).getNextCursor()).isEqualTo(new Cursor(EPOCH, 13));
+    assertThat(cluster.takeRequest(Request.Acknowledge.class).request().sequence()).isEqualTo(13);
+    takeFetch(13);
+  }
+
+  @Test
+  void fetchesAgainAfterTheHandlerThrows() {
+    client.subscribe(
+        ScriptedCluster.OUTPUT,
+        settings,
+        batch -> {
+          throw new IOException("scripted failure");
+        });
+    grantPartition(10);
+    takeFetch(10).respond(createEmits("a"));
+    var prefetch = takeFetch(11);
+    runHandlerTasks();
+    prefetch.respond(createEmits("b"));
+    cluster.advanceMillis(300);
+    runHandlerTasks();
+
+    takeFetch(10);
+    assertThat(cluster.takeRequests(Request.Acknowledge.class)).isEmpty();
+  }
+
+  @Test
+  void resumesFromTheStoreWhenAHandlerThrowsAfterItsCommit() {
+    Map<Integer, Cursor> cursors = new HashMap<>(Map.of(0, new Cursor(EPOCH - 1, 15)));
+    client.subscribe(
+        ScriptedCluster.OUTPUT,
+        settings,
+        (partition, offered) ->
+            cursors.merge(partition, offered, (stored, unused) -> stored.claim(offered.epoch())),
+        batch -> {
+          cursors.put(batch.partition(), cursors.get(batch.partition()).advance(batch));
+          throw new IOException("scripted loss of the commit's answer");
+        });
+    grantPartition(10);
+    takeFetch(15).respond(createEmits("a", "b"));
+    takeFetch(17);
+    runHandlerTasks();
+    cluster.advanceMillis(100);
+    runHandlerTasks();
+
+    takeFetch(17);
+    assertThat(cursors).containsEntry(0, new Cursor(EPOCH, 17));
+  }
+
+  @Test
+  void deliversNothingWhenTheStoreHasALaterEpoch() {
+    client.subscribe(
+        ScriptedCluster.OUTPUT,
+        settings,
+        (partition, offered) -> new Cursor(EPOCH + 1, 10).claim(offered.epoch()),
+        batches::add);
+    grantPartition(10);
+    cluster.advanceMillis(20_000);
+
+    assertThat(handlerTasks).isEmpty();
+    assertThat(cluster.takeRequests(Request.ToSubscription.class))
+        .allMatch(exchange -> exchange.request() instanceof Request.JoinSubscription);
+  }
+
+  @Test
+  void refusesABatchThatDoesNotFollowTheStoredCursor() {
+    EmitBatch<String> batch =
+        new EmitBatch<>(0, EPOCH, 10, List.of(new Emitted<>(0, 11, "shipment", "key", 1, "a")));
+
+    assertThatThrownBy(() -> new Cursor(EPOCH + 1, 10).advance(batch))
+        .isInstanceOf(DockslipException.class);
+    assertThatThrownBy(() -> new Cursor(EPOCH, 11).advance(batch))
+        .isInstanceOf(DockslipException.class);
+  }
+
+  @Test
+  void claimsAgainAfterFencingOnlyIfStillAssigned() {
+    client.subscribe(ScriptedCluster.OUTPUT, settings, batches::add);
+    grantPartition(0);
+    takeFetch(0).refuse(ErrorCode.FENCED);
+    cluster.advanceMillis(5000);
+    assertThat(cluster.takeRequests(Request.Claim.class)).isEmpty();
+
+    answerHeartbeat(/* complete= */ true, LATER_MEMBER);
+    cluster.advanceMillis(800);
+    assertThat(cluster.takeRequest(Request.Claim.class).request().partition()).isZero();
+  }
+
+  @Test
+  void rebalancesOnlyOnACompleteMemberList() {
+    client.subscribe(ScriptedCluster.OUTPUT, settings, batches::add);
+    grantPartition(0);
+    answerHeartbeat(/* complete= */ false);
+    cluster.advanceMillis(1000);
+    assertThat(cluster.takeRequests(Request.Claim.class)).isEmpty();
+
+    answerHeartbeat(/* complete= */ true);
+    assertThat(cluster.takeRequest(Request.Claim.class).request().partition()).isEqualTo(1);
+  }
+
+  @Test
+  void acknowledgesTheRunningBatchWhenItLosesAPartition() {
+    client.subscribe(ScriptedCluster.OUTPUT, settings, batches::add);
+    grantPartition(0);
+    takeFetch(0).respond(createEmits("a"));
+    takeFetch(1).respond(createEmits("b"));
+    answerHeartbeat(/* complete= */ true, "!");
+    runHandlerTasks();
+
+    assertThat(batches).hasSize(1);
+    assertThat(cluster.takeRequest(Request.Acknowledge.class).request().sequence()).isEqualTo(1);
+  }
+
+  @Test
+  void acknowledgesAndThenLeavesOnClose() {
+    OutputConsumer consumer = client.subscribe(ScriptedCluster.OUTPUT, settings, batches::add);
+    grantPartition(0);
+    answerHeartbeat(/* complete= */ true, LATER_MEMBER);
+    takeFetch(0).respond(createEmits("a"));
+    var closed = consumer.closeAsync();
+    runHandlerTasks();
+    assertThat(cluster.takeRequests(Request.JoinSubscription.class)).isEmpty();
+
+    cluster.takeRequest(Request.Acknowledge.class).respond(new Response.Done());
+    var leave = cluster.takeRequest(Request.JoinSubscription.class);
+    assertThat(leave.request().timeoutMillis()).isZero();
+    leave.respond(new Response.Members(List.of(LATER_MEMBER), true));
+    cluster.getResult(closed);
+  }
+
+  @Test
+  void failsWhenItsCursorIsNoLongerKept() {
+    OutputConsumer consumer =
+        client.subscribe(
+            ScriptedCluster.OUTPUT,
+            settings,
+            (partition, offered) -> new Cursor(EPOCH, 3),
+            batches::add);
+    grantPartition(10);
+    takeFetch(3).refuse(ErrorCode.CONFLICT);
+    cluster.advanceMillis(5100);
+
+    assertThat(cluster.getFailure(consumer.getTermination()).getReason())
+        .isEqualTo(Reason.CONFLICT);
+  }
+
+  @Test
+  void endsWithTheClient() {
+    OutputConsumer consumer = client.subscribe(ScriptedCluster.OUTPUT, settings, batches::add);
+    grantPartition(0);
+    client.close();
+
+    assertThat(cluster.getFailure(consumer.getTermination()).getReason()).isEqualTo(Reason.CLOSED);
+    assertThat(
+            cluster
+                .getFailure(
+                    client
+                        .subscribe(ScriptedCluster.OUTPUT, settings, batches::add)
+                        .getTermination())
+                .getReason())
+        .isEqualTo(Reason.CLOSED);
+  }
+
+  /** Assigns partition 0 to the consumer, and answers its claim. */
+  private void grantPartition(long acknowledgedSequence) {
+    answerHeartbeat(/* complete= */ true, LATER_MEMBER);
+    cluster.advanceMillis(800);
+    cluster
+        .takeRequest(Request.Claim.class)
+        .respond(new Response.Claimed(EPOCH, acknowledgedSequence));
+    runHandlerTasks();
+  }
+
+  private void answerHeartbeat(boolean complete, String... otherMembers) {
+    var join = cluster.takeRequest(Request.JoinSubscription.class);
+    List<String> members = new ArrayList<>(List.of(otherMembers));
+    members.add(join.request().member());
+    Collections.sort(members);
+    join.respond(new Response.Members(members, complete));
+  }
+
+  private Exchange<Request.Fetch> takeFetch(long expectedAfterSequence) {
+    Exchange<Request.Fetch> fetch = cluster.takeRequest(Request.Fetch.class);
+    assertThat(fetch.request().afterSequence()).isEqualTo(expectedAfterSequence);
+    assertThat(fetch.request().epoch()).isEqualTo(EPOCH);
+    return fetch;
+  }
+
+  private void runHandlerTasks() {
+    cluster.loop.runDueTasks();
+    while (!handlerTasks.isEmpty()) {
+      handlerTasks.remove().run();
+      cluster.loop.runDueTasks();
+    }
+  }
+
+  private static Response.Emits createEmits(String... values) {
+    ByteWriter block = new ByteWriter();
+    for (String value : values) {
+      new Emit("shipment", "key", 1, value.getBytes(UTF_8)).writeTo(block);
+    }
+    return new Response.Emits(block.toByteArray());
+  }
+}

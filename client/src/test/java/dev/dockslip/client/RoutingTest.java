@@ -1,0 +1,189 @@
+package dev.dockslip.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.client.DockslipException.Reason;
+import dev.dockslip.protocol.message.ErrorCode;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class RoutingTest {
+  private static final Response.PartitionStatus STATUS =
+      new Response.PartitionStatus(7, 0, 0, List.of());
+
+  private final ScriptedCluster cluster = new ScriptedCluster();
+  private final DockslipClient client = cluster.connectClient();
+
+  @Test
+  void followsOneRedirectAndThenAsksForMetadata() {
+    var status = requestStatus();
+    takeStatusRequest(1).respond(new Response.Failure(ErrorCode.NOT_LEADER, "", 2, 0));
+    takeStatusRequest(2).respond(new Response.Failure(ErrorCode.NOT_LEADER, "", 1, 0));
+    assertThat(cluster.takeRequests(Request.class)).isEmpty();
+
+    cluster.electLeader(0, 3);
+    cluster.advanceMillis(100);
+    takeStatusRequest(3).respond(STATUS);
+
+    assertThat(cluster.getResult(status)).isEqualTo(STATUS);
+  }
+
+  @Test
+  void resendsToANewLeaderAtOnceAndIgnoresTheOldOne() {
+    var status = requestStatus();
+    var firstAttempt = takeStatusRequest(1);
+    cluster.getNode(3).sendNotification(cluster.electLeader(0, 3));
+    firstAttempt.refuse(ErrorCode.CONFLICT);
+    takeStatusRequest(3).respond(STATUS);
+
+    assertThat(cluster.getResult(status)).isEqualTo(STATUS);
+  }
+
+  @Test
+  void resendsWhenTheLeaderStepsDownAndIsElectedAgain() {
+    var unused = requestStatus();
+    takeStatusRequest(1);
+    cluster.getNode(1).sendNotification(new Response.Leader(0, 1, 0));
+    assertThat(cluster.takeRequests(Request.class)).isEmpty();
+
+    cluster.getNode(1).sendNotification(cluster.electLeader(0, 1));
+    takeStatusRequest(1);
+  }
+
+  @Test
+  void ignoresALeaderOfAnEarlierTerm() {
+    cluster.getNode(3).sendNotification(cluster.electLeader(0, 3));
+    cluster.getNode(1).sendNotification(new Response.Leader(0, 1, 1));
+    var unused = requestStatus();
+
+    takeStatusRequest(3);
+  }
+
+  @Test
+  void leavesASilentLeaderWithoutANotification() {
+    var unused = requestStatus();
+    takeStatusRequest(1);
+    cluster.getNode(1).paused = true;
+    cluster.electLeader(0, 2);
+    cluster.advanceMillis(650);
+
+    takeStatusRequest(2);
+  }
+
+  @Test
+  void keepsTheConnectionAndRequestsOfASlowLeader() {
+    var status = requestStatus();
+    var attempt = takeStatusRequest(1);
+    cluster.getNode(1).paused = true;
+    cluster.advanceMillis(2500);
+    attempt.respond(STATUS);
+
+    assertThat(cluster.getResult(status)).isEqualTo(STATUS);
+    assertThat(cluster.getNode(1).connectionCount).isEqualTo(1);
+  }
+
+  @Test
+  void replacesASilentConnection() {
+    var unused = requestStatus();
+    takeStatusRequest(1);
+    cluster.getNode(1).paused = true;
+    cluster.advanceMillis(1000);
+    cluster.getNode(1).paused = false;
+    cluster.advanceMillis(2500);
+
+    takeStatusRequest(1);
+    assertThat(cluster.getNode(1).connectionCount).isEqualTo(2);
+  }
+
+  @Test
+  void reconnectsAfterAMalformedFrame() {
+    cluster.getNode(1).sendBytes(new byte[] {99});
+    cluster.advanceMillis(100);
+
+    assertThat(cluster.getNode(1).connectionCount).isEqualTo(2);
+  }
+
+  @Test
+  void backsOffFromADeadNode() {
+    cluster.getNode(1).kill();
+    cluster.advanceMillis(10_000);
+
+    assertThat(cluster.getNode(1).connectionCount).isBetween(20, 45);
+  }
+
+  @Test
+  void refusesANodeOfAnotherCluster() {
+    cluster.getNode(1).clusterId = new UUID(2, 2);
+    cluster.getNode(1).closeConnections();
+    var status = requestStatus();
+    cluster.advanceMillis(31_000);
+
+    assertThat(cluster.takeRequests(Request.class)).isEmpty();
+    assertThat(cluster.getFailure(status))
+        .hasMessageContaining("node:1 belongs to cluster " + new UUID(2, 2));
+  }
+
+  @Test
+  void waitsForTheHintedDelayAfterAnOverload() {
+    var unused = requestStatus();
+    takeStatusRequest(1).respond(new Response.Failure(ErrorCode.OVERLOADED, "full", 0, 200));
+    cluster.advanceMillis(199);
+    assertThat(cluster.takeRequests(Request.class)).isEmpty();
+
+    cluster.advanceMillis(1);
+    takeStatusRequest(1);
+  }
+
+  @Test
+  void namesEachAddressWhenNoneAnswers() {
+    cluster.getNode(1).kill();
+    cluster.getNode(2).paused = true;
+    var connecting =
+        DockslipClient.connectAsync(
+            List.of("node:1", "node:2"),
+            ClientSettings.DEFAULTS.withRequestTimeout(Duration.ofSeconds(1)),
+            cluster.loop,
+            cluster,
+            new SplittableRandom(2));
+    cluster.advanceMillis(1100);
+
+    assertThat(cluster.getFailure(connecting))
+        .hasMessage(
+            "no node answered within 1000 ms: node:1 refused or closed the connection; node:2 has not answered yet");
+  }
+
+  @Test
+  void boundsUnansweredRequests() {
+    for (int count = 0; count < ClientLoop.MAX_OPERATION_COUNT; count++) {
+      var unused = requestStatus();
+    }
+
+    assertThat(cluster.getFailure(requestStatus()).getReason()).isEqualTo(Reason.OVERLOADED);
+  }
+
+  @Test
+  void failsPendingAndLaterRequestsOnClose() {
+    var pending = requestStatus();
+    client.close();
+
+    assertThat(cluster.getFailure(pending).getReason()).isEqualTo(Reason.CLOSED);
+    assertThat(cluster.getFailure(requestStatus()).getReason()).isEqualTo(Reason.CLOSED);
+  }
+
+  private CompletableFuture<Response.PartitionStatus> requestStatus() {
+    return client.getAdmin().getPartitionStatus(0);
+  }
+
+  private ScriptedCluster.Exchange<Request.GetPartitionStatus> takeStatusRequest(
+      int expectedNodeId) {
+    var exchange = cluster.takeRequest(Request.GetPartitionStatus.class);
+    assertThat(exchange.nodeId()).isEqualTo(expectedNodeId);
+    return exchange;
+  }
+}

@@ -1,0 +1,99 @@
+package dev.dockslip.protocol.message;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.dockslip.protocol.MalformedDataException;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class FrameCodecTest {
+  private final SplittableRandom random = new SplittableRandom(20270107);
+  private final MessageGenerator generator = new MessageGenerator(random);
+
+  static Stream<Class<?>> listMessageTypes() {
+    return MessageGenerator.findRecordTypes(Message.class);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listMessageTypes")
+  void decodesWhatItEncodes(Class<?> messageType) {
+    for (int run = 0; run < 50; run++) {
+      Frame frame = generator.createFrame(messageType);
+      assertThat(FrameCodec.decode(FrameCodec.encode(frame)))
+          .usingRecursiveComparison()
+          .isEqualTo(frame);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listMessageTypes")
+  void rejectsEveryOtherLength(Class<?> messageType) {
+    byte[] bytes = FrameCodec.encode(generator.createFrame(messageType));
+    for (int length = 0; length < bytes.length + 3; length++) {
+      byte[] resized = Arrays.copyOf(bytes, length);
+      if (length != bytes.length) {
+        assertThatThrownBy(() -> FrameCodec.decode(resized))
+            .isInstanceOf(MalformedDataException.class);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listMessageTypes")
+  void throwsOnlyMalformedDataExceptionForCorruptedFrames(Class<?> messageType) {
+    for (int run = 0; run < 2000; run++) {
+      byte[] bytes = FrameCodec.encode(generator.createFrame(messageType));
+      int start = random.nextInt(1, bytes.length);
+      int end = Math.min(bytes.length, start + random.nextInt(1, 12));
+      Arrays.fill(bytes, start, end, (byte) random.nextInt());
+      Throwable failure = catchThrowable(() -> FrameCodec.decode(bytes));
+      if (failure != null) {
+        assertThat(failure).isInstanceOf(MalformedDataException.class);
+      }
+    }
+  }
+
+  @Test
+  void namesAnUnknownVersionOrTag() {
+    assertThatThrownBy(() -> FrameCodec.decode(new byte[] {2, 1, 1}))
+        .hasMessage("frame has protocol version 2; expected 1");
+    assertThatThrownBy(() -> FrameCodec.decode(new byte[] {1, 0, 1}))
+        .hasMessage("unknown message tag 0");
+  }
+
+  @Test
+  void keepsTheWireFormatOfProduce() {
+    List<Input> inputs =
+        List.of(new Input(6, "a", "k", new byte[] {9}), new Input(8, "a", "l", new byte[0]));
+    byte[] bytes = FrameCodec.encode(new Frame(7, new Request.Produce(3, "p", 2, 5, 4, inputs)));
+
+    assertThat(HexFormat.of().formatHex(bytes))
+        .isEqualTo("010507" + "03017002050402" + "01000161016b0109" + "0200016c00");
+  }
+
+  @Test
+  void addsFiveBytesToEachInput() {
+    List<Input> inputs =
+        LongStream.rangeClosed(1, 1000)
+            .mapToObj(
+                position ->
+                    new Input(
+                        position,
+                        position % 2 == 0 ? "shipment" : "hub",
+                        "SHP-00000001",
+                        new byte[200]))
+            .toList();
+
+    assertThat(FrameCodec.encode(new Frame(1, new Request.Produce(0, "p", 1, 0, 0, inputs))))
+        .hasSizeLessThan(1000 * (12 + 200 + 5) + 40);
+  }
+}
