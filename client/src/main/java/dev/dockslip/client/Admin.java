@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
 /**
@@ -80,10 +81,28 @@ public final class Admin {
 
   /** Reads the backlog, timer lag and subscription lags of {@code partition}. */
   public CompletableFuture<Response.PartitionStatus> getPartitionStatus(int partition) {
-    if (router.getPlacement().findPartitionById(partition) == null) {
-      throw new IllegalArgumentException("the cluster has no partition " + partition);
-    }
-    return router.call(new Request.GetPartitionStatus(partition), Response.PartitionStatus.class);
+    return router.call(createStatusRequest(partition), Response.PartitionStatus.class);
+  }
+
+  /**
+   * Returns the id of the node that serves {@code partition}, once one has answered as its leader.
+   */
+  public CompletableFuture<Integer> findLeaderId(int partition) {
+    Request.GetPartitionStatus request = createStatusRequest(partition);
+    return router
+        .getLoop()
+        .startOperation(
+            result -> {
+              Consumer<Response.PartitionStatus> onSuccess =
+                  status -> result.complete(router.getRoute(partition).getLeaderId());
+              new PartitionCall<>(
+                      router,
+                      request,
+                      Response.PartitionStatus.class,
+                      onSuccess,
+                      result::completeExceptionally)
+                  .start(router.getRequestTimeout());
+            });
   }
 
   /**
@@ -101,10 +120,14 @@ public final class Admin {
     Ranges.checkRange("timeout", timeout, Duration.ZERO, PartitionCall.NO_TIMEOUT);
     return callAllPartitions(
         partition ->
-            router.call(
-                new Request.GetPartitionStatus(partition),
-                Response.PartitionStatus.class,
-                timeout));
+            router.call(createStatusRequest(partition), Response.PartitionStatus.class, timeout));
+  }
+
+  private Request.GetPartitionStatus createStatusRequest(int partition) {
+    if (router.getPlacement().findPartitionById(partition) == null) {
+      throw new IllegalArgumentException("the cluster has no partition " + partition);
+    }
+    return new Request.GetPartitionStatus(partition);
   }
 
   private CompletableFuture<Void> controlKey(

@@ -50,6 +50,11 @@ final class Route {
     return partition.id();
   }
 
+  /** Returns the node that requests go to. Inside a response's callback, that is its sender. */
+  int getLeaderId() {
+    return leaderId;
+  }
+
   boolean isConnected() {
     return leaderLink != null;
   }

@@ -88,6 +88,19 @@ class QueriesTest {
   }
 
   @Test
+  void findsTheLeaderThatAnswers() {
+    var leaderId = client.getAdmin().findLeaderId(0);
+    cluster
+        .takeRequest(Request.GetPartitionStatus.class)
+        .respond(new Response.Failure(ErrorCode.NOT_LEADER, "", 3, 0));
+    cluster
+        .takeRequest(Request.GetPartitionStatus.class)
+        .respond(new Response.PartitionStatus(0, 0, 0, List.of()));
+
+    assertThat(cluster.getResult(leaderId)).isEqualTo(3);
+  }
+
+  @Test
   void waitsUntilEveryPartitionServes() {
     var serving = client.getAdmin().waitUntilServing(Duration.ofSeconds(1));
     cluster
