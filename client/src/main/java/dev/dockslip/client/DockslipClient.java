@@ -97,8 +97,8 @@ public final class DockslipClient implements AutoCloseable {
   }
 
   /**
-   * Opens a producer, within the request timeout. An anonymous one needs one partition for that. A
-   * named one needs all, to fence its earlier instances and read their positions.
+   * Opens a producer. An anonymous one is ready at once. A named one first fences its earlier
+   * instances on every partition and reads their positions, within the request timeout.
    */
   public CompletableFuture<Producer> openProducerAsync(ProducerSettings settings) {
     return loop.startOperation(result -> new ProducerOpening(router, settings, result).start());

@@ -21,8 +21,11 @@ final class PartitionSender implements Route.Observer {
   static final int PIPELINE_STEP_BYTES = 64 << 10;
   static final int MAX_BATCH_BYTES = 512 << 10;
 
-  /** How often an anonymous producer opens again, so that an idle partition does not forget it. */
-  private static final long REOPEN_INTERVAL_NANOS = TimeUnit.HOURS.toNanos(1);
+  /**
+   * After this long without a request, an anonymous producer opens again, in case it expired. It
+   * does so only with no input outstanding, because opening would hide the loss of their positions.
+   */
+  private static final long REOPEN_IDLE_NANOS = TimeUnit.HOURS.toNanos(1);
 
   /**
    * How often the outcome of the oldest accepted inputs is asked for. A batch that arrives late on
@@ -31,6 +34,7 @@ final class PartitionSender implements Route.Observer {
   private static final long QUERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private enum State {
+    UNOPENED,
     OPENING,
     OPEN,
     STOPPED
@@ -44,10 +48,10 @@ final class PartitionSender implements Route.Observer {
   private final ProducerBuffer.PartitionQueue queue;
   private final InputLedger ledger;
   private final Backoff backoff;
-  private State state = State.OPENING;
+  private State state = State.UNOPENED;
   private @Nullable PartitionCall<?> openCall;
   private int inFlightCount;
-  private long lastOpenTimeNanos;
+  private long lastSendTimeNanos;
   private long lastQueryTimeNanos;
 
   /** Set from a refusal until the resend. */
@@ -68,16 +72,9 @@ final class PartitionSender implements Route.Observer {
             session.getSettings().acknowledgement(),
             byteCount -> buffer.releaseBytes(queue, byteCount));
     backoff = Backoff.createForOverload(loop.getRandom());
-    lastOpenTimeNanos = loop.getNanoTime();
-    lastQueryTimeNanos = lastOpenTimeNanos;
-  }
-
-  void start() {
-    route.addObserver(this);
+    lastQueryTimeNanos = loop.getNanoTime();
     Long lastPosition = session.getIdentity().lastPositions().get(route.getPartition());
-    if (lastPosition == null) {
-      openPartition();
-    } else {
+    if (lastPosition != null) {
       ledger.resumeAt(lastPosition);
       state = State.OPEN;
     }
@@ -123,11 +120,6 @@ final class PartitionSender implements Route.Observer {
       ledger.queryOldestAccepted();
       sendBatches();
     }
-    if (session.getIdentity().anonymous()
-        && openCall == null
-        && nowNanos - lastOpenTimeNanos >= REOPEN_INTERVAL_NANOS) {
-      openPartition();
-    }
   }
 
   void stop() {
@@ -153,10 +145,13 @@ final class PartitionSender implements Route.Observer {
   }
 
   private void sendBatches() {
-    if (state != State.OPEN || !route.isConnected()) {
+    if (state == State.STOPPED || state == State.OPENING || !route.isConnected()) {
       return;
     }
-
+    if (state == State.UNOPENED || mayHaveExpired()) {
+      openPartition();
+      return;
+    }
     if (backingOff && (inFlightCount > 0 || loop.getNanoTime() - resendTimeNanos < 0)) {
       return;
     }
@@ -176,27 +171,38 @@ final class PartitionSender implements Route.Observer {
     }
   }
 
+  private boolean mayHaveExpired() {
+    return session.getIdentity().anonymous()
+        && ledger.isEmpty()
+        && loop.getNanoTime() - lastSendTimeNanos >= REOPEN_IDLE_NANOS;
+  }
+
+  /** Opens an anonymous producer on the partition, once it has an input for it. */
   private void openPartition() {
+    if (buffer.peekInput(queue) == null) {
+      return;
+    }
+    state = State.OPENING;
     openCall =
         new PartitionCall<>(
             router,
             session.getIdentity().createOpenRequest(route.getPartition()),
             Response.ProducerOpened.class,
-            opened -> handleOpened(),
+            this::handleOpened,
             session::fail);
     openCall.start(PartitionCall.NO_TIMEOUT);
   }
 
-  private void handleOpened() {
+  private void handleOpened(Response.ProducerOpened opened) {
     state = State.OPEN;
-    openCall = null;
-    lastOpenTimeNanos = loop.getNanoTime();
+    lastSendTimeNanos = loop.getNanoTime();
+    ledger.resumeAt(opened.lastPosition());
     sendBatches();
   }
 
   private void sendBatch(InputBatch batch) {
     inFlightCount++;
-
+    lastSendTimeNanos = loop.getNanoTime();
     boolean previousAccepted = batch.getPreviousPosition() <= ledger.getAcceptedPosition();
     Request.Produce request =
         batch.startAttempt(

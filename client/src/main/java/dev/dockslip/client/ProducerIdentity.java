@@ -7,8 +7,8 @@ import java.util.Map;
  * What a producer instance knows once it is open.
  *
  * @param resumePosition the highest position that an earlier instance reported as settled
- * @param lastPositions by partition, the highest position accepted from earlier instances. An
- *     anonymous producer has only the partition of its name
+ * @param lastPositions by partition, the highest position accepted from earlier instances; empty
+ *     for an anonymous producer
  */
 record ProducerIdentity(
     String name,

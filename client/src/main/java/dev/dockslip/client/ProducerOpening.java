@@ -1,7 +1,5 @@
 package dev.dockslip.client;
 
-import static java.util.Objects.requireNonNullElseGet;
-
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.util.ArrayList;
@@ -12,6 +10,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Establishes a producer's epoch and positions, and creates the {@link Producer}. */
 final class ProducerOpening {
+  /** An anonymous producer's name is unique, so it needs no partition to allocate an epoch. */
+  private static final long ANONYMOUS_EPOCH = 1;
 
   private static final long ALLOCATE_EPOCH = 0;
 
@@ -31,14 +31,17 @@ final class ProducerOpening {
   }
 
   void start() {
-    String name =
-        requireNonNullElseGet(
-            settings.name(), () -> "anonymous-" + router.getLoop().createUniqueName());
-    openPartition(router.findPartition(name), name, ALLOCATE_EPOCH);
+    String name = settings.name();
+    if (name == null) {
+      createProducer("anonymous-" + router.getLoop().createUniqueName(), ANONYMOUS_EPOCH);
+    } else {
+      openPartition(router.findPartition(name), name, ALLOCATE_EPOCH);
+    }
   }
 
   private void openPartition(int partition, String name, long epoch) {
-    var request = new Request.OpenProducer(partition, name, epoch, instanceId, isAnonymous());
+    var request =
+        new Request.OpenProducer(partition, name, epoch, instanceId, /* ephemeral= */ false);
     var call =
         new PartitionCall<>(
             router,
@@ -53,8 +56,7 @@ final class ProducerOpening {
   private void handleOpened(Request.OpenProducer request, Response.ProducerOpened opened) {
     lastPositions.put(request.partition(), opened.lastPosition());
     resumePosition = Math.max(resumePosition, opened.settledPosition());
-    // An anonymous producer has no earlier positions, so its senders open the other partitions.
-    if (isAnonymous() || lastPositions.size() == router.getRoutes().size()) {
+    if (lastPositions.size() == router.getRoutes().size()) {
       createProducer(request.producer(), opened.epoch());
     } else if (request.epoch() == ALLOCATE_EPOCH) {
       for (Route route : router.getRoutes()) {
@@ -67,16 +69,13 @@ final class ProducerOpening {
 
   private void createProducer(String name, long epoch) {
     var identity =
-        new ProducerIdentity(name, isAnonymous(), epoch, instanceId, resumePosition, lastPositions);
+        new ProducerIdentity(
+            name, settings.name() == null, epoch, instanceId, resumePosition, lastPositions);
     var buffer =
         new ProducerBuffer(router.getLoop(), settings, identity, router.getRoutes().size());
     var session = new ProducerSession(router, settings, identity, buffer);
     session.start();
     result.complete(new Producer(router, buffer, session));
-  }
-
-  private boolean isAnonymous() {
-    return settings.name() == null;
   }
 
   private void fail(DockslipException cause) {

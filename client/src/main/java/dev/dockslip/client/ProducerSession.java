@@ -41,13 +41,13 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
   }
 
   void start() {
-    router.getLoop().addActivity(this);
-    router.addObserver(this);
     for (Route route : router.getRoutes()) {
       PartitionSender sender = new PartitionSender(router, route, this, buffer);
       senders.put(route.getPartition(), sender);
-      sender.start();
+      route.addObserver(sender);
     }
+    router.getLoop().addActivity(this);
+    router.addObserver(this);
   }
 
   ProducerSettings getSettings() {

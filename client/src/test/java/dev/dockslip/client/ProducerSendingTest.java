@@ -178,23 +178,24 @@ class ProducerSendingTest extends ProducerFixture {
   }
 
   @Test
-  void opensAnAnonymousProducerWithOnePartitionAndRenewsItHourly() {
-    var opening = client.openProducerAsync(ProducerSettings.anonymous());
-    var allocation = cluster.takeRequest(Request.OpenProducer.class);
-    allocation.respond(new Response.ProducerOpened(EPOCH, 0, 0));
-    var outcome = submitInput(cluster.getResult(opening), 1 - allocation.request().partition());
-    assertThat(takeBatches()).isEmpty();
+  void opensAnAnonymousProducerOnFirstUseAndAfterAnIdleHour() {
+    Producer producer = cluster.getResult(client.openProducerAsync(ProducerSettings.anonymous()));
+    assertThat(cluster.takeRequests(Request.class)).isEmpty();
 
-    cluster
-        .takeRequest(Request.OpenProducer.class)
-        .respond(new Response.ProducerOpened(EPOCH, 0, 0));
-    takeBatch(1L).respond(ALL_PROCESSED);
-    assertThat(getStatus(outcome)).isEqualTo(PROCESSED);
-
-    cluster.loop.advanceTime(Duration.ofMinutes(61));
-    assertThat(cluster.takeRequests(Request.OpenProducer.class))
-        .hasSize(2)
-        .allMatch(open -> open.request().ephemeral() && open.request().epoch() == EPOCH);
+    for (long position = 1; position <= 2; position++) {
+      var outcome = submitInput(producer, 0);
+      assertThat(takeBatches()).isEmpty();
+      var open = cluster.takeRequest(Request.OpenProducer.class);
+      assertThat(open.request().ephemeral()).isTrue();
+      open.respond(new Response.ProducerOpened(open.request().epoch(), 0, 0));
+      var batch = takeBatch(position);
+      assertThat(batch.request().previousPosition())
+          .as("the partition forgot the producer")
+          .isZero();
+      batch.respond(ALL_PROCESSED);
+      assertThat(getStatus(outcome)).isEqualTo(PROCESSED);
+      cluster.loop.advanceTime(Duration.ofMinutes(61));
+    }
   }
 
   private static int fillBuffer(Producer producer, Submission submission) {
