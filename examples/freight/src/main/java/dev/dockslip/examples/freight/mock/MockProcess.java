@@ -47,7 +47,9 @@ public final class MockProcess implements AutoCloseable {
         new ArrayList<>(
             List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-XX:MaxGCPauseMillis=5",
+                // A small young generation keeps pauses short, and is reused without page faults.
+                "-Xmn32m",
+                "--sun-misc-unsafe-memory-access=allow",
                 "--enable-native-access=ALL-UNNAMED",
                 "-cp",
                 System.getProperty("java.class.path"),
