@@ -31,8 +31,8 @@ handler that hangs fits this: its run is detached, and its input becomes the ope
   overtaken by a half-admitted batch of the epoch that it fences.
 - **Expiry.** Forgetting a named producer turns its next restart into a replay of its whole source.
   So named producers are never forgotten; each is one small row. Anonymous ones expire
-  after a day. An epoch is the time of its allocation, so a partition can refuse to recreate an
-  expired producer without keeping a tombstone.
+  after a day. That needs no tombstone: a partition refuses the batches of a producer that it does
+  not know, and the client opens one again only while it has no unanswered input there.
 - **Messages between keys** use the same mechanism, with the source partition as the producer and
   the outbox's sequence numbers as positions. They need no epoch, since even a stale leader sends
   only committed messages. The answer names the accepted position. An answer that only said "your

@@ -59,19 +59,12 @@ final class ProducerTable implements InputOutcomes {
   Response.ProducerOpened openProducer(Request.OpenProducer request, Session session) {
     RequestException.validate(() -> Limits.checkKey("producer name", request.producer()));
     Producer producer = getProducer(Producer.createId(request.producer(), session));
-    long time = context.clock().getTime();
     long epoch = request.epoch();
     boolean isSameInstance = producer.epoch != 0 && producer.instanceId == request.instanceId();
     if (epoch == 0) {
-      // An epoch is also the time of its allocation, which tells an expired producer from a new
-      // one.
-      epoch = isSameInstance ? producer.epoch : Math.max(producer.epoch + 1, time);
+      epoch = isSameInstance ? producer.epoch : producer.epoch + 1;
     } else if (epoch < producer.epoch) {
       throw createFencedException(producer, epoch);
-    } else if (producer.epoch == 0
-        && request.ephemeral()
-        && epoch < time - EPHEMERAL_LIFETIME_MILLIS) {
-      throw createUnknownException(producer);
     }
     producer.isEphemeral = request.ephemeral() && (producer.epoch == 0 || producer.isEphemeral);
     producer.epoch = epoch;
