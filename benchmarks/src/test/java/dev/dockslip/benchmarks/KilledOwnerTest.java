@@ -1,5 +1,6 @@
 package dev.dockslip.benchmarks;
 
+import static dev.dockslip.benchmarks.Polling.waitUntil;
 import static dev.dockslip.examples.freight.FreightApplication.SHIPMENTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,15 +23,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The freight example on three node processes. */
+/** Kills the owner of a shipment between its payment hold and the commit of its record. */
 @Timeout(180)
-class FreightClusterTest {
+class KilledOwnerTest {
   private static final String SHIPMENT_ID = "SHP-00000042";
 
   @TempDir Path directory;
@@ -95,7 +95,9 @@ class FreightClusterTest {
   private static CompletableFuture<Outcome> submitTender(DockslipClient client, String carrierId) {
     TenderAccepted tender =
         new TenderAccepted("tender-" + carrierId, carrierId, "+15550100", "CHICAGO", 180_000, 0);
-    return client.openProducer(ProducerSettings.named(carrierId)).submit(SHIPMENTS, SHIPMENT_ID, tender);
+    return client
+        .openProducer(ProducerSettings.named(carrierId))
+        .submit(SHIPMENTS, SHIPMENT_ID, tender);
   }
 
   private static Optional<Shipment> readShipment(DockslipClient client) throws Exception {
@@ -104,12 +106,5 @@ class FreightClusterTest {
 
   private List<Attempt> readHoldAttempts() throws IOException {
     return AttemptLog.readAttempts(directory.resolve("services"), ServiceName.PAYMENTS);
-  }
-
-  /** Polls {@code condition} until it holds or the test's timeout ends. */
-  private static void waitUntil(Callable<Boolean> condition) throws Exception {
-    while (!condition.call()) {
-      Thread.sleep(20);
-    }
   }
 }
