@@ -129,6 +129,10 @@ final class Bench {
           results.add(measureRate(generator, rate, cluster));
         }
         sentCount = generator.getSentCount();
+      } catch (IllegalStateException failure) {
+        // A lost acknowledgement or emit shows as a stall, and a crashed node as a failed reading.
+        violations.add(String.valueOf(failure.getMessage()));
+        return;
       }
       progress.printf("Verifying %,d events%n", sentCount);
       RunVerifier.verifyRun(

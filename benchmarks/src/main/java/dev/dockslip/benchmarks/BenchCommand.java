@@ -6,16 +6,22 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** The entry point of {@code bin/bench}. */
 @Command(
     name = "bench",
-    mixinStandardHelpOptions = true,
     sortOptions = false,
     description =
         "Runs the freight workload on three nodes, and verifies every key's state, emits and calls.")
 public final class BenchCommand implements Callable<Integer> {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      description = "Prints this help.")
+  boolean printsHelp;
+
   @Mixin private BenchOptions options = new BenchOptions();
 
   @SuppressWarnings("NullAway.Init") // Injected by picocli.

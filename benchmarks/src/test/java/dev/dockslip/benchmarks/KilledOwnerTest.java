@@ -62,7 +62,8 @@ class KilledOwnerTest {
       assertThat(firstOutcome.get().status()).isIn(Outcome.Status.ACCEPTED, Outcome.Status.UNKNOWN);
       assertThat(readShipment(client)).isEmpty();
 
-      Leaders.findLeader(cluster, SHIPMENT_ID).kill();
+      int partition = client.getPlacement().findPartition(SHIPMENT_ID).id();
+      cluster.getNode(client.getAdmin().findLeaderId(partition).get()).kill();
 
       // The service still holds its responses, so the first tender cannot commit before this one
       // arrives.

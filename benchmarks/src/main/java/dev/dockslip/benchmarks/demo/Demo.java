@@ -1,7 +1,6 @@
 package dev.dockslip.benchmarks.demo;
 
 import dev.dockslip.api.Output;
-import dev.dockslip.benchmarks.Leaders;
 import dev.dockslip.benchmarks.RunDirectory;
 import dev.dockslip.client.ConsumerSettings;
 import dev.dockslip.client.DockslipClient;
@@ -95,7 +94,7 @@ final class Demo {
       Producer producer =
           client.openProducer(ProducerSettings.named("demo").withDeliveryTimeout(SETTLE_TIMEOUT));
       TripStream stream = new TripStream(producer, trips);
-      streamTrips(stream, cluster);
+      streamTrips(stream, client, cluster);
       producer.close();
       printProgress("All events are acknowledged. Waiting for the last check-in timers and texts");
       // Any timer that should have been cancelled is due by then.
@@ -129,20 +128,21 @@ final class Demo {
         batch -> batch.emits().forEach(emit -> log.add(emit.value())));
   }
 
-  private void streamTrips(TripStream stream, LocalCluster cluster) throws InterruptedException {
+  private void streamTrips(TripStream stream, DockslipClient client, LocalCluster cluster)
+      throws InterruptedException {
     printProgress("Streaming %,d events of %,d shipments".formatted(eventCount, TRIP_COUNT));
     int tickCount = stream.getTickCount();
     int killTick = tickCount * 2 / 5;
     submitTicks(stream, 0, killTick);
 
-    String shipmentId = trips.get(TRIP_COUNT / 2).shipmentId();
-    LocalNode leader = Leaders.findLeader(cluster, shipmentId);
+    int partition = client.getPlacement().findPartition(trips.getFirst().shipmentId()).id();
+    LocalNode leader = cluster.getNode(client.getAdmin().findLeaderId(partition).join());
     // One more tick, so that the node dies with events and calls in flight.
     stream.submitTick(killTick);
     leader.kill();
     printProgress(
-        "Killed node %d (SIGKILL to process %d), the leader for %s and others"
-            .formatted(leader.getId(), leader.getPid(), shipmentId));
+        "Killed node %d (SIGKILL to process %d), the leader of partition %d"
+            .formatted(leader.getId(), leader.getPid(), partition));
     int restartTick = tickCount * 4 / 5;
     submitTicks(stream, killTick + 1, restartTick);
 

@@ -21,7 +21,6 @@ import picocli.CommandLine.Spec;
 /** The entry point of {@code bin/dockslip demo}. */
 @Command(
     name = "dockslip demo",
-    mixinStandardHelpOptions = true,
     description =
         "Runs the freight example on three nodes, kills a leader, and verifies that every event, emit, timer and call took effect exactly once.")
 public final class DemoCommand implements Callable<Integer> {
@@ -35,6 +34,12 @@ public final class DemoCommand implements Callable<Integer> {
 
   @Option(names = "--json", description = "Ends with the table as one JSON object.")
   private boolean printsJson;
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      description = "Prints this help.")
+  boolean printsHelp;
 
   @SuppressWarnings("NullAway.Init") // Injected by picocli.
   @Spec

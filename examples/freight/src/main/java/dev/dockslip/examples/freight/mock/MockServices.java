@@ -14,10 +14,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** Runs a {@link MockServer} until the process is terminated. */
-@Command(
-    name = "mock-services",
-    mixinStandardHelpOptions = true,
-    description = "Serves mock text, payment and dock services.")
+@Command(name = "mock-services", description = "Serves mock text, payment and dock services.")
 public final class MockServices implements Callable<Integer> {
   /** Precedes the base URL in the line that is printed once the services listen. */
   static final String READY_PREFIX = "mock services listening on ";
@@ -45,6 +42,12 @@ public final class MockServices implements Callable<Integer> {
       paramLabel = "SERVICE=JSON",
       description = "An initial behavior, such as payments={\"latency_ms\":20}.")
   private Map<ServiceName, Behavior> behaviors = new EnumMap<>(ServiceName.class);
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      description = "Prints this help.")
+  boolean printsHelp;
 
   public static void main(String[] arguments) {
     int exitStatus =
