@@ -141,7 +141,7 @@ public final class LocalNode {
   }
 
   /** Returns whether the node was started, and not stopped or killed since. */
-  synchronized boolean isStarted() {
+  public synchronized boolean isStarted() {
     return isStarted;
   }
 

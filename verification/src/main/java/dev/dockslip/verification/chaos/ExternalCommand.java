@@ -1,0 +1,79 @@
+package dev.dockslip.verification.chaos;
+
+import dev.dockslip.verification.chaos.fault.TcpProxy;
+import dev.dockslip.verification.chaos.history.Interval;
+import dev.dockslip.verification.chaos.history.RunClock;
+import dev.dockslip.verification.chaos.run.CheckedRun;
+import dev.dockslip.verification.chaos.run.Report;
+import dev.dockslip.verification.chaos.run.RunSettings;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Applies the workload to a cluster whose faults someone else injects. */
+@Command(
+    name = "external",
+    description =
+        "Load and check a new cluster of 'chaos node' processes, and serve its mock services.")
+final class ExternalCommand implements Callable<Integer> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ExternalCommand.class);
+
+  @Mixin private RunOptions options = new RunOptions();
+
+  @Option(
+      names = "--addresses",
+      required = true,
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "The same list as for the nodes.")
+  private List<String> addresses = new ArrayList<>();
+
+  @Option(
+      names = "--services-address",
+      required = true,
+      paramLabel = "HOST:PORT",
+      description = "Where the mock services listen.")
+  private String servicesAddress = "";
+
+  @Option(
+      names = "--duration",
+      required = true,
+      paramLabel = "SECONDS",
+      description = "How long the load runs. End all faults within this time.")
+  private int durationSeconds;
+
+  @Option(
+      names = "--clock-tolerance",
+      paramLabel = "MS",
+      description =
+          "How far the nodes' clocks may differ from this machine's (default: ${DEFAULT-VALUE}).")
+  private int clockToleranceMs = 100;
+
+  @Override
+  public Integer call() throws IOException {
+    RunSettings settings = options.createSettings();
+    Report report;
+    try (CheckedRun run =
+        new CheckedRun(
+            settings,
+            TcpProxy.resolveAddress(servicesAddress),
+            Duration.ofMillis(clockToleranceMs))) {
+      run.getRecorder().recordFault(Interval.ALL);
+      report =
+          run.checkCluster(
+              addresses,
+              _ -> {
+                LOGGER.info("The load runs for {} s", durationSeconds);
+                RunClock.sleepFor(Duration.ofSeconds(durationSeconds));
+              });
+    }
+    return options.finishRun("external", settings, report);
+  }
+}

@@ -1,0 +1,27 @@
+package dev.dockslip.verification.chaos.fault;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+
+/** Runs a program to its end. */
+final class ShellCommand {
+  private ShellCommand() {}
+
+  /** Throws {@link IllegalStateException}, with the program's output, unless it succeeds. */
+  static void runCommand(Object... words) {
+    List<String> command = Arrays.stream(words).map(String::valueOf).toList();
+    try {
+      Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+      String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+      if (process.onExit().join().exitValue() != 0) {
+        throw new IllegalStateException(command + " failed: " + output);
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException("cannot run " + command, exception);
+    }
+  }
+}

@@ -1,0 +1,170 @@
+package dev.dockslip.verification.chaos.history;
+
+import dev.dockslip.api.Service;
+import dev.dockslip.client.Outcome;
+import dev.dockslip.examples.freight.mock.AttemptLog;
+import dev.dockslip.examples.freight.mock.ServiceName;
+import dev.dockslip.verification.chaos.application.CallRequest;
+import dev.dockslip.verification.chaos.application.ChaosApplication;
+import dev.dockslip.verification.chaos.application.Confirmation;
+import dev.dockslip.verification.chaos.application.Event;
+import dev.dockslip.verification.chaos.application.Invocation;
+import dev.dockslip.verification.chaos.application.Ledger;
+import dev.dockslip.verification.chaos.application.Receipt;
+import dev.dockslip.verification.chaos.history.History.Acknowledgement;
+import dev.dockslip.verification.chaos.history.History.Delivery;
+import dev.dockslip.verification.chaos.history.History.Input;
+import dev.dockslip.verification.chaos.history.History.Source;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/** Collects a {@link History}, and tracks which effects are still to come. Thread-safe. */
+public final class HistoryRecorder {
+  private final History history;
+  private final BitSet keys = new BitSet();
+  private final BitSet unfinishedInputs = new BitSet();
+  private final BitSet finishedInputs = new BitSet();
+  private final BitSet armedTimers = new BitSet();
+  private long pendingInvocationCount;
+  private long durableCount;
+  private int lastAcknowledgedKey;
+
+  public HistoryRecorder(long clockToleranceUs) {
+    history = History.createEmpty(clockToleranceUs);
+  }
+
+  /** Records the event that {@code eventFactory} creates for the next input id. */
+  public synchronized Event recordInput(
+      IntFunction<Event> eventFactory, Source source, long submitUs) {
+    Event event = eventFactory.apply(history.inputs().size());
+    history.inputs().add(new Input(event, source, submitUs));
+    keys.set(event.key());
+    return event;
+  }
+
+  public void recordOutcome(Event event, Outcome outcome) {
+    Ledger reply = outcome.decodeReply(ChaosApplication.REPLY_CODEC).orElse(null);
+    synchronized (this) {
+      history
+          .acknowledgements()
+          .add(new Acknowledgement(event.inputId(), outcome.status(), RunClock.getTimeUs(), reply));
+      if (outcome.isDurable()) {
+        durableCount++;
+        lastAcknowledgedKey = event.key();
+        unfinishedInputs.set(event.inputId());
+      }
+    }
+  }
+
+  public synchronized void recordDelivery(Receipt receipt, long invocationId) {
+    history.deliveries().add(new Delivery(receipt, invocationId, RunClock.getTimeUs()));
+    keys.set(receipt.key());
+    Event event = history.getEvent(receipt.invocation().inputId());
+    switch (receipt.invocation().trigger()) {
+      case EVENT -> trackEffects(event);
+      case TIMER -> armedTimers.clear(getTimerIndex(event));
+      case CALL_RESULT, MESSAGE -> pendingInvocationCount--;
+    }
+  }
+
+  public synchronized void recordDeadLetter(int inputId) {
+    history.deadLetters().add(inputId);
+    finishedInputs.set(inputId);
+  }
+
+  public synchronized void recordRead(History.Read read) {
+    history.reads().add(read);
+  }
+
+  public synchronized void recordFinalState(int key, Ledger ledger) {
+    history.finalStates().put(key, ledger);
+  }
+
+  public synchronized void recordFault(Interval interval) {
+    history.faults().add(interval);
+  }
+
+  /** Records every request in the mock services' logs. */
+  public synchronized void recordCallAttempts(Path logDirectory) throws IOException {
+    for (ServiceName name : ServiceName.values()) {
+      Service<CallRequest, Confirmation> service = ChaosApplication.getService(name);
+      AttemptLog.forEachAttempt(
+          logDirectory,
+          name,
+          attempt -> {
+            long result =
+                attempt.response().isEmpty()
+                    ? Invocation.NO_RESULT
+                    : attempt.decodeResponse(service).parseNumber();
+            history
+                .callAttempts()
+                .add(
+                    new History.CallAttempt(
+                        attempt.id(),
+                        attempt.decodeRequest(service),
+                        result,
+                        attempt.timeMs() * 1000));
+          });
+    }
+  }
+
+  public synchronized long getDurableCount() {
+    return durableCount;
+  }
+
+  public synchronized int getDeliveryCount() {
+    return history.deliveries().size();
+  }
+
+  public synchronized int getLastAcknowledgedKey() {
+    return lastAcknowledgedKey;
+  }
+
+  public synchronized int getArmedTimerCount() {
+    return armedTimers.cardinality();
+  }
+
+  /** Returns the keys that have had an input or an invocation. */
+  public synchronized int[] getKeys() {
+    return keys.stream().toArray();
+  }
+
+  /** Returns the number of receipts and dead letters that must still arrive, as far as is known. */
+  public synchronized long countPendingEffects() {
+    unfinishedInputs.andNot(finishedInputs);
+    return Math.max(0, pendingInvocationCount)
+        + unfinishedInputs.cardinality()
+        + armedTimers.cardinality();
+  }
+
+  public synchronized History copyHistory() {
+    return new History(
+        List.copyOf(history.inputs()),
+        List.copyOf(history.acknowledgements()),
+        List.copyOf(history.deliveries()),
+        List.copyOf(history.deadLetters()),
+        List.copyOf(history.reads()),
+        List.copyOf(history.callAttempts()),
+        new HashMap<>(history.finalStates()),
+        List.copyOf(history.faults()),
+        history.clockToleranceUs());
+  }
+
+  private void trackEffects(Event event) {
+    finishedInputs.set(event.inputId());
+    switch (event.operation()) {
+      case SET_TIMER, SET_TIMER_AT -> armedTimers.set(getTimerIndex(event));
+      case CANCEL_TIMER -> armedTimers.clear(getTimerIndex(event));
+      case CALL_ASYNC, SEND -> pendingInvocationCount++;
+      default -> {}
+    }
+  }
+
+  private static int getTimerIndex(Event event) {
+    return event.key() * Event.TIMER_COUNT + event.operand();
+  }
+}

@@ -1,0 +1,132 @@
+package dev.dockslip.verification.chaos.load;
+
+import dev.dockslip.client.DockslipClient;
+import dev.dockslip.client.DockslipException;
+import dev.dockslip.client.Outcome;
+import dev.dockslip.client.Producer;
+import dev.dockslip.verification.chaos.application.ChaosApplication;
+import dev.dockslip.verification.chaos.application.Event;
+import dev.dockslip.verification.chaos.history.History.Source;
+import dev.dockslip.verification.chaos.history.HistoryRecorder;
+import dev.dockslip.verification.chaos.history.RunClock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+
+/**
+ * Submits a {@link Load} on its own thread. A named producer behaves like a connector that reads a
+ * replayable source. An anonymous one is replaced when it fails, and abandons its pending inputs.
+ */
+public final class LoadGenerator {
+  private static final long TICK_US = 500;
+
+  private final DockslipClient client;
+  private final Load load;
+  private final HistoryRecorder recorder;
+  private final RandomGenerator random;
+  private final List<Event> events = new ArrayList<>();
+  private final AtomicLong pendingCount = new AtomicLong();
+  private final AtomicBoolean isRestartRequested = new AtomicBoolean();
+  private final CompletableFuture<?> submission;
+  private volatile boolean isStopped;
+  private Producer producer;
+  private Source source;
+
+  public LoadGenerator(
+      DockslipClient client, Load load, HistoryRecorder recorder, RandomGenerator random) {
+    this.client = client;
+    this.load = load;
+    this.recorder = recorder;
+    this.random = random;
+    producer = client.openProducer(load.settings());
+    source = new Source(load.name(), 0);
+    submission =
+        CompletableFuture.runAsync(
+            this::submitEvents, task -> Thread.ofPlatform().name(load.name()).daemon().start(task));
+  }
+
+  /** Fences the named producer by a new instance, which resubmits from its resume position. */
+  public void restartProducer() {
+    isRestartRequested.set(true);
+  }
+
+  /** Submits no further events. */
+  public void stop() {
+    isStopped = true;
+  }
+
+  /**
+   * Returns whether the generator has ended and every input has an outcome.
+   *
+   * @throws CompletionException if its named producer failed
+   */
+  public boolean isFinished() {
+    if (!submission.isDone()) {
+      return false;
+    }
+    submission.join();
+    return pendingCount.get() == 0;
+  }
+
+  @Override
+  public String toString() {
+    return "load " + load.name() + " with " + pendingCount + " pending inputs";
+  }
+
+  private void submitEvents() {
+    long startUs = RunClock.getTimeUs();
+    while (!isStopped && events.size() < load.eventCount()) {
+      int sequence = events.size();
+      long submitUs = startUs + (long) (sequence * 1e6 / load.eventsPerSecond());
+      if (submitUs > RunClock.getTimeUs()) {
+        RunClock.sleepUntil(submitUs + TICK_US);
+      }
+      if (isRestartRequested.getAndSet(false)) {
+        resumeFromSource();
+      }
+      events.add(
+          recorder.recordInput(
+              inputId -> load.mix().createEvent(inputId, sequence, random), source, submitUs));
+      submitEvent(sequence);
+    }
+  }
+
+  private void resumeFromSource() {
+    producer = client.openProducer(load.settings());
+    for (int sequence = Math.toIntExact(producer.getResumePosition());
+        sequence < events.size();
+        sequence++) {
+      submitEvent(sequence);
+    }
+  }
+
+  private void submitEvent(int sequence) {
+    Event event = events.get(sequence);
+    CompletableFuture<Outcome> outcome;
+    try {
+      outcome =
+          producer.submit(
+              ChaosApplication.LEDGERS, Integer.toString(event.key()), event, sequence + 1L);
+    } catch (DockslipException exception) {
+      if (load.settings().name() != null) {
+        throw exception;
+      }
+      recorder.recordOutcome(
+          event, new Outcome(Outcome.Status.NOT_APPLIED, null, exception.getMessage()));
+      producer = client.openProducer(load.settings());
+      source = new Source(load.name(), source.instance() + 1);
+      return;
+    }
+    pendingCount.incrementAndGet();
+    var _ =
+        outcome.thenAccept(
+            result -> {
+              recorder.recordOutcome(event, result);
+              pendingCount.decrementAndGet();
+            });
+  }
+}

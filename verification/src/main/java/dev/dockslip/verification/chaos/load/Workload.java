@@ -1,0 +1,268 @@
+package dev.dockslip.verification.chaos.load;
+
+import dev.dockslip.client.ClientSettings;
+import dev.dockslip.client.DockslipClient;
+import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.protocol.message.Response;
+import dev.dockslip.verification.chaos.application.ChaosApplication;
+import dev.dockslip.verification.chaos.application.Ledger;
+import dev.dockslip.verification.chaos.checker.Violations;
+import dev.dockslip.verification.chaos.history.HistoryRecorder;
+import dev.dockslip.verification.chaos.history.RunClock;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** The clients of one run: the live load, a reader, the consumer, and the loads that faults add. */
+public final class Workload implements AutoCloseable {
+  /** The name of the load that runs throughout, and whose latency is measured. */
+  public static final String LIVE_LOAD = "live";
+
+  /** How long a healed cluster may make no progress at all. */
+  public static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(90);
+
+  private static final ClientSettings CLIENT_SETTINGS =
+      ClientSettings.DEFAULTS.withRequestTimeout(Duration.ofMinutes(3));
+  private static final Duration READ_INTERVAL = Duration.ofMillis(2);
+  private static final Duration SHORT_DELIVERY_TIMEOUT = Duration.ofMillis(700);
+  private static final int SECONDARY_LOAD_DIVISOR = 50;
+  private static final int FINAL_READ_BATCH_SIZE = 2000;
+
+  private final List<String> addresses;
+  private final HistoryRecorder recorder;
+  private final SplittableRandom random;
+  private final Duration maxTimerDelay;
+  private final int[] liveKeys;
+  private final DockslipClient client;
+  private final RecordingConsumer consumer;
+  private final LoadGenerator liveLoad;
+  private final List<LoadGenerator> generators = new ArrayList<>();
+  private final List<ReadGenerator> readers = new ArrayList<>();
+  private final Deque<Runnable> closeActions = new ArrayDeque<>();
+  private int nextKey;
+
+  /**
+   * The size of the live load.
+   *
+   * @param maxTimerDelay the longest delay of its timers
+   */
+  public record Settings(int eventsPerSecond, int keyCount, Duration maxTimerDelay) {}
+
+  /** Connects to {@code addresses}, and starts the clients. */
+  public Workload(
+      List<String> addresses,
+      Settings settings,
+      SplittableRandom random,
+      HistoryRecorder recorder,
+      Violations.Reporter failureReporter) {
+    this.addresses = addresses;
+    this.recorder = recorder;
+    this.random = random;
+    maxTimerDelay = settings.maxTimerDelay();
+    liveKeys = IntStream.range(allocateKeys(settings.keyCount()), nextKey).toArray();
+    client = openClient();
+    consumer =
+        new RecordingConsumer(
+            () -> DockslipClient.connect(addresses, CLIENT_SETTINGS), recorder, failureReporter);
+    closeActions.push(consumer::close);
+
+    EventMix mix = EventMixes.createStandard(liveKeys, maxTimerDelay);
+    liveLoad = startLoad(Load.of(LIVE_LOAD, mix, settings.eventsPerSecond()));
+    double secondaryRate = (double) settings.eventsPerSecond() / SECONDARY_LOAD_DIVISOR;
+    ProducerSettings anonymous = ProducerSettings.anonymous();
+    startLoad(
+        Load.of("accepted", mix, secondaryRate)
+            .withSettings(
+                anonymous.withAcknowledgement(ProducerSettings.Acknowledgement.ACCEPTED)));
+    // This producer fails in every outage, so its inputs end as unknown or not applied.
+    startLoad(
+        Load.of("short-timeout", mix, secondaryRate)
+            .withSettings(anonymous.withDeliveryTimeout(SHORT_DELIVERY_TIMEOUT)));
+    startReader(openClient(), recorder::getLastAcknowledgedKey);
+  }
+
+  public DockslipClient getClient() {
+    return client;
+  }
+
+  public RecordingConsumer getConsumer() {
+    return consumer;
+  }
+
+  public LoadGenerator getLiveLoad() {
+    return liveLoad;
+  }
+
+  /** Returns the first of {@code keyCount} consecutive keys that nothing else uses. */
+  public int allocateKeys(int keyCount) {
+    nextKey += keyCount;
+    return nextKey - keyCount;
+  }
+
+  public int findPartition(int key) {
+    return client.getPlacement().findPartition(Integer.toString(key)).id();
+  }
+
+  /** Returns the keys of the live load that are in {@code partitions}. */
+  public int[] findLiveKeys(Set<Integer> partitions) {
+    return Arrays.stream(liveKeys).filter(key -> partitions.contains(findPartition(key))).toArray();
+  }
+
+  /** Opens a client with its own event loop. It is closed with this workload. */
+  public DockslipClient openClient() {
+    DockslipClient newClient = DockslipClient.connect(addresses, CLIENT_SETTINGS);
+    closeActions.push(newClient::close);
+    return newClient;
+  }
+
+  public LoadGenerator startLoad(Load load) {
+    return startLoad(client, load);
+  }
+
+  public LoadGenerator startLoad(DockslipClient loadClient, Load load) {
+    LoadGenerator generator = new LoadGenerator(loadClient, load, recorder, random.split());
+    generators.add(generator);
+    return generator;
+  }
+
+  public ReadGenerator startReader(DockslipClient readClient, IntSupplier keys) {
+    ReadGenerator reader = new ReadGenerator(readClient, keys, READ_INTERVAL, recorder);
+    readers.add(reader);
+    return reader;
+  }
+
+  /**
+   * Runs {@code action} while a {@link PinnedClient} sends inputs and reads for {@code keys} to the
+   * node at {@code nodeAddress}. Their answers are checked like all others.
+   */
+  public void runWithPinnedClient(String nodeAddress, int[] keys, Runnable action) {
+    PinnedClient pinned = new PinnedClient(nodeAddress, CLIENT_SETTINGS, random.nextLong());
+    closeActions.push(pinned::close);
+    int[] busyKeys = Arrays.copyOf(keys, Math.min(keys.length, 100));
+    Load load =
+        Load.of(
+            "pinned-" + generators.size(), EventMixes.createStandard(busyKeys, maxTimerDelay), 500);
+    LoadGenerator generator =
+        startLoad(pinned.getClient(), load.withSettings(ProducerSettings.anonymous()));
+    RandomGenerator keyRandom = random.split();
+    try (ReadGenerator _ =
+        startReader(pinned.getClient(), () -> busyKeys[keyRandom.nextInt(busyKeys.length)])) {
+      RunClock.sleepFor(Duration.ofMillis(300));
+      action.run();
+    } finally {
+      generator.stop();
+      pinned.unpin();
+    }
+  }
+
+  /** Waits until {@code generator} has ended, and all its inputs have an outcome. */
+  public void awaitLoad(LoadGenerator generator) {
+    if (!RunClock.waitUntil(generator::isFinished, PROGRESS_TIMEOUT)) {
+      throw new IllegalStateException(generator + " did not finish within " + PROGRESS_TIMEOUT);
+    }
+  }
+
+  /**
+   * Stops all loads, waits for their effects, and records the state of every key.
+   *
+   * @throws IllegalStateException if an input has no outcome or an effect does not arrive
+   */
+  public void finishRun() {
+    readers.forEach(ReadGenerator::close);
+    generators.forEach(LoadGenerator::stop);
+    generators.forEach(this::awaitLoad);
+    // An input with an unknown outcome may have effects that nobody is waiting for.
+    int deliveryCount;
+    boolean areKeysIdle;
+    long deadlineUs = RunClock.computeDeadlineUs(PROGRESS_TIMEOUT.multipliedBy(2));
+    do {
+      awaitEffects();
+      deliveryCount = recorder.getDeliveryCount();
+      areKeysIdle = recordFinalStates();
+      awaitEffects();
+      if (RunClock.getTimeUs() > deadlineUs) {
+        throw new IllegalStateException("keys are still busy; " + describePendingWork());
+      }
+    } while (!areKeysIdle || deliveryCount != recorder.getDeliveryCount());
+  }
+
+  /** Returns the status of every partition. */
+  public List<Response.PartitionStatus> readPartitionStatuses() {
+    return client.getPlacement().partitions().stream()
+        .map(partition -> client.getAdmin().getPartitionStatus(partition.id()).join())
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    readers.forEach(ReadGenerator::close);
+    generators.forEach(LoadGenerator::stop);
+    closeActions.forEach(Runnable::run);
+  }
+
+  private void awaitEffects() {
+    if (!RunClock.waitUntil(
+        () -> recorder.countPendingEffects() == 0 && countUnacknowledgedEmits() == 0,
+        PROGRESS_TIMEOUT)) {
+      throw new IllegalStateException(
+          "effects are missing after " + PROGRESS_TIMEOUT + "; " + describePendingWork());
+    }
+  }
+
+  private String describePendingWork() {
+    return "%d effects are pending, paused keys are %s, and the partitions report %s"
+        .formatted(
+            recorder.countPendingEffects(),
+            client.getAdmin().listPausedKeys(3).join(),
+            readPartitionStatuses());
+  }
+
+  private long countUnacknowledgedEmits() {
+    return readPartitionStatuses().stream()
+        .flatMap(status -> status.subscriptions().stream())
+        .mapToLong(Response.SubscriptionLag::emitCount)
+        .sum();
+  }
+
+  /** Returns whether no key has a timer, an open invocation or a waiting input. */
+  private boolean recordFinalStates() {
+    int[] keys = recorder.getKeys();
+    boolean areKeysIdle = true;
+    for (int start = 0; start < keys.length; start += FINAL_READ_BATCH_SIZE) {
+      List<CompletableFuture<Boolean>> reads =
+          Arrays.stream(keys, start, Math.min(keys.length, start + FINAL_READ_BATCH_SIZE))
+              .mapToObj(this::recordFinalState)
+              .toList();
+      for (CompletableFuture<Boolean> read : reads) {
+        areKeysIdle &= read.join();
+      }
+    }
+    return areKeysIdle;
+  }
+
+  private CompletableFuture<Boolean> recordFinalState(int key) {
+    return client
+        .getStateReader()
+        .readKey(ChaosApplication.LEDGERS.name(), Integer.toString(key))
+        .thenApply(
+            state -> {
+              recorder.recordFinalState(
+                  key,
+                  state.values().isEmpty()
+                      ? Ledger.EMPTY
+                      : ChaosApplication.LEDGER.codec().decode(state.values().getFirst().value()));
+              return state.timers().isEmpty()
+                  && state.inboxSize() == 0
+                  && state.openInvocationId() == 0;
+            });
+  }
+}

@@ -1,0 +1,142 @@
+package dev.dockslip.verification.chaos.run;
+
+import dev.dockslip.client.DockslipException;
+import dev.dockslip.client.Outcome.Status;
+import dev.dockslip.examples.freight.mock.Behavior;
+import dev.dockslip.examples.freight.mock.MockServer;
+import dev.dockslip.examples.freight.mock.ServiceName;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.verification.chaos.checker.Promise;
+import dev.dockslip.verification.chaos.checker.Violations;
+import dev.dockslip.verification.chaos.history.HistoryIndex;
+import dev.dockslip.verification.chaos.history.HistoryRecorder;
+import dev.dockslip.verification.chaos.history.Interval;
+import dev.dockslip.verification.chaos.load.Workload;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves the mock services, applies a workload to a cluster, and checks the history. */
+public final class CheckedRun implements AutoCloseable {
+  /** The behavior of a healthy service. Its latency keeps calls in flight when a fault begins. */
+  public static final Behavior NORMAL_SERVICE = Behavior.HEALTHY.withLatencyMs(5);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(CheckedRun.class);
+
+  private final RunSettings settings;
+  private final HistoryRecorder recorder;
+  private final Measurements measurements;
+  private final Violations violations = new Violations();
+  private final MockServer services;
+
+  /** Starts the mock services on {@code servicesAddress}. */
+  public CheckedRun(
+      RunSettings settings, InetSocketAddress servicesAddress, Duration clockTolerance)
+      throws IOException {
+    this.settings = settings;
+    recorder = new HistoryRecorder(TimeUnit.MICROSECONDS.convert(clockTolerance));
+    measurements = new Measurements(!settings.isShort());
+    services =
+        MockServer.start(servicesAddress, getServiceLogDirectory(), settings.seed(), Map.of());
+    Arrays.stream(ServiceName.values()).forEach(name -> services.setBehavior(name, NORMAL_SERVICE));
+    if (settings.isShort()) {
+      // A small shared machine can stall at any time, so no deadline applies.
+      recorder.recordFault(Interval.ALL);
+    }
+    addStandardFigures();
+  }
+
+  public RunSettings getSettings() {
+    return settings;
+  }
+
+  public HistoryRecorder getRecorder() {
+    return recorder;
+  }
+
+  public Measurements getMeasurements() {
+    return measurements;
+  }
+
+  public MockServer getServices() {
+    return services;
+  }
+
+  /**
+   * Runs {@code action} while the workload runs on the cluster at {@code addresses}, which must not
+   * have processed any event yet. Then waits for all effects, and checks every promise.
+   */
+  public Report checkCluster(List<String> addresses, Consumer<Workload> action) throws IOException {
+    var workloadSettings =
+        new Workload.Settings(
+            settings.eventsPerSecond(),
+            settings.chooseBySize(200_000, 2000),
+            settings.chooseBySize(Duration.ofSeconds(10), Duration.ofSeconds(1)));
+    Violations.Reporter progress = violations.createReporter("PROGRESS");
+    Placement placement;
+    try (Workload workload =
+        new Workload(
+            addresses,
+            workloadSettings,
+            new SplittableRandom(settings.seed()),
+            recorder,
+            progress)) {
+      placement = workload.getClient().getPlacement();
+      try {
+        action.accept(workload);
+        LOGGER.info("Stopping the load, and waiting for its effects");
+        workload.finishRun();
+      } catch (IllegalStateException | CompletionException | DockslipException exception) {
+        progress.report("the run ended early, so effects may be missing", exception);
+      }
+    }
+    LOGGER.info("Checking the history");
+    recorder.recordCallAttempts(getServiceLogDirectory());
+    HistoryIndex index = new HistoryIndex(recorder.copyHistory());
+    Promise.checkAll(index, violations);
+    Map<String, Long> figures =
+        measurements.computeFigures(new Statistics(index, placement), violations);
+    return new Report(violations.getCounts(), violations.getExamples(), figures);
+  }
+
+  @Override
+  public void close() throws IOException {
+    services.close();
+  }
+
+  private void addStandardFigures() {
+    measurements.addFigure(
+        "acknowledged_count", statistics -> statistics.countAcknowledged(Interval.ALL));
+    measurements.addFigure(
+        "unknown_count", statistics -> countOutcomes(statistics, Status.UNKNOWN));
+    measurements.addFigure(
+        "not_applied_count", statistics -> countOutcomes(statistics, Status.NOT_APPLIED));
+    measurements.addFigure("emit_count", statistics -> statistics.getHistory().deliveries().size());
+    measurements.addFigure("read_count", statistics -> statistics.getHistory().reads().size());
+    measurements.addFigure(
+        "call_attempt_count", statistics -> statistics.getHistory().callAttempts().size());
+    measurements.addFigure("fired_timer_count", Statistics::countFirings);
+    measurements.addFigure(
+        "max_unavailable_ms", statistics -> statistics.computeMaxUnavailableMs(Interval.ALL));
+  }
+
+  private static long countOutcomes(Statistics statistics, Status status) {
+    return statistics.getHistory().acknowledgements().stream()
+        .filter(outcome -> outcome.status() == status)
+        .count();
+  }
+
+  private Path getServiceLogDirectory() {
+    return settings.directory().resolve("services");
+  }
+}

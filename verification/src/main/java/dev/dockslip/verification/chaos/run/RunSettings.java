@@ -1,0 +1,26 @@
+package dev.dockslip.verification.chaos.run;
+
+import java.nio.file.Path;
+
+/**
+ * The size and seed of a run.
+ *
+ * @param directory receives the nodes' data and logs, and the services' logs
+ * @param isShort whether the run is small enough for two cores, and so requires no speed
+ */
+public record RunSettings(Path directory, long seed, int eventsPerSecond, boolean isShort) {
+  public static final int FULL_RATE = 50_000;
+  public static final int SHORT_RATE = 1000;
+
+  public RunSettings {
+    if (eventsPerSecond < 1) {
+      throw new IllegalArgumentException(
+          "the rate is " + eventsPerSecond + "; it must be positive");
+    }
+  }
+
+  /** Returns the value for this run's size. */
+  public <T> T chooseBySize(T fullValue, T shortValue) {
+    return isShort ? shortValue : fullValue;
+  }
+}

@@ -1,0 +1,148 @@
+package dev.dockslip.verification.chaos.run;
+
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.verification.chaos.application.Invocation.Trigger;
+import dev.dockslip.verification.chaos.history.History;
+import dev.dockslip.verification.chaos.history.History.Acknowledgement;
+import dev.dockslip.verification.chaos.history.History.Delivery;
+import dev.dockslip.verification.chaos.history.History.Input;
+import dev.dockslip.verification.chaos.history.HistoryIndex;
+import dev.dockslip.verification.chaos.history.Interval;
+import dev.dockslip.verification.chaos.load.Workload;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** Computes figures from a complete history. Latency counts from an input's scheduled time. */
+public final class Statistics {
+  private final HistoryIndex index;
+  private final History history;
+  private final Placement placement;
+
+  Statistics(HistoryIndex index, Placement placement) {
+    this.index = index;
+    this.placement = placement;
+    history = index.getHistory();
+  }
+
+  public History getHistory() {
+    return history;
+  }
+
+  /**
+   * Returns the longest time within {@code interval} for which a partition acknowledged nothing
+   * although an input of the live load was waiting.
+   */
+  public long computeMaxUnavailableMs(Interval interval) {
+    Map<Integer, Long> lastTimesUs = new HashMap<>();
+    long maxGapUs = 0;
+    for (Acknowledgement acknowledgement : history.acknowledgements()) {
+      Input input = history.inputs().get(acknowledgement.inputId());
+      if (acknowledgement.isDurable() && input.source().name().equals(Workload.LIVE_LOAD)) {
+        Long previousUs = lastTimesUs.put(findPartition(input), acknowledgement.timeUs());
+        long startUs = Math.max(input.submitUs(), previousUs == null ? 0 : previousUs);
+        if (interval.overlaps(new Interval(startUs, acknowledgement.timeUs()))) {
+          maxGapUs =
+              Math.max(maxGapUs, acknowledgement.timeUs() - Math.max(startUs, interval.startUs()));
+        }
+      }
+    }
+    return maxGapUs / 1000;
+  }
+
+  /** Returns the p99 latency of the inputs of {@code load} that were due in {@code interval}. */
+  public long computeP99Ms(String load, Interval interval) {
+    return computeP99Ms(load, interval, _ -> true);
+  }
+
+  /** Like {@link #computeP99Ms(String, Interval)}, for the keys of some {@code partitions}. */
+  public long computeP99Ms(String load, Interval interval, IntPredicate partitions) {
+    return findP99Ms(
+        history.inputs().stream()
+            .filter(
+                input -> input.source().name().equals(load) && interval.contains(input.submitUs()))
+            .filter(input -> partitions.test(findPartition(input)))
+            .mapToLong(input -> findAcknowledgementTimeUs(input) - input.submitUs()));
+  }
+
+  /** Returns the p99 time from due time to delivery, for the timers due in {@code interval}. */
+  public long computeTimerLatenessP99Ms(Interval interval) {
+    return findP99Ms(
+        streamFirings()
+            .filter(firing -> interval.contains(firing.getInvocation().dueTimeMs() * 1000))
+            .mapToLong(firing -> firing.timeUs() - firing.getInvocation().dueTimeMs() * 1000));
+  }
+
+  /** Returns the time from the first to the last firing of the timers that {@code load} set. */
+  public Interval findFiringInterval(String load) {
+    var timesUs =
+        streamFirings()
+            .filter(
+                firing ->
+                    history
+                        .inputs()
+                        .get(firing.getInvocation().inputId())
+                        .source()
+                        .name()
+                        .equals(load))
+            .mapToLong(Delivery::timeUs)
+            .summaryStatistics();
+    return new Interval(timesUs.getMin(), timesUs.getMax());
+  }
+
+  /** Counts the inputs of {@code load} that were acknowledged before {@code timeUs}. */
+  public long countAcknowledgedBefore(String load, long timeUs) {
+    return history.inputs().stream()
+        .filter(
+            input ->
+                input.source().name().equals(load) && findAcknowledgementTimeUs(input) < timeUs)
+        .count();
+  }
+
+  /** Counts the inputs of all loads that were first acknowledged in {@code interval}. */
+  public long countAcknowledged(Interval interval) {
+    return history.inputs().stream()
+        .filter(input -> index.findDurableAcknowledgement(input.event().inputId()) != null)
+        .filter(input -> interval.contains(findAcknowledgementTimeUs(input)))
+        .count();
+  }
+
+  /** Counts the inputs that were both submitted and acknowledged in {@code interval}. */
+  public long countRoundTrips(Interval interval) {
+    return history.inputs().stream()
+        .filter(
+            input ->
+                interval.contains(input.submitUs())
+                    && interval.contains(findAcknowledgementTimeUs(input)))
+        .count();
+  }
+
+  /** Counts the timers that fired. */
+  public long countFirings() {
+    return streamFirings().count();
+  }
+
+  private Stream<Delivery> streamFirings() {
+    return history.deliveries().stream()
+        .filter(delivery -> delivery.getInvocation().trigger() == Trigger.TIMER);
+  }
+
+  private long findAcknowledgementTimeUs(Input input) {
+    Acknowledgement acknowledgement = index.findDurableAcknowledgement(input.event().inputId());
+    return acknowledgement == null ? Long.MAX_VALUE : acknowledgement.timeUs();
+  }
+
+  private int findPartition(Input input) {
+    return placement.findPartition(Integer.toString(input.event().key())).id();
+  }
+
+  /** Rounds up to whole milliseconds. Without samples, the result exceeds every limit. */
+  private static long findP99Ms(LongStream durationsUs) {
+    long[] sortedUs = durationsUs.sorted().toArray();
+    return sortedUs.length == 0
+        ? Long.MAX_VALUE
+        : Math.ceilDiv(sortedUs[(int) (sortedUs.length * 0.99)], 1000);
+  }
+}

@@ -1,0 +1,50 @@
+package dev.dockslip.verification.chaos.scenario;
+
+import dev.dockslip.server.cluster.LocalNode;
+import dev.dockslip.verification.chaos.fault.SystemCallFaults;
+import java.time.Duration;
+import java.util.List;
+
+/** Steps one node's wall clock. */
+final class ClockFaults {
+  private static final Duration LARGE_OFFSET = Duration.ofMinutes(5);
+
+  private final ScenarioContext context;
+
+  ClockFaults(ScenarioContext context) {
+    this.context = context;
+  }
+
+  void runScenario() {
+    for (int sign : List.of(1, -1)) {
+      LocalNode node = context.chooseNode();
+      skewClock(node, LARGE_OFFSET.multipliedBy(sign), () -> context.sleepScaled(12));
+      LocalNode peer = context.chooseRandomly(context.cluster().getPeers(node));
+      skewClock(
+          node,
+          getSmallOffset().multipliedBy(sign),
+          () -> new ProcessFaults(context).killNode(peer));
+    }
+  }
+
+  /**
+   * Returns the offset to combine with the loss of another node. The two remaining clocks then
+   * disagree, and timers may be late by that much, which the run has to wait for.
+   */
+  Duration getSmallOffset() {
+    return Duration.ofSeconds(context.chooseBySize(15, 2));
+  }
+
+  /** Offsets the clock of {@code node} during {@code action}. */
+  void skewClock(LocalNode node, Duration offset, Runnable action) {
+    SystemCallFaults systemCalls = context.cluster().getSystemCalls();
+    context.injectFault(
+        "the clock of node " + node.getId() + " is off by " + offset,
+        () -> {
+          systemCalls.setClockOffset(node, offset);
+          action.run();
+          systemCalls.setClockOffset(node, Duration.ZERO);
+          context.sleepScaled(2);
+        });
+  }
+}

@@ -1,0 +1,99 @@
+package dev.dockslip.verification.chaos.scenario;
+
+import dev.dockslip.server.cluster.LoopbackPorts;
+import dev.dockslip.verification.chaos.fault.FaultyCluster;
+import dev.dockslip.verification.chaos.run.CheckedRun;
+import dev.dockslip.verification.chaos.run.Report;
+import dev.dockslip.verification.chaos.run.RunSettings;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** A sequence of faults on a local cluster under load. docs/testing.md describes each one. */
+public enum Scenario {
+  KILL,
+  ZOMBIE,
+  PARTITION,
+  DISK,
+  CLOCK,
+  TIMERS,
+  TIMER_STORM,
+  HOT_KEY,
+  SERVICE_OUTAGE,
+  OVERLOAD,
+  RANDOM;
+
+  /** The ports of the cluster, and one for the mock services. */
+  public static final int PORT_COUNT = FaultyCluster.PORT_COUNT + 1;
+
+  /** Returns the name on the command line. */
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  /** Runs this scenario on a new cluster that uses {@link #PORT_COUNT} ports. */
+  public Report runScenario(RunSettings settings, int basePort) throws IOException {
+    var servicesAddress =
+        new InetSocketAddress(LoopbackPorts.HOST, basePort + FaultyCluster.PORT_COUNT);
+    try (CheckedRun run = new CheckedRun(settings, servicesAddress, Duration.ZERO);
+        FaultyCluster cluster =
+            new FaultyCluster(
+                settings.directory(),
+                createClusterSettings(settings, basePort),
+                run.getServices().getUri())) {
+      cluster.startNodes();
+      return run.checkCluster(
+          cluster.getClientAddresses(),
+          workload -> {
+            ScenarioContext context = new ScenarioContext(run, cluster, workload);
+            context.injectFault("the JVMs warm up", () -> context.sleepScaled(8));
+            injectFaults(context);
+            cluster.awaitReady();
+          });
+    }
+  }
+
+  private void injectFaults(ScenarioContext context) {
+    switch (this) {
+      case KILL -> new ProcessFaults(context).runKillScenario();
+      case ZOMBIE -> new ProcessFaults(context).runZombieScenario();
+      case PARTITION -> new NetworkFaults(context).runScenario();
+      case DISK -> new DiskFaults(context).runScenario();
+      case CLOCK -> new ClockFaults(context).runScenario();
+      case TIMERS -> new TimerLoads(context).runHealthyScenario();
+      case TIMER_STORM -> new TimerLoads(context).runStormScenario();
+      case HOT_KEY -> new HotKeyLoad(context).runScenario();
+      case SERVICE_OUTAGE -> new ServiceFaults(context).runScenario();
+      case OVERLOAD -> new Overload(context).runScenario();
+      case RANDOM -> new RandomFaults(context).runScenario();
+    }
+  }
+
+  private FaultyCluster.Settings createClusterSettings(RunSettings settings, int basePort) {
+    // The log is short, so that segments are recycled and replicas need snapshots.
+    Map<String, String> nodeSettings =
+        new HashMap<>(
+            settings.chooseBySize(
+                Map.of("log.retention", "256MiB"),
+                Map.of(
+                    "log.retention",
+                    "8MiB",
+                    "limits.dirty-state",
+                    "64KiB",
+                    "cluster.partitions",
+                    "6")));
+    if (this == OVERLOAD) {
+      nodeSettings.putAll(Overload.createNodeSettings(settings));
+    }
+    // A node exits when its heap is exhausted, which fails the run.
+    List<String> jvmOptions =
+        settings.chooseBySize(List.of("-Xmx2g"), List.of("-Xmx512m", "-XX:TieredStopAtLevel=1"));
+    return new FaultyCluster.Settings(
+        basePort, this == PARTITION || this == RANDOM, jvmOptions, nodeSettings);
+  }
+}

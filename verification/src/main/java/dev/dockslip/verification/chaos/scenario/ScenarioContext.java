@@ -1,0 +1,102 @@
+package dev.dockslip.verification.chaos.scenario;
+
+import dev.dockslip.server.cluster.LocalNode;
+import dev.dockslip.verification.chaos.fault.FaultyCluster;
+import dev.dockslip.verification.chaos.history.Interval;
+import dev.dockslip.verification.chaos.history.RunClock;
+import dev.dockslip.verification.chaos.load.Workload;
+import dev.dockslip.verification.chaos.run.CheckedRun;
+import dev.dockslip.verification.chaos.run.Measurements;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What a scenario acts on, and the steps that all scenarios share. */
+record ScenarioContext(
+    CheckedRun run, FaultyCluster cluster, Workload workload, RandomGenerator random) {
+  /** The latency goal, which inputs that a fault does not concern must keep. */
+  static final long MAX_P99_MS = 100;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Scenario.class);
+  private static final int SHORT_TIME_DIVISOR = 8;
+
+  /** How long after a fault the cluster still counts as unhealthy. */
+  private static final Duration RECOVERY_TIME = Duration.ofSeconds(5);
+
+  ScenarioContext(CheckedRun run, FaultyCluster cluster, Workload workload) {
+    this(run, cluster, workload, new SplittableRandom(~run.getSettings().seed()));
+  }
+
+  Measurements getMeasurements() {
+    return run.getMeasurements();
+  }
+
+  <T> T chooseBySize(T fullValue, T shortValue) {
+    return run.getSettings().chooseBySize(fullValue, shortValue);
+  }
+
+  <T> T chooseRandomly(List<T> values) {
+    return values.get(random.nextInt(values.size()));
+  }
+
+  LocalNode chooseNode() {
+    return chooseRandomly(cluster.getNodes());
+  }
+
+  /** Sleeps for {@code seconds} in a full run, and for a fraction of that in a short one. */
+  Interval sleepScaled(double seconds) {
+    long durationMs = Math.round(seconds * 1000 / chooseBySize(1, SHORT_TIME_DIVISOR));
+    return Interval.measureAction(() -> RunClock.sleepFor(Duration.ofMillis(durationMs)));
+  }
+
+  /** Sleeps long enough for an election, in runs of every size. */
+  Interval sleepThroughFailover() {
+    Duration duration = Duration.ofMillis(chooseBySize(random.nextInt(3000, 6000), 1500));
+    return Interval.measureAction(() -> RunClock.sleepFor(duration));
+  }
+
+  /** Runs {@code fault}, which also ends the fault, and records that the cluster was unhealthy. */
+  Interval injectFault(String description, Runnable fault) {
+    LOGGER.info("Begin: {}", description);
+    long startUs = RunClock.getTimeUs();
+    try {
+      fault.run();
+    } finally {
+      run.getRecorder()
+          .recordFault(new Interval(startUs, RunClock.computeDeadlineUs(RECOVERY_TIME)));
+    }
+    LOGGER.info("End: {}", description);
+    return new Interval(startUs, RunClock.getTimeUs());
+  }
+
+  /** Starts the nodes that are down, and waits until all have caught up and lead partitions. */
+  void recoverCluster() {
+    cluster.startNodes();
+    cluster.getNodes().forEach(cluster::awaitLeadership);
+    sleepScaled(2);
+  }
+
+  /** Runs {@code action} while a client sends requests for its keys to {@code node} alone. */
+  void runWithPinnedClient(LocalNode node, Runnable action) {
+    workload.runWithPinnedClient(
+        node.getClientAddress(), workload.findLiveKeys(cluster.awaitLeadership(node)), action);
+  }
+
+  /** Requires that nothing submitted during {@code quorumLoss} is acknowledged before its end. */
+  void requireNoAcknowledgement(Interval quorumLoss) {
+    getMeasurements()
+        .requireZero(
+            "acknowledged_without_quorum_count",
+            statistics -> statistics.countRoundTrips(quorumLoss));
+  }
+
+  /** Requires that no partition is unavailable for more than 2 s during {@code fault}. */
+  void requireFailover(Interval fault) {
+    getMeasurements()
+        .requireAtMost(
+            "failover_ms", 2000, statistics -> statistics.computeMaxUnavailableMs(fault));
+  }
+}
