@@ -111,7 +111,7 @@ final class EntryReader {
   private static Entry decodeEntry(ByteBuffer buffer, int start, Location location)
       throws CorruptLogException {
     if (LogRecord.isValid(buffer, start, start + location.bytes())) {
-      LogRecord record = LogRecord.decode(buffer, start, /* skipCommand= */ false);
+      LogRecord record = LogRecord.decode(buffer, start, location.address());
       if (record.partition == location.partition()
           && record.entry.index() == location.index()
           && record.entry.term() == location.term()) {

@@ -126,23 +126,35 @@ final class LogRecord {
     return HEADER_BYTES + buffer.getInt(start + LENGTH_OFFSET);
   }
 
-  /**
-   * Decodes the valid record at {@code start}.
-   *
-   * @param skipCommand whether to leave the payload of a {@code COMMAND} entry empty
-   */
-  static LogRecord decode(ByteBuffer buffer, int start, boolean skipCommand) {
-    Entry.Type type = TYPES[buffer.get(start + TYPE_OFFSET)];
-    byte[] payload = NO_PAYLOAD;
-    if (!skipCommand || type != Entry.Type.COMMAND) {
-      payload = new byte[buffer.getInt(start + LENGTH_OFFSET)];
-      buffer.get(start + HEADER_BYTES, payload);
-    }
-    long index = buffer.getLong(start + INDEX_OFFSET);
-    long term = buffer.getLong(start + TERM_OFFSET);
-    return new LogRecord(
-        KINDS[buffer.get(start + KIND_OFFSET)],
-        buffer.getInt(start + PARTITION_OFFSET),
-        new Entry(index, term, type, payload));
+  static Kind readKind(ByteBuffer buffer, int start) {
+    return KINDS[buffer.get(start + KIND_OFFSET)];
+  }
+
+  static Entry.Type readType(ByteBuffer buffer, int start) {
+    return TYPES[buffer.get(start + TYPE_OFFSET)];
+  }
+
+  static int readPartition(ByteBuffer buffer, int start) {
+    return buffer.getInt(start + PARTITION_OFFSET);
+  }
+
+  static long readIndex(ByteBuffer buffer, int start) {
+    return buffer.getLong(start + INDEX_OFFSET);
+  }
+
+  static long readTerm(ByteBuffer buffer, int start) {
+    return buffer.getLong(start + TERM_OFFSET);
+  }
+
+  /** Decodes the valid record at {@code start}, which was written at {@code address}. */
+  static LogRecord decode(ByteBuffer buffer, int start, long address) {
+    byte[] payload = new byte[buffer.getInt(start + LENGTH_OFFSET)];
+    buffer.get(start + HEADER_BYTES, payload);
+    Entry entry =
+        new Entry(
+            readIndex(buffer, start), readTerm(buffer, start), readType(buffer, start), payload);
+    LogRecord record = new LogRecord(readKind(buffer, start), readPartition(buffer, start), entry);
+    record.address = address;
+    return record;
   }
 }

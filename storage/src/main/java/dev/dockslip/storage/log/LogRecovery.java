@@ -63,10 +63,11 @@ final class LogRecovery {
       return manifest;
     }
     // The first manifest is durable before the first segment file is created.
-    if (!SegmentFile.listNumbers(disk).isEmpty() || !listDamagedFiles().isEmpty()) {
+    if (!SegmentFile.listNumbers(disk).isEmpty()) {
       throw new CorruptLogException("both manifest files are damaged or missing");
     }
-    return createLog(Condition.EMPTY);
+    // Damaged files without a log remain from a crash between setting them aside and this step.
+    return createLog(listDamagedFiles().isEmpty() ? Condition.EMPTY : Condition.CORRUPT);
   }
 
   private Manifest createLog(Condition condition) throws IOException {

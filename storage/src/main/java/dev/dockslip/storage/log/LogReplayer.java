@@ -1,5 +1,6 @@
 package dev.dockslip.storage.log;
 
+import dev.dockslip.raft.Entry;
 import dev.dockslip.storage.log.LogStore.Condition;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -78,31 +79,49 @@ final class LogReplayer {
       if (!header.matchesRecords(batch)) {
         return;
       }
-      for (int start = BatchHeader.BYTES; start < header.batchBytes(); ) {
-        int encodedBytes = LogRecord.readEncodedBytes(batch, start);
-        LogRecord record = LogRecord.decode(batch, start, /* skipCommand= */ true);
-        record.address = header.address() + start;
-        applyRecord(record, encodedBytes, segment);
-        start += encodedBytes;
+      for (int start = BatchHeader.BYTES;
+          start < header.batchBytes();
+          start += LogRecord.readEncodedBytes(batch, start)) {
+        applyRecord(batch, start, header.address() + start, segment);
       }
       position = Math.max(position, header.position());
       segment.endAddress += Blocks.roundUp(header.batchBytes(), blockBytes);
     }
   }
 
-  private void applyRecord(LogRecord record, int encodedBytes, Segment segment) {
-    switch (record.kind) {
-      case APPEND, RELOCATE -> {
-        contents.getPartition(record.partition).putEntry(record, encodedBytes);
-        segment.includeEntry(record.partition, record.entry.index());
+  private void applyRecord(ByteBuffer batch, int start, long address, Segment segment) {
+    switch (LogRecord.readKind(batch, start)) {
+      case APPEND, RELOCATE -> applyEntry(batch, start, address, segment);
+      case RESET, BASE -> {
+        LogRecord record = LogRecord.decode(batch, start, address);
+        contents.getPartition(record.partition).setBase(record);
       }
-      case RESET, BASE -> contents.getPartition(record.partition).setBase(record);
-      case METADATA -> contents.metadataRecords.put(record.getMetadataName(), record);
+      case METADATA -> {
+        LogRecord record = LogRecord.decode(batch, start, address);
+        contents.metadataRecords.put(record.getMetadataName(), record);
+      }
       case INTACT -> {
-        if (record.address >= manifest.sealedAddress()) {
+        if (address >= manifest.sealedAddress()) {
           condition = Condition.INTACT;
         }
       }
+    }
+  }
+
+  /**
+   * Reads the fields in place: a log holds millions of entries, and their payloads stay on disk.
+   */
+  private void applyEntry(ByteBuffer batch, int start, long address, Segment segment) {
+    PartitionIndex partition = contents.getPartition(LogRecord.readPartition(batch, start));
+    long index = LogRecord.readIndex(batch, start);
+    if (LogRecord.readKind(batch, start) == LogRecord.Kind.APPEND) {
+      partition.discardFrom(index);
+    }
+    partition.slots.putEntry(
+        index, LogRecord.readTerm(batch, start), address, LogRecord.readEncodedBytes(batch, start));
+    segment.includeEntry(partition.partition, index);
+    if (LogRecord.readType(batch, start) == Entry.Type.MEMBERSHIP) {
+      partition.putMembershipEntry(LogRecord.decode(batch, start, address).entry);
     }
   }
 

@@ -1,7 +1,5 @@
 package dev.dockslip.storage.log;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.dockslip.raft.Entry;
 import java.util.List;
 import java.util.NavigableMap;
@@ -75,23 +73,24 @@ final class PartitionIndex {
     long index = record.entry.index();
     setReleasedIndex(Math.min(releasedIndex, index - 1));
     unreleasedBytes += record.getEncodedBytes() - sumEncodedBytes(index - 1, getLastIndex());
-    putEntry(record, record.getEncodedBytes());
+    discardFrom(index);
+    slots.putEntry(index, record.entry.term(), LogRecord.NO_ADDRESS, record.getEncodedBytes());
     slots.setCachedRecord(index, record);
+    if (record.entry.type() == Entry.Type.MEMBERSHIP) {
+      putMembershipEntry(record.entry);
+    }
   }
 
-  /** Applies an {@code APPEND} or {@code RELOCATE} record of {@code encodedBytes}. */
-  void putEntry(LogRecord record, int encodedBytes) {
-    Entry entry = record.entry;
-    if (record.kind == LogRecord.Kind.APPEND) {
-      slots.discardFrom(entry.index());
-      while (!membershipEntries.isEmpty() && membershipEntries.lastKey() >= entry.index()) {
-        membershipEntries.pollLastEntry();
-      }
+  /** Discards the entries at and after {@code index}. */
+  void discardFrom(long index) {
+    slots.discardFrom(index);
+    while (!membershipEntries.isEmpty() && membershipEntries.lastKey() >= index) {
+      membershipEntries.pollLastEntry();
     }
-    slots.putEntry(entry.index(), entry.term(), record.address, encodedBytes);
-    if (entry.type() == Entry.Type.MEMBERSHIP) {
-      membershipEntries.put(entry.index(), entry);
-    }
+  }
+
+  void putMembershipEntry(Entry entry) {
+    membershipEntries.put(entry.index(), entry);
   }
 
   /** Applies a {@code RESET} record, or a {@code BASE} record within the released entries. */
@@ -122,7 +121,10 @@ final class PartitionIndex {
 
   /** Returns the highest retained index whose entry is in {@code segment}, or the base index. */
   long findHighestIndexIn(Segment segment) {
-    Segment.IndexRange range = requireNonNull(segment.indexRanges.get(partition));
+    Segment.IndexRange range = segment.indexRanges.get(partition);
+    if (range == null) {
+      return baseIndex;
+    }
     long lowestIndex = Math.max(range.lowestIndex, baseIndex + 1);
     for (long index = Math.min(range.highestIndex, getLastIndex()); index >= lowestIndex; index--) {
       if (segment.containsAddress(slots.getAddress(index))) {

@@ -152,18 +152,14 @@ final class SpaceReclaimer {
 
   /** Recycles {@code released}: the oldest segments, which hold no unreleased entry. */
   private void retireSegments(List<Segment> released) {
-    for (Segment segment : released) {
-      for (PartitionIndex log : getPartitionsIn(segment)) {
-        long index = log.findHighestIndexIn(segment);
-        if (index > log.getBaseIndex()) {
-          writeBase(log, index);
-        }
-      }
-    }
     long endAddress = released.getLast().endAddress;
     for (PartitionIndex log : contents.getPartitions()) {
-      if (isStoredBefore(log.getBaseRecord(), endAddress)) {
-        writeBase(log, log.getBaseIndex());
+      long baseIndex = log.getBaseIndex();
+      for (Segment segment : released) {
+        baseIndex = Math.max(baseIndex, log.findHighestIndexIn(segment));
+      }
+      if (baseIndex > log.getBaseIndex() || isStoredBefore(log.getBaseRecord(), endAddress)) {
+        writeBase(log, baseIndex);
       }
     }
     for (Map.Entry<String, LogRecord> metadata : contents.metadataRecords.entrySet()) {

@@ -8,7 +8,9 @@ import dev.dockslip.storage.log.PartitionLog;
 import dev.dockslip.storage.log.WriteAheadLog;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 
@@ -25,6 +27,10 @@ final class LogScenario {
 
   private final long[] releasedIndexes = new long[LogModel.PARTITION_COUNT];
   private final long[] baseIndexes = new long[LogModel.PARTITION_COUNT];
+
+  /** Each (partition, base index) that the store has had, one of which it must recover. */
+  private final Set<List<Long>> observedBases = new HashSet<>();
+
   private LogModel model = new LogModel(writes);
   private long term = 1;
   final SimulatedDisk disk;
@@ -39,6 +45,7 @@ final class LogScenario {
             segmentBytes, segmentBytes * random.nextLong(2, 6), random.nextInt(4000));
     maxPayloadBytes = 16 << random.nextInt(7);
     process = openWithCrashes();
+    checkBases();
   }
 
   long getWriteCount() {
@@ -151,9 +158,7 @@ final class LogScenario {
     }
   }
 
-  /**
-   * Checks that a base rises only over released entries, and records it as a bound for recovery.
-   */
+  /** Checks that a base rises only over released entries. */
   private void checkBases() {
     for (int i = 0; i < LogModel.PARTITION_COUNT; i++) {
       long baseIndex = process.store.getLog(i).getBaseIndex();
@@ -161,6 +166,7 @@ final class LogScenario {
         assertThat(baseIndex).isBetween(baseIndexes[i], releasedIndexes[i]);
         baseIndexes[i] = baseIndex;
       }
+      observedBases.add(List.of((long) i, baseIndex));
     }
   }
 
@@ -234,6 +240,7 @@ final class LogScenario {
     for (int i = 0; i < LogModel.PARTITION_COUNT; i++) {
       baseIndexes[i] = process.store.getLog(i).getBaseIndex();
       releasedIndexes[i] = baseIndexes[i];
+      assertThat(observedBases.contains(List.of((long) i, baseIndexes[i]))).isTrue();
     }
     model.checkStore(process.store, METADATA_NAMES);
   }

@@ -1,0 +1,249 @@
+package dev.dockslip.storage.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.dockslip.raft.Entry;
+import dev.dockslip.storage.disk.FileDisk;
+import dev.dockslip.storage.log.LogStore.Condition;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The log on real files and threads. The test's thread is the event loop. */
+@Timeout(120)
+final class WriteAheadLogFileTest implements LogStore.Listener {
+  private static final WriteAheadLog.Settings SETTINGS =
+      new WriteAheadLog.Settings(256 << 10, 1 << 20, 64 << 10);
+
+  private final BlockingQueue<Runnable> eventLoopTasks = new LinkedBlockingQueue<>();
+  private final ExecutorService syncExecutor = Executors.newSingleThreadExecutor();
+  private final ExecutorService backgroundExecutor = Executors.newFixedThreadPool(2);
+  @TempDir Path root;
+  private Path directory;
+  private WriteAheadLog store;
+
+  /** Opens a log with one entry, marked intact. */
+  @BeforeEach
+  void createLog() throws Exception {
+    directory = root.resolve("data/log");
+    assertThat(openLog()).isEqualTo(Condition.EMPTY);
+    store.markIntact();
+    store.getLog(0).append(createEntry(1, 100));
+    flushAndWait();
+  }
+
+  @AfterEach
+  void closeLog() {
+    store.close();
+    syncExecutor.close();
+    backgroundExecutor.close();
+  }
+
+  @Override
+  public void onDurable(long position) {}
+
+  @Override
+  public void onCheckpointNeeded(int partition, long index) {
+    if (partition != 0) {
+      store.getLog(partition).release(index);
+    }
+  }
+
+  @Override
+  public void onFailure(Throwable cause) {
+    throw new AssertionError(cause);
+  }
+
+  private Condition openLog() throws IOException {
+    store =
+        WriteAheadLog.open(
+            FileDisk.open(directory),
+            SETTINGS,
+            eventLoopTasks::add,
+            syncExecutor,
+            backgroundExecutor);
+    store.setListener(this);
+    return store.getCondition();
+  }
+
+  private static Entry createEntry(long index, int payloadBytes) {
+    byte[] payload = new byte[payloadBytes];
+    new SplittableRandom(index).nextBytes(payload);
+    return new Entry(index, 1, Entry.Type.COMMAND, payload);
+  }
+
+  private void runUntil(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      eventLoopTasks.take().run();
+    }
+  }
+
+  private void flushAndWait() throws InterruptedException {
+    store.flush();
+    runUntil(() -> store.getDurablePosition() == store.getWrittenPosition());
+  }
+
+  /** Checks that the entries from {@code firstIndex} on are what {@link #createEntry} returns. */
+  private void checkEntries(int partition, long firstIndex, long lastIndex, int payloadBytes)
+      throws InterruptedException {
+    List<List<Entry>> results = new ArrayList<>();
+    store.getLog(partition).read(firstIndex, lastIndex, Integer.MAX_VALUE, results::add);
+    runUntil(() -> !results.isEmpty());
+    long index = firstIndex;
+    for (Entry entry : results.getFirst()) {
+      assertThat(Arrays.mismatch(entry.payload(), createEntry(index++, payloadBytes).payload()))
+          .isEqualTo(-1);
+    }
+    assertThat(index).isEqualTo(lastIndex + 1);
+  }
+
+  private void runShell(String command) throws Exception {
+    Process process =
+        new ProcessBuilder("sh", "-ec", command)
+            .directory(root.toFile())
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
+  }
+
+  @Test
+  void recoversRecycledSegmentsAndRelocatedEntries() throws Exception {
+    store.putMetadata("vote", new byte[] {4});
+    for (int index = 1; index <= 2000; index++) {
+      store.getLog(1).append(createEntry(index, 3000));
+      if (index % 10 == 0) {
+        flushAndWait();
+      }
+    }
+    runUntil(() -> store.getLog(1).getBaseIndex() > 0);
+    store.close();
+
+    assertThat(openLog()).isEqualTo(Condition.INTACT);
+    assertThat(store.getDurablePosition()).isEqualTo(2003);
+    assertThat(store.getMetadata("vote")).containsExactly(4);
+    checkEntries(0, 1, 1, 100);
+    checkEntries(1, store.getLog(1).getBaseIndex() + 1, 2000, 3000);
+  }
+
+  @Test
+  void storesAnEntryThatIsLongerThanASegment() throws Exception {
+    store.getLog(0).append(createEntry(2, 16 << 20));
+    flushAndWait();
+    store.close();
+    assertThat(openLog()).isEqualTo(Condition.INTACT);
+    checkEntries(0, 2, 2, 16 << 20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "cp -a data/log backup; mv data/log old; mv backup data/log",
+        "cp -a data/log backup; rm -rf data/log; cp -a backup data/log",
+        "cp -a data/log backup; cp -a backup/. data/log",
+        "cp -r data/log backup; cp -r backup/. data/log",
+        "tar cf backup.tar data; tar xf backup.tar",
+        "cd data/log; cp -p manifest-0 temporary; mv temporary manifest-0"
+      })
+  void reportsARestoredDirectoryAsCopied(String command) throws Exception {
+    store.close();
+    // Change times have the resolution of the kernel's tick.
+    runShell("sleep 0.05; " + command);
+    assertThat(openLog()).isEqualTo(Condition.COPIED);
+    checkEntries(0, 1, 1, 100);
+  }
+
+  @Test
+  void doesNotReportARenamedOrBackedUpDirectory() throws Exception {
+    store.close();
+    runShell("cp -a data backup; mv data/log data/renamed; mv data moved");
+    directory = root.resolve("moved/renamed");
+    assertThat(openLog()).isEqualTo(Condition.INTACT);
+  }
+
+  @Test
+  void reportsATruncatedSegmentAndKeepsIt() throws Exception {
+    store.close();
+    Files.write(directory.resolve("segment-0"), new byte[100]);
+    assertThat(openLog()).isEqualTo(Condition.CORRUPT);
+    assertThat(store.getLog(0).getLastIndex()).isZero();
+    assertThat(directory.resolve("damaged-segment-0")).hasSize(100);
+  }
+
+  @Test
+  void refusesAnUnknownFormatVersionAndChangesNothing() throws Exception {
+    store.close();
+    Path manifest = directory.resolve("manifest-0");
+    byte[] original = Files.readAllBytes(manifest);
+    ByteBuffer newer = ByteBuffer.wrap(original.clone()).putInt(4, 2);
+    Files.write(manifest, newer.putInt(8, Blocks.computeChecksum(newer, 0, 8)).array());
+
+    assertThatThrownBy(this::openLog)
+        .isInstanceOf(IOException.class)
+        .hasMessageContainingAll("manifest-0", "format version 2", "only version 1");
+
+    assertThat(manifest).hasBinaryContent(newer.array());
+    Files.write(manifest, original);
+    assertThat(openLog()).isEqualTo(Condition.INTACT);
+  }
+
+  @Test
+  void locksTheDirectoryAgainstThisAndOtherProcesses() throws Exception {
+    assertThatThrownBy(() -> FileDisk.open(directory))
+        .hasMessageContaining("locked by this process");
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                LockProbe.class.getName(),
+                directory.toString())
+            .redirectErrorStream(true)
+            .start();
+    assertThat(new String(process.getInputStream().readAllBytes(), UTF_8))
+        .contains("locked by another process");
+    assertThat(process.waitFor()).isNotZero();
+  }
+
+  @Test
+  void refusesInvalidArguments() {
+    PartitionLog log = store.getLog(0);
+    assertThatThrownBy(() -> log.append(createEntry(3, 0)))
+        .hasMessage("cannot append index 3 to partition 0: base index is 0, last index is 1");
+    assertThatThrownBy(() -> log.getTerm(2)).hasMessageContaining("no term for index 2");
+    assertThatThrownBy(
+            () -> store.putMetadata("name", new byte[WriteAheadLog.MAX_PAYLOAD_BYTES + 1]))
+        .hasMessageContaining("exceeds the limit");
+    assertThatThrownBy(() -> new WriteAheadLog.Settings(1 << 20, 1 << 20, 0))
+        .hasMessageContaining("retentionBytes");
+    assertThat(store.getWrittenPosition()).isEqualTo(2);
+  }
+
+  /** Tries to lock a directory from another process. */
+  public static final class LockProbe {
+    private LockProbe() {}
+
+    public static void main(String[] arguments) throws IOException {
+      FileDisk.open(Path.of(arguments[0])).close();
+    }
+  }
+}
