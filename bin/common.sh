@@ -4,7 +4,7 @@ readonly REQUIRED_JDK_VERSION=25
 ROOT_DIRECTORY="$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)"
 readonly ROOT_DIRECTORY
 readonly LAUNCHER_DIRECTORY="$ROOT_DIRECTORY/target/launcher"
-readonly JVM_OPTIONS_FILE="$ROOT_DIRECTORY/server/src/main/resources/dev/dockslip/server/jvm.options"
+readonly JVM_OPTIONS_DIRECTORY="$ROOT_DIRECTORY/server/src/main/resources/dev/dockslip/server"
 
 exit_with_error() {
   printf 'error: %s\n' "$*" >&2
@@ -44,7 +44,9 @@ With Homebrew: brew install openjdk@$REQUIRED_JDK_VERSION"
 run_maven() {
   command -v mvn >/dev/null || exit_with_error \
     "Building Dockslip needs Maven 3.8 or newer (apt-get install maven, or brew install maven)."
-  (cd "$ROOT_DIRECTORY" && mvn --batch-mode --no-transfer-progress "$@")
+  # Without jansi.noreset, Maven prints terminal escape codes even in batch mode.
+  (cd "$ROOT_DIRECTORY" &&
+    MAVEN_OPTS="-Djansi.noreset=true ${MAVEN_OPTS:-}" mvn --batch-mode --no-transfer-progress "$@")
 }
 
 # Prints a checksum of the build's inputs. It covers contents, not modification times, so a copy
@@ -98,11 +100,14 @@ build_module() (
 
 # Usage: run_main_class MODULE CLASS [ARGUMENT...]
 run_main_class() {
-  local module="$1" main_class="$2"
+  local module="$1" main_class="$2" jvm_options=("@$JVM_OPTIONS_DIRECTORY/jvm.options")
   shift 2
+  if [[ "$(uname -s)" == Linux ]]; then
+    jvm_options+=("@$JVM_OPTIONS_DIRECTORY/jvm-linux.options")
+  fi
   export_java_home
   build_module "$module"
   # shellcheck disable=SC2086 # DOCKSLIP_JAVA_OPTIONS is a list of words.
-  exec "$JAVA_HOME/bin/java" "@$JVM_OPTIONS_FILE" ${DOCKSLIP_JAVA_OPTIONS:-} \
+  exec "$JAVA_HOME/bin/java" "${jvm_options[@]}" ${DOCKSLIP_JAVA_OPTIONS:-} \
     -Ddockslip.home="$ROOT_DIRECTORY" -cp "$LAUNCHER_DIRECTORY/$module/*" "$main_class" "$@"
 }

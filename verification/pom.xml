@@ -22,5 +22,10 @@
       <groupId>dev.dockslip</groupId>
       <artifactId>dockslip-freight</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

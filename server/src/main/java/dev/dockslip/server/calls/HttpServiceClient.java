@@ -31,6 +31,7 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
@@ -38,11 +39,11 @@ import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
 
 /**
- * The HTTP/1.1 keep-alive connections of one service. A connection carries one attempt at a time,
- * so the service's concurrency limit bounds their number.
+ * One thread, and its HTTP/1.1 keep-alive connections to one service. A connection carries one
+ * attempt at a time, so the service's concurrency limit bounds their number.
  *
- * <p>Each service has its own thread. A header supplier, DNS look-up or TLS handshake that blocks
- * therefore delays this service alone.
+ * <p>Services share no thread. A header supplier, DNS look-up or TLS handshake that blocks
+ * therefore delays its own service alone.
  */
 final class HttpServiceClient {
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
@@ -56,6 +57,7 @@ final class HttpServiceClient {
   private final String requestTarget;
   private final AsciiString hostHeader;
   private final EventLoop eventLoop;
+  private final AtomicInteger queuedAttemptCount = new AtomicInteger();
 
   /** Ordered from the most to the least recently used. */
   private final LinkedHashSet<HttpServiceConnection> idleConnections = new LinkedHashSet<>();
@@ -87,7 +89,17 @@ final class HttpServiceClient {
 
   void send(String callId, byte[] body, Consumer<AttemptResult> callback) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    eventLoop.execute(() -> startAttempt(callId, body, deadlineNanos, callback));
+    queuedAttemptCount.incrementAndGet();
+    eventLoop.execute(
+        () -> {
+          queuedAttemptCount.decrementAndGet();
+          startAttempt(callId, body, deadlineNanos, callback);
+        });
+  }
+
+  /** Returns the attempts that wait for the thread. */
+  int getQueuedAttemptCount() {
+    return queuedAttemptCount.get();
   }
 
   void close() {

@@ -8,7 +8,10 @@ import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.spi.ServiceTransport;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -16,10 +19,19 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
-/** Sends HTTP attempts through one {@link HttpServiceClient} per service, and runs Java ones. */
+/** Sends HTTP attempts through each service's {@link HttpServiceClient}s, and runs Java ones. */
 public final class ThreadedServiceTransport implements ServiceTransport, AutoCloseable {
-  private final Map<String, HttpServiceClient> httpClients = new HashMap<>();
+  private static final int CLIENTS_PER_SERVICE =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+
+  /**
+   * The backlog at which attempts spill to the next client. Below it, one thread wakes, not all.
+   */
+  private static final int SPILL_ATTEMPT_COUNT = 32;
+
+  private final Map<String, List<HttpServiceClient>> httpClients = new HashMap<>();
   private final ExecutorService functionThreads =
       Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("service-function").factory());
   private final ScheduledThreadPoolExecutor functionTimeouts =
@@ -32,7 +44,11 @@ public final class ThreadedServiceTransport implements ServiceTransport, AutoClo
       if (service.endpoint() instanceof ServiceEndpoint.Http endpoint) {
         httpClients.put(
             service.name(),
-            new HttpServiceClient(service.name(), endpoint, service.policy().timeout()));
+            Stream.generate(
+                    () ->
+                        new HttpServiceClient(service.name(), endpoint, service.policy().timeout()))
+                .limit(CLIENTS_PER_SERVICE)
+                .toList());
       }
     }
   }
@@ -44,13 +60,18 @@ public final class ThreadedServiceTransport implements ServiceTransport, AutoClo
       byte[] request,
       Consumer<AttemptResult> callback) {
     switch (service.endpoint()) {
-      case ServiceEndpoint.Http _ ->
-          requireNonNull(httpClients.get(service.name())).send(callId, request, callback);
+      case ServiceEndpoint.Http _ -> chooseClient(service.name()).send(callId, request, callback);
       case ServiceEndpoint.Local endpoint ->
           runInterruptibly(
               service.policy().timeout(),
               () -> callback.accept(AttemptResult.runFunction(endpoint, callId, request)));
     }
+  }
+
+  private HttpServiceClient chooseClient(String serviceName) {
+    return Collections.min(
+        requireNonNull(httpClients.get(serviceName)),
+        Comparator.comparingInt(client -> client.getQueuedAttemptCount() / SPILL_ATTEMPT_COUNT));
   }
 
   private void runInterruptibly(Duration timeout, Runnable attempt) {
@@ -75,7 +96,7 @@ public final class ThreadedServiceTransport implements ServiceTransport, AutoClo
   /** Closes all connections, and interrupts the functions that are running. */
   @Override
   public void close() {
-    httpClients.values().forEach(HttpServiceClient::close);
+    httpClients.values().forEach(clients -> clients.forEach(HttpServiceClient::close));
     functionThreads.shutdownNow();
     functionTimeouts.shutdownNow();
   }

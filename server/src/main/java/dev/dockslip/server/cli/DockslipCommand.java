@@ -1,5 +1,6 @@
 package dev.dockslip.server.cli;
 
+import dev.dockslip.client.DockslipException;
 import dev.dockslip.storage.state.StateStoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,6 +20,10 @@ import picocli.CommandLine.ScopeType;
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       ClusterCommand.class,
+      StatusCommand.class,
+      KeyCommands.class,
+      DeadLetterCommands.class,
+      SubscriptionCommands.class,
       NodeCommands.Server.class,
       NodeCommands.Bootstrap.class,
       NodeCommands.TrustDataDirectory.class
@@ -41,16 +46,21 @@ public final class DockslipCommand {
         .setExecutionExceptionHandler(DockslipCommand::reportFailure);
   }
 
+  /** Returns the failure of a future without its wrapper. */
+  static Throwable unwrapFailure(Throwable failure) {
+    return failure instanceof CompletionException && failure.getCause() != null
+        ? failure.getCause()
+        : failure;
+  }
+
   /** Prints an expected failure as one message. Any other keeps its stack trace. */
   private static int reportFailure(Exception exception, CommandLine command, ParseResult arguments)
       throws Exception {
-    Throwable failure =
-        exception instanceof CompletionException && exception.getCause() != null
-            ? exception.getCause()
-            : exception;
+    Throwable failure = unwrapFailure(exception);
     String message =
         switch (failure) {
-          case IllegalArgumentException _,
+          case DockslipException _,
+              IllegalArgumentException _,
               IllegalStateException _,
               UncheckedIOException _,
               StateStoreException _ ->

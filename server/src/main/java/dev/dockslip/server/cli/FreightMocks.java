@@ -6,6 +6,7 @@ import dev.dockslip.server.cluster.LocalCluster;
 import dev.dockslip.server.cluster.LocalNode;
 import dev.dockslip.server.cluster.LoopbackPorts;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -59,7 +60,7 @@ final class FreightMocks {
     long deadlineNanos = System.nanoTime() + LocalCluster.START_TIMEOUT.toNanos();
     while (true) {
       process.checkAlive("the mock services' process");
-      try (Socket _ = new Socket(LoopbackPorts.HOST, port)) {
+      try (Socket _ = new Socket(InetAddress.ofLiteral(LoopbackPorts.HOST), port)) {
         return;
       } catch (IOException exception) {
         if (System.nanoTime() - deadlineNanos >= 0) {

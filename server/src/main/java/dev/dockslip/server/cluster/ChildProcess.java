@@ -46,7 +46,7 @@ public final class ChildProcess implements AutoCloseable {
   public static ChildProcess startDetached(
       List<String> command, Map<String, String> environment, Path logFile) {
     List<String> detachedCommand = new ArrayList<>(command);
-    detachedCommand.addFirst(System.getProperty("os.name").equals("Linux") ? "setsid" : "nohup");
+    detachedCommand.addFirst(JavaCommand.IS_LINUX ? "setsid" : "nohup");
     return spawn(detachedCommand, environment, logFile);
   }
 

@@ -13,7 +13,9 @@ import java.util.List;
 
 /** Builds the command line of a JVM like this one. */
 public final class JavaCommand {
-  private static final String OPTIONS_RESOURCE = "/dev/dockslip/server/jvm.options";
+  static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
+
+  private static final String OPTIONS_DIRECTORY = "/dev/dockslip/server/";
 
   private JavaCommand() {}
 
@@ -32,16 +34,19 @@ public final class JavaCommand {
     extraClasspath.forEach(entry -> classpath.append(File.pathSeparator).append(entry));
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(readStandardOptions());
+    command.addAll(readOptions("jvm.options"));
+    if (IS_LINUX) {
+      command.addAll(readOptions("jvm-linux.options"));
+    }
     command.addAll(jvmOptions);
     command.addAll(List.of("-cp", classpath.toString(), mainClass));
     command.addAll(arguments);
     return command;
   }
 
-  private static List<String> readStandardOptions() {
+  private static List<String> readOptions(String fileName) {
     try (InputStream input =
-        requireNonNull(JavaCommand.class.getResourceAsStream(OPTIONS_RESOURCE))) {
+        requireNonNull(JavaCommand.class.getResourceAsStream(OPTIONS_DIRECTORY + fileName))) {
       return new String(input.readAllBytes(), UTF_8)
           .lines()
           .filter(line -> line.startsWith("-"))

@@ -24,7 +24,7 @@ import java.util.concurrent.locks.LockSupport;
  */
 public final class LocalCluster implements AutoCloseable {
   /** How long {@link #start} waits. It allows for the recovery of a full log on a busy machine. */
-  public static final Duration START_TIMEOUT = Duration.ofSeconds(120);
+  public static final Duration START_TIMEOUT = Duration.ofMinutes(2);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final int PROBE_TIMEOUT_MILLIS = 1000;
@@ -52,7 +52,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Returns the base port of the cluster whose node 1 has {@code configuration}. */
   public static int getBasePort(ServerConfiguration configuration) {
-    return NettyNetwork.parseAddress(configuration.listenAddresses().http()).getPort();
+    return NettyNetwork.parseAddress(configuration.listenAddresses().client()).getPort();
   }
 
   public Path getDirectory() {

@@ -57,7 +57,7 @@ public final class LocalClusterBuilder {
   }
 
   /**
-   * Sets the first port. Each node takes three: HTTP, client and peer. By default, a new cluster
+   * Sets the first port. Each node takes three: client, HTTP and peer. By default, a new cluster
    * takes free ports and an existing one keeps its ports.
    */
   public LocalClusterBuilder basePort(int basePort) {

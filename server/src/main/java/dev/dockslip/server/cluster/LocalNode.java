@@ -40,11 +40,11 @@ public final class LocalNode {
   }
 
   public String getHttpListenAddress() {
-    return LoopbackPorts.HOST + ":" + firstPort;
+    return LoopbackPorts.HOST + ":" + (firstPort + 1);
   }
 
   public String getClientListenAddress() {
-    return LoopbackPorts.HOST + ":" + (firstPort + 1);
+    return LoopbackPorts.HOST + ":" + firstPort;
   }
 
   public String getPeerListenAddress() {

@@ -53,7 +53,7 @@ public record ApplicationSource(
     try {
       return new URLClassLoader(
           new URL[] {jar.toUri().toURL()}, ApplicationSource.class.getClassLoader()) {
-        /** Hides the providers that other jars on the server's class path declare. */
+        // Hides the providers that other jars on the server's class path declare.
         @Override
         public Enumeration<URL> getResources(String name) throws IOException {
           return name.equals(PROVIDER_FILE) ? findResources(name) : super.getResources(name);

@@ -126,8 +126,10 @@ final class ConfigurationParser {
 
   private NodeSettings parseNodeSettings() {
     NodeSettings defaults = NodeSettings.DEFAULT;
+    // Dirty rows can occupy three times their size, which leaves half of the heap for the rest.
+    long dirtyBytes = Math.min(defaults.maxDirtyBytes(), Runtime.getRuntime().maxMemory() / 6);
     return new NodeSettings(
-        reader.readBytes("limits.dirty-state", 1, defaults.maxDirtyBytes()),
+        reader.readBytes("limits.dirty-state", 1, dirtyBytes),
         reader.readBytes("limits.queued-input", 1, defaults.maxQueuedInputBytes()),
         reader.readBytes("limits.backlog", 1, defaults.maxBacklogBytes()),
         reader.readDuration("timers.grace-period", Duration.ZERO, defaults.timerGracePeriod()),

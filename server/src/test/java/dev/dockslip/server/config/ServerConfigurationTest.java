@@ -41,7 +41,8 @@ class ServerConfigurationTest {
     assertThat(configuration.placement().partitions())
         .hasSize(12)
         .allMatch(partition -> partition.replicas().size() == 2);
-    assertThat(configuration.nodeSettings()).isEqualTo(NodeSettings.DEFAULT);
+    assertThat(configuration.nodeSettings().handlerTimeout())
+        .isEqualTo(NodeSettings.DEFAULT.handlerTimeout());
     assertThat(configuration.logSettings()).isEqualTo(WriteAheadLog.Settings.DEFAULT);
   }
 

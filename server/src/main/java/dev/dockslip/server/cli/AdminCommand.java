@@ -1,0 +1,75 @@
+package dev.dockslip.server.cli;
+
+import dev.dockslip.client.ClientSettings;
+import dev.dockslip.client.DockslipClient;
+import dev.dockslip.protocol.Placement;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** A command that connects to a running cluster. */
+abstract class AdminCommand implements Runnable {
+  @Option(
+      names = "--address",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "The client address of any node.")
+  List<String> addresses = new ArrayList<>();
+
+  @Option(
+      names = "--data-directory",
+      paramLabel = "DIR",
+      description =
+          "Without --address, the directory of a cluster from 'cluster up' (default: "
+              + ClusterCommand.DEFAULT_DIRECTORY
+              + ").")
+  @Nullable Path directory;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description = "How long a request is retried (default: ${DEFAULT-VALUE}).")
+  int timeoutSeconds = 10;
+
+  @Mixin OutputFormat output = new OutputFormat();
+
+  abstract void execute(DockslipClient client);
+
+  @Override
+  public final void run() {
+    ClientSettings settings =
+        ClientSettings.DEFAULTS.withRequestTimeout(Duration.ofSeconds(timeoutSeconds));
+    try (DockslipClient client = DockslipClient.connect(findAddresses(), settings)) {
+      execute(client);
+    }
+  }
+
+  /** Waits for {@code command}, and then prints {@code message}. */
+  void awaitCommand(CompletableFuture<Void> command, String message) {
+    command.join();
+    output.printResult(Map.of("result", message), List.of(message));
+  }
+
+  private List<String> findAddresses() {
+    if (addresses.isEmpty()) {
+      return ClusterCommand.loadConfiguration(
+              Objects.requireNonNullElse(directory, Path.of(ClusterCommand.DEFAULT_DIRECTORY)))
+          .placement()
+          .members()
+          .stream()
+          .map(Placement.Member::clientAddress)
+          .toList();
+    }
+    if (directory != null) {
+      throw new IllegalArgumentException("--address and --data-directory exclude each other");
+    }
+    return addresses;
+  }
+}

@@ -1,0 +1,52 @@
+package dev.dockslip.server.cli;
+
+import dev.dockslip.client.Admin;
+import dev.dockslip.client.DockslipClient;
+import dev.dockslip.protocol.message.Response;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine.Command;
+
+/** The {@code dead-letter} commands. */
+@Command(
+    name = "dead-letter",
+    description = "List, redrive and discard inputs that failed.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      DeadLetterCommands.ListAll.class,
+      DeadLetterCommands.Redrive.class,
+      DeadLetterCommands.Discard.class
+    })
+final class DeadLetterCommands {
+  private DeadLetterCommands() {}
+
+  @Command(name = "list", description = "List the dead letters and their errors.")
+  static final class ListAll extends FailureListCommand {
+    @Override
+    CompletableFuture<List<Response.FailedInvocation>> listFailures(Admin admin, int maxCount) {
+      return admin.listDeadLetters(maxCount);
+    }
+  }
+
+  @Command(
+      name = "redrive",
+      description = "Run a dead letter again, with its original call ids and results.")
+  static final class Redrive extends InvocationCommand {
+    @Override
+    void execute(DockslipClient client) {
+      awaitCommand(
+          client.getAdmin().redriveDeadLetter(keyType, key, invocationId),
+          "Queued " + describeInvocation());
+    }
+  }
+
+  @Command(name = "discard", description = "Delete a dead letter for good.")
+  static final class Discard extends InvocationCommand {
+    @Override
+    void execute(DockslipClient client) {
+      awaitCommand(
+          client.getAdmin().discardDeadLetter(keyType, key, invocationId),
+          "Discarded " + describeInvocation());
+    }
+  }
+}

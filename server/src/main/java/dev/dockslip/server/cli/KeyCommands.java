@@ -1,0 +1,98 @@
+package dev.dockslip.server.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.dockslip.client.Admin;
+import dev.dockslip.client.DockslipClient;
+import dev.dockslip.protocol.message.Response;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code key} commands. */
+@Command(
+    name = "key",
+    description = "Inspect, pause and repair keys.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      KeyStateCommand.class,
+      KeyCommands.ListPaused.class,
+      KeyCommands.Pause.class,
+      KeyCommands.Retry.class,
+      KeyCommands.Skip.class,
+      KeyCommands.ResolveCall.class
+    })
+final class KeyCommands {
+  private KeyCommands() {}
+
+  @Command(name = "list-paused", description = "List the paused keys and their errors.")
+  static final class ListPaused extends FailureListCommand {
+    @Override
+    CompletableFuture<List<Response.FailedInvocation>> listFailures(Admin admin, int maxCount) {
+      return admin.listPausedKeys(maxCount);
+    }
+  }
+
+  @Command(name = "pause", description = "Stop a key from starting invocations. Its inputs wait.")
+  static final class Pause extends SingleKeyCommand {
+    @Override
+    void execute(DockslipClient client) {
+      awaitCommand(client.getAdmin().pauseKey(keyType, key), "Paused " + describeKey());
+    }
+  }
+
+  @Command(name = "retry", description = "Resume a key, and run its failed invocation again.")
+  static final class Retry extends SingleKeyCommand {
+    @Override
+    void execute(DockslipClient client) {
+      awaitCommand(client.getAdmin().retryKey(keyType, key), "Resumed " + describeKey());
+    }
+  }
+
+  @Command(
+      name = "skip",
+      description = "Send a key's failed invocation to the dead letters, and resume the key.")
+  static final class Skip extends InvocationCommand {
+    @Override
+    void execute(DockslipClient client) {
+      awaitCommand(
+          client.getAdmin().skipInvocation(keyType, key, invocationId),
+          "Skipped " + describeInvocation());
+    }
+  }
+
+  @Command(
+      name = "resolve-call",
+      description = "Record the outcome of a call that is past its deadline, and resume the key.")
+  static final class ResolveCall extends SingleKeyCommand {
+    @Parameters(index = "2", paramLabel = "CALL", description = "The call's id.")
+    String callId = "";
+
+    @Option(
+        names = "--response",
+        required = true,
+        paramLabel = "BODY",
+        description = "The body of the service's response.")
+    String response = "";
+
+    @Option(
+        names = "--refusal-status",
+        paramLabel = "STATUS",
+        description = "Record a refusal with this status instead of a success.")
+    @Nullable Integer refusalStatus;
+
+    @Override
+    void execute(DockslipClient client) {
+      Admin admin = client.getAdmin();
+      byte[] body = response.getBytes(UTF_8);
+      awaitCommand(
+          refusalStatus == null
+              ? admin.resolveCall(keyType, key, callId, body)
+              : admin.resolveCallAsRefused(keyType, key, callId, refusalStatus, body),
+          "Resolved call " + callId + " of " + describeKey());
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package dev.dockslip.server.cli;
+
+import dev.dockslip.client.DockslipClient;
+import dev.dockslip.protocol.message.Response;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/** Prints a linearizable read of one key. */
+@Command(name = "state", description = "Show a key's values, timers and open invocation.")
+final class KeyStateCommand extends SingleKeyCommand {
+  record Result(
+      Map<String, JsonNode> values,
+      Map<String, String> timers,
+      boolean paused,
+      long inboxSize,
+      long openInvocationId,
+      List<String> openCallIds,
+      String error) {}
+
+  @Override
+  void execute(DockslipClient client) {
+    Response.KeyState state = client.getStateReader().readKey(keyType, key).join();
+    Map<String, JsonNode> values = new LinkedHashMap<>();
+    state.values().forEach(value -> values.put(value.name(), convertToJson(value.value())));
+    Map<String, String> timers = new LinkedHashMap<>();
+    state
+        .timers()
+        .forEach(
+            timer ->
+                timers.put(timer.name(), Instant.ofEpochMilli(timer.dueTimeMillis()).toString()));
+
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "%s: %s, %d inputs waiting"
+            .formatted(describeKey(), state.paused() ? "paused" : "active", state.inboxSize()));
+    values.forEach((name, value) -> lines.add("value " + name + ": " + value));
+    timers.forEach((name, dueTime) -> lines.add("timer " + name + ": " + dueTime));
+    if (state.openInvocationId() != 0) {
+      lines.add("open invocation: " + state.openInvocationId());
+    }
+    state.openCallIds().forEach(callId -> lines.add("open call: " + callId));
+    if (!state.error().isEmpty()) {
+      lines.add("error: " + state.error());
+    }
+    output.printResult(
+        new Result(
+            values,
+            timers,
+            state.paused(),
+            state.inboxSize(),
+            state.openInvocationId(),
+            state.openCallIds(),
+            state.error()),
+        lines);
+  }
+
+  /** Returns a JSON value as it is, and that of any other codec as {@code {"base64": ...}}. */
+  private static JsonNode convertToJson(byte[] value) {
+    try {
+      return OutputFormat.JSON.readValue(value, JsonNode.class);
+    } catch (JacksonException _) {
+      return OutputFormat.JSON
+          .createObjectNode()
+          .put("base64", Base64.getEncoder().encodeToString(value));
+    }
+  }
+}

@@ -1,0 +1,185 @@
+package dev.dockslip.server.cli;
+
+import static dev.dockslip.server.Conditions.awaitResult;
+import static dev.dockslip.server.Conditions.waitUntil;
+import static dev.dockslip.server.ScriptedCluster.awaitReply;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.client.ConsumerSettings;
+import dev.dockslip.client.OutputConsumer;
+import dev.dockslip.server.ScriptedApplication;
+import dev.dockslip.server.ScriptedCluster;
+import dev.dockslip.server.Step.Action;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+class AdminCommandsTest {
+  private static ScriptedCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new ScriptedCluster(directory, Map.of());
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void showsPausesAndResumesKey() {
+    String key = "@key with spaces";
+    cluster.runScript(key, Action.INCREMENT.toStep(), Action.SET_TIMER.with("reminder", "PT1H"));
+
+    runCommand("key", "pause", "script", key).expectSuccess();
+
+    JsonNode state = runCommand("key", "state", "script", key, "--json").expectJson();
+    assertThat(state.at("/values/count").asInt()).isEqualTo(1);
+    assertThat(Instant.parse(state.at("/timers/reminder").asString())).isAfter(Instant.now());
+    assertThat(state.get("paused").asBoolean()).isTrue();
+    assertThat(runCommand("key", "list-paused").expectSuccess())
+        .contains(key, "paused by an operator");
+    runCommand("key", "retry", "script", key, "--json").expectJson();
+    assertThat(runCommand("key", "state", "script", key).expectSuccess())
+        .contains("active", "value count: 1", "timer reminder: ");
+  }
+
+  @Test
+  void skipsListsRedrivesAndDiscardsFailedInvocations() throws IOException {
+    String key = "failing\u001b[2J";
+    String signalFile = cluster.getSignalFile("failing");
+    awaitResult(
+        cluster.submitScript(
+            key,
+            Action.FAIL_TERMINALLY_UNTIL_FILE_EXISTS.with(signalFile),
+            Action.RECORD.with("discarded")));
+    var _ =
+        cluster.submitScript(
+            key, Action.FAIL_UNTIL_FILE_EXISTS.with(signalFile), Action.RECORD.with("redriven"));
+    long skippedId = cluster.waitUntilPaused(key).openInvocationId();
+
+    runCommand("key", "skip", "script", key, skippedId + 1)
+        .expectError("is not the open invocation");
+    runCommand("key", "skip", "script", key, skippedId).expectSuccess();
+
+    assertThat(runCommand("dead-letter", "list").expectSuccess())
+        .contains("failing\\u001b[2J", "scripted terminal failure");
+    assertThat(
+            runCommand("dead-letter", "list", "--limit", 1, "--json")
+                .expectJson()
+                .get("has_more")
+                .asBoolean())
+        .isTrue();
+    cluster.createSignalFile("failing");
+    runCommand(
+            "dead-letter",
+            "discard",
+            "script",
+            key,
+            cluster.listDeadLetters(key).getFirst().invocationId())
+        .expectSuccess();
+    runCommand("dead-letter", "redrive", "script", key, skippedId).expectSuccess();
+    waitUntil("the dead letter has run", () -> !cluster.readHistory(key).isEmpty());
+    assertThat(cluster.readHistory(key)).containsExactly("redriven");
+    assertThat(cluster.listDeadLetters(key)).isEmpty();
+  }
+
+  @Test
+  void resolvesCallsAsResponseOrRefusal() {
+    cluster.service.makeUnavailable("expired");
+    var answered = cluster.submitScript("answered", Action.CALL_WITH_SHORT_WINDOW.with("expired"));
+    var refused = cluster.submitScript("refused", Action.CALL_WITH_SHORT_WINDOW.with("expired"));
+
+    runCommand(
+            "key",
+            "resolve-call",
+            "script",
+            "answered",
+            cluster.waitUntilPaused("answered").openCallIds().getFirst(),
+            "--response",
+            "held")
+        .expectSuccess();
+    runCommand(
+            "key",
+            "resolve-call",
+            "script",
+            "refused",
+            cluster.waitUntilPaused("refused").openCallIds().getFirst(),
+            "--response",
+            "declined",
+            "--refusal-status",
+            402)
+        .expectSuccess();
+
+    assertThat(awaitReply(answered)).containsExactly("held");
+    assertThat(awaitResult(refused).error()).contains("402", "declined");
+  }
+
+  @Test
+  void statusShowsLeadersAndSubscriptionsUntilDeleted() {
+    cluster.runScript("emitting", Action.EMIT.with("note"));
+    try (OutputConsumer _ =
+        cluster.client.subscribe(
+            ScriptedApplication.NOTES, ConsumerSettings.named("temporary"), _ -> {})) {
+      waitUntil(
+          "the subscription exists",
+          () -> runCommand("status").expectSuccess().contains("notes/temporary"));
+    }
+
+    runCommand("subscription", "delete", "notes", "temporary").expectSuccess();
+
+    assertThat(runCommand("status").expectSuccess())
+        .contains("3 of 3 partitions serve", "notes/declared: 1 unacknowledged")
+        .doesNotContain("temporary");
+    JsonNode status =
+        CommandResult.runCommand(
+                "status", "--json", "--data-directory", cluster.nodes.getDirectory())
+            .expectJson();
+    assertThat(status.get("partitions").values())
+        .hasSize(3)
+        .allSatisfy(partition -> assertThat(partition.get("leader_id").asInt()).isBetween(1, 3));
+  }
+
+  @Test
+  void statusFailsWithoutQuorum() {
+    cluster.nodes.getNode(2).kill();
+    cluster.nodes.getNode(3).kill();
+    try {
+      CommandResult result = runCommand("status", "--timeout", 3);
+
+      assertThat(result.exitStatus()).isEqualTo(1);
+      assertThat(result.output()).contains("0 of 3 partitions serve");
+    } finally {
+      cluster.nodes.start();
+    }
+  }
+
+  @Test
+  void reportsBadInputAsOneMessage() {
+    CommandResult unknownType = runCommand("key", "state", "parcel", "key", "--json");
+
+    unknownType.expectError("parcel");
+    assertThat(OutputFormat.JSON.readTree(unknownType.output()).get("error").asString())
+        .contains("parcel");
+    runCommand("key", "skip", "script", "key")
+        .expectError("Missing required parameter", "INVOCATION");
+    runCommand("dead-letter", "list", "--limit", 0).expectError("--limit 0");
+    CommandResult.runCommand("status", "--address", "no-port").expectError("host:port");
+  }
+
+  private static CommandResult runCommand(Object... arguments) {
+    return CommandResult.runCommand(
+        Stream.concat(
+                Stream.of(arguments),
+                Stream.of("--address", cluster.nodes.getNode(1).getClientAddress()))
+            .toArray());
+  }
+}
