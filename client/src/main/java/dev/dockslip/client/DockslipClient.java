@@ -18,7 +18,7 @@ import java.util.random.RandomGenerator;
  * A connection to one cluster. It is thread-safe, and one instance serves a whole process.
  *
  * <pre>{@code
- * try (DockslipClient client = DockslipClient.connect(List.of("127.0.0.1:7400"));
+ * try (DockslipClient client = DockslipClient.connect(List.of("127.0.0.1:7401"));
  *     Producer producer = client.openProducer(ProducerSettings.anonymous())) {
  *   Outcome outcome = producer.submit(SHIPMENTS, "SHP-00000001", ping).join();
  * }
