@@ -14,6 +14,7 @@ import dev.dockslip.examples.freight.FreightApplication;
 import dev.dockslip.examples.freight.mock.Behavior;
 import dev.dockslip.examples.freight.mock.MockProcess;
 import dev.dockslip.examples.freight.mock.ServiceName;
+import dev.dockslip.server.cluster.JavaCommand;
 import dev.dockslip.server.cluster.LocalCluster;
 import dev.dockslip.server.cluster.LocalClusterBuilder;
 import dev.dockslip.server.cluster.LocalNode;
@@ -97,6 +98,7 @@ final class Bench {
         LocalCluster.builder(directory.getClusterDirectory())
             .applicationProvider(WorkloadApplication.class)
             .applicationProperty(FreightApplication.SERVICES_URL, servicesUri.toString())
+            .jvmOptions(JavaCommand.readNodeOptions())
             .jvmOptions(options.serverJvmOptions);
     options.serverSettings.forEach(builder::setting);
     Optional.ofNullable(options.serverCores).ifPresent(builder::cores);

@@ -10,6 +10,7 @@ import dev.dockslip.engine.leader.Session;
 import dev.dockslip.engine.partition.NodeServices;
 import dev.dockslip.engine.partition.Partition;
 import dev.dockslip.engine.replication.ReplicationHost;
+import dev.dockslip.engine.replication.SerialExecutor;
 import dev.dockslip.protocol.MalformedDataException;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.ErrorCode;
@@ -92,6 +93,7 @@ public final class Node {
             settings,
             Math.ceilDiv(settings.maxDirtyBytes(), Math.max(1, localIds.size())),
             environment,
+            new SerialExecutor(environment.backgroundExecutor(), environment.fatalErrorHandler()),
             new InvocationEnvironment(placement.clusterId(), application, previews),
             callScheduler,
             replication::sendToNode,

@@ -5,7 +5,8 @@ import java.time.Duration;
 /**
  * The limits of one node.
  *
- * @param maxDirtyBytes the uncheckpointed rows in memory, over all partitions
+ * @param maxDirtyBytes the uncheckpointed rows in memory, over all partitions. Leaders keep up to
+ *     half as much again as a read cache
  * @param maxQueuedInputBytes the inputs that wait for one partition; more are refused
  * @param maxBacklogBytes one partition's quota for unacknowledged emits and messages, inboxes, open
  *     calls and dead letters; at the quota, external input is refused
@@ -20,7 +21,7 @@ public record NodeSettings(
     Duration handlerTimeout) {
   public static final NodeSettings DEFAULT =
       new NodeSettings(
-          768L << 20, 4L << 20, 1L << 30, Duration.ofSeconds(1), Duration.ofSeconds(30));
+          1152L << 20, 4L << 20, 1L << 30, Duration.ofSeconds(1), Duration.ofSeconds(30));
 
   public NodeSettings {
     if (maxDirtyBytes < 1 || maxQueuedInputBytes < 1 || maxBacklogBytes < 1) {

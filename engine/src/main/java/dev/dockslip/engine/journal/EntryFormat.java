@@ -14,7 +14,7 @@ import net.jpountz.lz4.LZ4SafeDecompressor;
  *
  * <pre>
  * command   = version:byte  length:varint  lz4(operation*)
- * operation = PUT key value | DELETE key | DELETE_PREFIX prefix
+ * operation = PUT key value | INSERT key value | DELETE key | DELETE_PREFIX prefix
  *           | BEGIN_RECORD description | END_RECORD
  * </pre>
  *
@@ -27,6 +27,7 @@ public final class EntryFormat {
   static final int DELETE_PREFIX = 2;
   static final int BEGIN_RECORD = 3;
   static final int END_RECORD = 4;
+  static final int INSERT = 5;
 
   private static final int VERSION = 1;
   private static final int MAX_HEADER_BYTES = 6;
@@ -60,6 +61,7 @@ public final class EntryFormat {
           int valueLength = reader.readVarintAsInt();
           rows.put(buffer, keyOffset, keyLength, reader.skip(valueLength), valueLength);
         }
+        case INSERT -> rows.insert(reader.readBytes(), reader.readBytes());
         case DELETE -> rows.delete(reader.readBytes());
         case DELETE_PREFIX -> rows.deletePrefix(reader.readBytes());
         case BEGIN_RECORD -> reader.skip(reader.readVarintAsInt());

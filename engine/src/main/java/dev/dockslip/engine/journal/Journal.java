@@ -74,6 +74,12 @@ public final class Journal implements RowReader, RowWriter {
     rows.put(operations.getBuffer(), keyOffset, key.length, valueOffset, value.getSize());
   }
 
+  /** Adds an ordered row that does not exist, as {@link RowCache#insert} describes. */
+  public void insert(byte[] key, byte[] value) {
+    operations.writeByte(EntryFormat.INSERT).writeBytes(key).writeBytes(value);
+    rows.insert(key, value);
+  }
+
   @Override
   public void delete(byte[] key) {
     operations.writeByte(EntryFormat.DELETE).writeBytes(key);
@@ -89,7 +95,7 @@ public final class Journal implements RowReader, RowWriter {
   /** Adds a new row that counts toward the backlog quota. */
   public void putBacklog(byte[] key, ByteWriter value) {
     header.backlogBytes += key.length + value.getSize();
-    put(key, value);
+    insert(key, value.toByteArray());
   }
 
   /** Deletes a row that {@link #putBacklog} added, and returns its value. */

@@ -86,7 +86,7 @@ final class KeyStore {
 
   private void updateIndex(Table table, KeyId id, boolean wasListed, boolean isListed) {
     if (isListed && !wasListed) {
-      journal.put(table.startKey(id).toByteArray(), RowWriter.EMPTY_VALUE);
+      journal.insert(table.startKey(id).toByteArray(), RowWriter.EMPTY_VALUE);
     } else if (wasListed && !isListed) {
       journal.delete(table.startKey(id).toByteArray());
     }

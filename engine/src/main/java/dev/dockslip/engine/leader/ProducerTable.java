@@ -128,10 +128,11 @@ final class ProducerTable implements InputOutcomes {
     } else if (!Producer.isOutbox(event.producerId())) {
       Producer producer = getProducer(event.producerId());
       if (result.status() == InputResult.Status.PROCESSED
-          || event.position() <= producer.settledPosition) {
+          || event.position() <= producer.settledPosition
+          || producer.epoch == 0) {
         journal.delete(createResultKey(producer.id, event.position()));
       } else {
-        putResult(producer, result);
+        journal.put(createResultKey(producer.id, result.position()), encodeResult(result));
       }
       if (producer.session != null) {
         producer.lateResults.add(result);
@@ -189,18 +190,13 @@ final class ProducerTable implements InputOutcomes {
       Producer producer = getProducer(event.producerId());
 
       producer.batchResults.add(result);
-      putResult(producer, result);
+      producer.lastResultPosition = result.position();
+      journal.insert(createResultKey(producer.id, result.position()), encodeResult(result));
     }
   }
 
-  /** Stores {@code result}, unless its producer has expired. */
-  private void putResult(Producer producer, InputResult result) {
-    if (producer.epoch != 0) {
-      producer.lastResultPosition = Math.max(producer.lastResultPosition, result.position());
-      journal.put(
-          createResultKey(producer.id, result.position()),
-          new ByteWriter().writeEnum(result.status()).writeBytes(result.detail()).toByteArray());
-    }
+  private static byte[] encodeResult(InputResult result) {
+    return new ByteWriter().writeEnum(result.status()).writeBytes(result.detail()).toByteArray();
   }
 
   /** Deletes final outcomes up to {@code position}. Those of waiting inputs go when they finish. */

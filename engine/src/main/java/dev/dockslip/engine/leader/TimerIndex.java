@@ -76,7 +76,7 @@ final class TimerIndex {
     }
     if (row.hintTime == 0 && dueTime != KeyData.NO_DUE_TIME && !row.isBusy()) {
       row.hintTime = latestHintTime;
-      journal.put(createHintKey(row), RowWriter.EMPTY_VALUE);
+      journal.insert(createHintKey(row), RowWriter.EMPTY_VALUE);
       currentCursor.nextTime = Math.min(currentCursor.nextTime, latestHintTime);
     }
   }

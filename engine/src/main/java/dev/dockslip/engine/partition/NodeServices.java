@@ -6,6 +6,7 @@ import dev.dockslip.engine.call.CallScheduler;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Response;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -13,6 +14,7 @@ import java.util.function.Consumer;
  * What the partitions of a node share.
  *
  * @param maxDirtyBytes one partition's share of {@link NodeSettings#maxDirtyBytes}
+ * @param serialExecutor runs background tasks one at a time
  * @param peerSender sends a message to a node; called on the event loop
  * @param clientBroadcaster notifies all clients; called on the event loop
  */
@@ -22,6 +24,7 @@ public record NodeServices(
     NodeSettings settings,
     long maxDirtyBytes,
     NodeEnvironment environment,
+    Executor serialExecutor,
     InvocationEnvironment invocations,
     CallScheduler callScheduler,
     BiConsumer<Integer, byte[]> peerSender,

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -200,19 +201,18 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   }
 
   @Override
-  public void runInBackground(Runnable task, Runnable completion) {
-    services
-        .environment()
-        .backgroundExecutor()
-        .execute(
-            () -> {
-              try {
-                task.run();
-                post(completion);
-              } catch (RuntimeException | Error failure) {
-                services.environment().fatalErrorHandler().accept(failure);
-              }
-            });
+  public void runInBackground(boolean isUrgent, Runnable task, Runnable completion) {
+    Executor executor =
+        isUrgent ? services.environment().backgroundExecutor() : services.serialExecutor();
+    executor.execute(
+        () -> {
+          try {
+            task.run();
+            post(completion);
+          } catch (RuntimeException | Error failure) {
+            services.environment().fatalErrorHandler().accept(failure);
+          }
+        });
   }
 
   @Override

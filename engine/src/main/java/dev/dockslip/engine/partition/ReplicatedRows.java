@@ -26,8 +26,12 @@ final class ReplicatedRows {
     /** Runs {@code action} on the event loop, unless a snapshot has replaced {@code store}. */
     void notifyReplica(PartitionStore store, Consumer<Replica> action);
 
-    /** Runs {@code task} on another thread, and then {@code completion} on the engine's. */
-    void runInBackground(Runnable task, Runnable completion);
+    /**
+     * Runs {@code task} on another thread, and then {@code completion} on the engine's. A node runs
+     * one task at a time unless they are urgent, because the log asks all partitions for a
+     * checkpoint at once.
+     */
+    void runInBackground(boolean isUrgent, Runnable task, Runnable completion);
 
     boolean isLeader();
   }
@@ -47,6 +51,7 @@ final class ReplicatedRows {
   private @Nullable RowChanges frozenChanges;
 
   private int frozenSpeculativeCount;
+  private boolean isCheckpointUrgent;
   private boolean isWritingCheckpoint;
   private boolean isClosed;
 
@@ -74,7 +79,7 @@ final class ReplicatedRows {
 
   /** Returns whether changes have to wait for a checkpoint. */
   boolean isFull() {
-    return (isWritingCheckpoint || frozenChanges != null) && cache.getDirtyBytes() >= maxDirtyBytes;
+    return (isWritingCheckpoint || frozenChanges != null) && isHalfFull();
   }
 
   /** Notes that the rows now include one more uncommitted entry of {@code term}. */
@@ -107,7 +112,8 @@ final class ReplicatedRows {
     if (!isWritingCheckpoint
         && frozenChanges == null
         && hasProgress
-        && (isRequested || cache.getDirtyBytes() >= maxDirtyBytes / 2)) {
+        && (isRequested || isHalfFull())) {
+      isCheckpointUrgent = isHalfFull();
       frozenChanges = cache.freezeChanges();
       frozenSpeculativeCount = speculativeEntryCount;
       writeCheckpointIfCommitted();
@@ -119,6 +125,10 @@ final class ReplicatedRows {
     if (!isWritingCheckpoint) {
       store.close();
     }
+  }
+
+  private boolean isHalfFull() {
+    return cache.getDirtyBytes() >= Math.ceilDiv(maxDirtyBytes, 2);
   }
 
   private void applyCommittedEntries() {
@@ -178,7 +188,9 @@ final class ReplicatedRows {
       frozenChanges = null;
       isWritingCheckpoint = true;
       listener.runInBackground(
-          () -> store.writeCheckpoint(checkpoint, changes), this::onCheckpointWritten);
+          isCheckpointUrgent,
+          () -> store.writeCheckpoint(checkpoint, changes),
+          this::onCheckpointWritten);
     }
   }
 

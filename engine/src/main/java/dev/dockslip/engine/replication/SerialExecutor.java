@@ -7,13 +7,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** Runs blocking tasks on a shared executor, one at a time and in order. Thread-safe. */
-final class SerialExecutor implements Executor {
+public final class SerialExecutor implements Executor {
   private final Executor delegate;
   private final Consumer<Throwable> failureHandler;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicInteger unfinishedCount = new AtomicInteger();
 
-  SerialExecutor(Executor delegate, Consumer<Throwable> failureHandler) {
+  public SerialExecutor(Executor delegate, Consumer<Throwable> failureHandler) {
     this.delegate = delegate;
     this.failureHandler = failureHandler;
   }

@@ -93,7 +93,10 @@ public final class LocalClusterBuilder {
     return this;
   }
 
-  /** Adds JVM options, as {@link JavaCommand#create} describes them. */
+  /**
+   * Adds JVM options, as {@link JavaCommand#create} describes them. Without {@link
+   * JavaCommand#readNodeOptions}, nodes start quickly with a small heap that grows.
+   */
   public LocalClusterBuilder jvmOptions(List<String> options) {
     jvmOptions.addAll(options);
     return this;

@@ -30,8 +30,8 @@ public final class WriteAheadLog implements LogStore {
    * @param cacheBytes the memory for recent entries, which entries that are not durable may exceed
    */
   public record Settings(int segmentBytes, long retentionBytes, long cacheBytes) {
-    /** Segments of 32 MiB, a retention of 1 GiB and a cache of 32 MiB. */
-    public static final Settings DEFAULT = new Settings(32 << 20, 1L << 30, 32L << 20);
+    /** Segments of 32 MiB, a retention of 4 GiB and a cache of 32 MiB. */
+    public static final Settings DEFAULT = new Settings(32 << 20, 4L << 30, 32L << 20);
 
     private static final int MAX_SEGMENT_BYTES = 1 << 30;
 

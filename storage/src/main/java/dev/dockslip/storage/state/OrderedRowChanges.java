@@ -20,10 +20,15 @@ final class OrderedRowChanges {
   /** The value of a deleted row. */
   private static final byte[] TOMBSTONE = new byte[0];
 
-  /** The approximate heap size of a tree node and two array headers. */
-  private static final int ENTRY_OVERHEAD_BYTES = 80;
+  /** The approximate heap size of a tree node, a change and two array headers. */
+  private static final int ENTRY_OVERHEAD_BYTES = 96;
 
-  private final NavigableMap<byte[], byte[]> entries = new TreeMap<>(RowKeys.ORDER);
+  /**
+   * {@code isInserted} means that no older layer has the row, so deleting it needs no tombstone.
+   */
+  private record Change(byte[] value, boolean isInserted) {}
+
+  private final NavigableMap<byte[], Change> entries = new TreeMap<>(RowKeys.ORDER);
   private final NavigableSet<byte[]> deletedPrefixes = new TreeSet<>(RowKeys.ORDER);
   private long usedBytes;
 
@@ -34,17 +39,31 @@ final class OrderedRowChanges {
 
   /** Returns the value of a covered key, or null if it was deleted. */
   byte @Nullable [] get(byte[] key) {
-    byte[] value = entries.get(key);
-    return isTombstone(value) ? null : value;
+    Change change = entries.get(key);
+    return change == null || isTombstone(change.value()) ? null : change.value();
   }
 
-  void put(byte[] key, byte[] value) {
-    byte[] oldValue = entries.put(key, value);
-    usedBytes += value.length + (oldValue == null ? getKeyBytes(key) : -oldValue.length);
+  /** Sets a row. {@code isAbsent} promises that the row does not exist now. */
+  void put(byte[] key, byte[] value, boolean isAbsent) {
+    entries.compute(
+        key,
+        (_, old) -> {
+          usedBytes += value.length + (old == null ? getKeyBytes(key) : -old.value().length);
+          return new Change(value, old == null ? isAbsent : old.isInserted());
+        });
   }
 
   void delete(byte[] key) {
-    put(key, TOMBSTONE);
+    entries.compute(
+        key,
+        (_, old) -> {
+          if (old != null && old.isInserted()) {
+            usedBytes -= getKeyBytes(key) + old.value().length;
+            return null;
+          }
+          usedBytes += old == null ? getKeyBytes(key) : -old.value().length;
+          return new Change(TOMBSTONE, false);
+        });
   }
 
   void deletePrefix(byte[] prefix) {
@@ -53,7 +72,7 @@ final class OrderedRowChanges {
       if (!RowKeys.startsWith(entry.getKey(), prefix)) {
         break;
       }
-      usedBytes -= getKeyBytes(entry.getKey()) + entry.getValue().length;
+      usedBytes -= getKeyBytes(entry.getKey()) + entry.getValue().value().length;
       iterator.remove();
     }
     if (findDeletedPrefix(prefix) != null) {
@@ -126,8 +145,8 @@ final class OrderedRowChanges {
   /** Advances through the entries that have a prefix, tombstones included. */
   private final class EntryCursor {
     private final byte[] prefix;
-    private final Iterator<Map.Entry<byte[], byte[]>> iterator;
-    private Map.@Nullable Entry<byte[], byte[]> next;
+    private final Iterator<Map.Entry<byte[], Change>> iterator;
+    private Map.@Nullable Entry<byte[], Change> next;
     private byte @Nullable [] lastVisitedKey;
     private boolean stopped;
 
@@ -143,7 +162,7 @@ final class OrderedRowChanges {
           && next != null
           && (lastKey == null || RowKeys.ORDER.compare(next.getKey(), lastKey) <= 0)) {
         lastVisitedKey = next.getKey();
-        stopped = !visitor.visitRow(lastVisitedKey, next.getValue());
+        stopped = !visitor.visitRow(lastVisitedKey, next.getValue().value());
         advance();
       }
     }

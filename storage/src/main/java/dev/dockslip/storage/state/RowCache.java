@@ -53,7 +53,7 @@ public final class RowCache implements RowReader {
     if (RowKeys.isPointKey(key, 0, key.length)) {
       active.pointRows.put(key, 0, key.length, value, 0, value.length);
     } else {
-      active.orderedRows.put(key, value);
+      active.orderedRows.put(key, value, /* isAbsent= */ false);
     }
   }
 
@@ -66,8 +66,18 @@ public final class RowCache implements RowReader {
     } else {
       active.orderedRows.put(
           Arrays.copyOfRange(source, keyOffset, keyOffset + keyLength),
-          Arrays.copyOfRange(source, valueOffset, valueOffset + valueLength));
+          Arrays.copyOfRange(source, valueOffset, valueOffset + valueLength),
+          /* isAbsent= */ false);
     }
+  }
+
+  /**
+   * Adds an ordered row that does not exist. If it is deleted before the next checkpoint, as the
+   * rows of a queue usually are, it leaves no tombstone. The cache may keep both arrays.
+   */
+  public void insert(byte[] key, byte[] value) {
+    checkOrderedPrefix(key);
+    active.orderedRows.put(key, value, /* isAbsent= */ true);
   }
 
   /** Deletes a row without reading it. The cache may keep {@code key}. */

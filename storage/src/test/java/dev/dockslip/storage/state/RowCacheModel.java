@@ -63,7 +63,11 @@ final class RowCacheModel {
   private void putRow() {
     String key = createKey();
     String value = createText(0, random.nextInt(20) == 0 ? 3000 : 60);
-    if (random.nextBoolean()) {
+    if (key.charAt(0) != RowCache.POINT_ROW_TAG
+        && !expectedRows.containsKey(key)
+        && random.nextBoolean()) {
+      cache.insert(toBytes(key), toBytes(value));
+    } else if (random.nextBoolean()) {
       cache.put(toBytes(key), toBytes(value));
     } else {
       byte[] source = toBytes("x" + key + "y" + value + "z");
