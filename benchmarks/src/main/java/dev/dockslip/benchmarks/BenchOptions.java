@@ -99,7 +99,7 @@ final class BenchOptions {
       paramLabel = "N",
       description =
           "Sending threads, each with its own client and partitions (default: ${DEFAULT-VALUE}).")
-  int senderCount = 2;
+  int senderCount = 3;
 
   @Option(
       names = "--in-flight",

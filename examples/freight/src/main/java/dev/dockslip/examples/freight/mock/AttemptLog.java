@@ -1,6 +1,7 @@
 package dev.dockslip.examples.freight.mock;
 
 import dev.dockslip.api.Codec;
+import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -19,13 +20,16 @@ import java.util.function.Consumer;
  */
 public final class AttemptLog implements AutoCloseable {
   private static final Codec<Attempt> CODEC = Codec.strictJson(Attempt.class);
-  private static final int READ_BUFFER_BYTES = 1 << 16;
+  private static final int BUFFER_BYTES = 1 << 16;
 
   private final OutputStream output;
 
   AttemptLog(Path directory, ServiceName service) throws IOException {
     Files.createDirectories(directory);
-    output = new FileOutputStream(getPath(directory, service).toFile(), /* append= */ true);
+    output =
+        new BufferedOutputStream(
+            new FileOutputStream(getPath(directory, service).toFile(), /* append= */ true),
+            BUFFER_BYTES);
   }
 
   /** Returns the attempts of {@code service} in order of arrival. The service may be running. */
@@ -40,7 +44,7 @@ public final class AttemptLog implements AutoCloseable {
       throws IOException {
     try (InputStream input = Files.newInputStream(getPath(directory, service))) {
       ByteArrayOutputStream line = new ByteArrayOutputStream();
-      byte[] buffer = new byte[READ_BUFFER_BYTES];
+      byte[] buffer = new byte[BUFFER_BYTES];
       for (int length = input.read(buffer); length >= 0; length = input.read(buffer)) {
         int start = 0;
         for (int index = 0; index < length; index++) {
@@ -61,6 +65,10 @@ public final class AttemptLog implements AutoCloseable {
     byte[] line = Arrays.copyOf(json, json.length + 1);
     line[json.length] = '\n';
     output.write(line);
+  }
+
+  void flush() throws IOException {
+    output.flush();
   }
 
   @Override

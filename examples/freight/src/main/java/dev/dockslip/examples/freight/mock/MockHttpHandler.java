@@ -17,6 +17,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.SocketException;
 import java.util.HashMap;
 import java.util.Map;
@@ -68,6 +69,18 @@ final class MockHttpHandler extends SimpleChannelInboundHandler<FullHttpRequest>
             System.currentTimeMillis(),
             request.headers().get("Idempotency-Key", ""),
             request.content().toString(UTF_8));
+    // The task runs after the loop has read all ready connections, whose attempts share one write.
+    context.executor().execute(() -> completeAttempt(context, service, outcome));
+  }
+
+  private static void completeAttempt(
+      ChannelHandlerContext context, MockService service, MockService.Outcome outcome) {
+    try {
+      service.flushLog();
+    } catch (IOException exception) {
+      context.close();
+      throw new UncheckedIOException(exception);
+    }
     Runnable response = () -> sendAttemptResponse(context, outcome.attempt());
     outcome
         .release()

@@ -50,6 +50,11 @@ final class MockService implements AutoCloseable {
         attempt, behavior.latencyMs(), behavior.holdResponses() ? behaviorReplaced : RELEASED);
   }
 
+  /** Writes the attempts so far to the log file. This must precede their responses. */
+  synchronized void flushLog() throws IOException {
+    log.flush();
+  }
+
   private Attempt decideAttempt(long timeMs, String id, String body) {
     Execution earlier = executionsById.get(id);
     // The sample selects, in this order: 409, 503, 500 after execution, a dropped response.
