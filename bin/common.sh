@@ -65,6 +65,9 @@ acquire_build_lock() {
   local lock_file="$ROOT_DIRECTORY/target/build.lock" owner_pid
   mkdir -p "$ROOT_DIRECTORY/target"
   [[ -w "$ROOT_DIRECTORY/target" ]] || exit_with_error "$ROOT_DIRECTORY/target is not writable."
+  if [[ -L "$lock_file" ]]; then
+    echo "Waiting for another build or test run of this tree..." >&2
+  fi
   until ln -s "$$" "$lock_file" 2>/dev/null; do
     if owner_pid="$(readlink "$lock_file")" && ! kill -0 "$owner_pid" 2>/dev/null; then
       rm -f "$lock_file"

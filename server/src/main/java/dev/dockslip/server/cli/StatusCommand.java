@@ -66,13 +66,11 @@ final class StatusCommand extends AdminCommand implements IExitCodeGenerator {
             .subscriptions()
             .forEach(
                 lag ->
-                    lagBySubscription.merge(
-                        lag.output() + "/" + lag.subscription(), lag.emitCount(), Long::sum));
+                    lagBySubscription.merge(describeSubscription(lag), lag.emitCount(), Long::sum));
       }
     }
     lagBySubscription.forEach(
-        (name, emitCount) ->
-            lines.add("Subscription %s: %d unacknowledged emits".formatted(name, emitCount)));
+        (name, emitCount) -> lines.add("%s: %d unacknowledged emits".formatted(name, emitCount)));
     output.printResult(
         new Result(placement.clusterId(), isServing, placement.members(), partitions), lines);
   }
@@ -98,6 +96,12 @@ final class StatusCommand extends AdminCommand implements IExitCodeGenerator {
                     null,
                     null,
                     DockslipCommand.unwrapFailure(failure).getMessage()));
+  }
+
+  private static String describeSubscription(Response.SubscriptionLag lag) {
+    return lag.subscription().isEmpty()
+        ? "Output " + lag.output() + " (no subscription)"
+        : "Subscription " + lag.output() + "/" + lag.subscription();
   }
 
   private static List<?> createRow(PartitionResult partition) {
