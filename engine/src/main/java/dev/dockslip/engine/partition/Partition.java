@@ -25,6 +25,7 @@ public final class Partition implements ReplicaListener {
   /** What a request occupies beyond its encoded size. */
   private static final int REQUEST_OVERHEAD_BYTES = 256;
 
+  private static final int MAX_DEFERRED_BYTES = 256 << 10;
   private static final long RETRY_AFTER_MILLIS = 10;
 
   private final int id;
@@ -34,6 +35,7 @@ public final class Partition implements ReplicaListener {
   private @Nullable PartitionStore store;
   private boolean isElected;
   private boolean isServing;
+  private long deferredBytes;
   private volatile @Nullable ClockBounds clockBounds;
   private volatile boolean isDiskSpaceLow;
 
@@ -74,11 +76,11 @@ public final class Partition implements ReplicaListener {
     engine.postToLeader(leader -> leader.handleOutboxResponse(route, nodeId, response));
   }
 
-  /** Wakes the leader if it has timers or timeouts to attend to. */
+  /** Wakes the engine if it has deferred entries, timers or timeouts to attend to. */
   public void tick(long nowNanos, boolean isDiskSpaceLow) {
     this.isDiskSpaceLow = isDiskSpaceLow;
-    if (isElected) {
-      engine.wakeIfDue(nowNanos);
+    if (deferredBytes > 0 || (isElected && engine.isRoundDue(nowNanos))) {
+      wakeEngine();
     }
   }
 
@@ -104,7 +106,12 @@ public final class Partition implements ReplicaListener {
 
   @Override
   public void onCommitted(List<Entry> entries) {
-    engine.post(() -> engine.applyEntries(entries));
+    engine.postWithoutWaking(() -> engine.applyEntries(entries));
+    deferredBytes += Entry.sumSizes(entries);
+    // Nothing waits for a follower, so it applies once per tick and saves a wake-up per entry.
+    if (isElected || deferredBytes >= MAX_DEFERRED_BYTES) {
+      wakeEngine();
+    }
   }
 
   @Override
@@ -127,6 +134,11 @@ public final class Partition implements ReplicaListener {
   @Override
   public void onClockUpdated(ClockBounds bounds) {
     clockBounds = bounds;
+  }
+
+  private void wakeEngine() {
+    deferredBytes = 0;
+    engine.wake();
   }
 
   int getId() {

@@ -66,6 +66,15 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
     wakeAction.run();
   }
 
+  /** Runs {@code task} after the next wake-up. */
+  void postWithoutWaking(Runnable task) {
+    mailbox.add(task);
+  }
+
+  void wake() {
+    wakeAction.run();
+  }
+
   void postToLeader(Consumer<Leader> task) {
     post(
         () -> {
@@ -93,10 +102,8 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
     return mailboxRequestBytes.get() + leaderQueuedBytes;
   }
 
-  void wakeIfDue(long nowNanos) {
-    if (nowNanos - nextRoundNanos >= 0) {
-      wakeAction.run();
-    }
+  boolean isRoundDue(long nowNanos) {
+    return nowNanos - nextRoundNanos >= 0;
   }
 
   @Override
