@@ -51,8 +51,13 @@ public final class EntryFormat {
 
   /** Applies the row changes of {@code command} to {@code rows}. */
   public void apply(byte[] command, RowCache rows) {
-    ByteReader reader = decompress(command);
+    int length = decompress(command);
+    ByteReader reader = new ByteReader(buffer, 0, length);
+    ByteReader lookahead = new ByteReader(buffer, 0, length);
     while (reader.hasRemaining()) {
+      if (reader.getOffset() == lookahead.getOffset()) {
+        prefetchRows(lookahead, rows);
+      }
       int operation = reader.readByte();
       switch (operation) {
         case PUT -> {
@@ -71,7 +76,28 @@ public final class EntryFormat {
     }
   }
 
-  private ByteReader decompress(byte[] command) {
+  /** Advances {@code reader} over one batch of puts, and prefetches their rows. */
+  private void prefetchRows(ByteReader reader, RowCache rows) {
+    int putCount = 0;
+    while (reader.hasRemaining() && putCount < RowCache.PREFETCH_BATCH_SIZE) {
+      int operation = reader.readByte();
+      if (operation != END_RECORD) {
+        int length = reader.readVarintAsInt();
+        int offset = reader.skip(length);
+        if (operation == PUT) {
+          rows.addToPrefetchBatch(buffer, offset, length);
+          putCount++;
+        }
+      }
+      if (operation == PUT || operation == INSERT) {
+        reader.skip(reader.readVarintAsInt());
+      }
+    }
+    rows.prefetchBatch(/* isForReading= */ false);
+  }
+
+  /** Decompresses the operations of {@code command} into the buffer, and returns their length. */
+  private int decompress(byte[] command) {
     ByteReader header = new ByteReader(command);
     int version = header.readByte();
     if (version != VERSION) {
@@ -81,10 +107,7 @@ public final class EntryFormat {
     int length = header.readVarintAsInt();
     ensureCapacity(length);
     int offset = header.getOffset();
-    return new ByteReader(
-        buffer,
-        0,
-        DECOMPRESSOR.decompress(command, offset, command.length - offset, buffer, 0, length));
+    return DECOMPRESSOR.decompress(command, offset, command.length - offset, buffer, 0, length);
   }
 
   private void ensureCapacity(int capacity) {

@@ -6,6 +6,7 @@ import dev.dockslip.storage.state.RowReader;
 import dev.dockslip.storage.state.RowVisitor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,14 @@ public final class Journal implements RowReader, RowWriter {
   @Override
   public byte @Nullable [] get(byte[] key) {
     return rows.get(key);
+  }
+
+  /** Loads the main rows of {@code keyIds} into the CPU cache. */
+  public void prefetchKeys(Collection<KeyId> keyIds) {
+    for (KeyId keyId : keyIds) {
+      rows.addToPrefetchBatch(keyId.getRowKey(), 0, keyId.getRowKey().length);
+    }
+    rows.prefetchBatch(/* isForReading= */ true);
   }
 
   /** Returns the value of a row that an invariant requires. */

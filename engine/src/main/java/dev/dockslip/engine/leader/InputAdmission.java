@@ -9,6 +9,7 @@ import dev.dockslip.protocol.message.Input;
 import dev.dockslip.protocol.message.InputResult;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.storage.state.RowCache;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +36,9 @@ final class InputAdmission {
 
   private List<Input> inputs = List.of();
   private int inputIndex;
+
+  /** The keys of the next inputs, whose rows have been prefetched. */
+  private final ArrayDeque<KeyId> nextKeys = new ArrayDeque<>();
 
   InputAdmission(
       LeaderContext context,
@@ -82,6 +86,7 @@ final class InputAdmission {
       finishBatchIfDone();
       return null;
     }
+    KeyId keyId = takeNextKey();
     Input input = inputs.get(inputIndex++);
     if (input.position() <= producer.lastPosition) {
       producers.reportDuplicate(producer, input.position());
@@ -89,7 +94,7 @@ final class InputAdmission {
     }
     producer.lastPosition = input.position();
     return starter.startEvent(
-        new KeyId(input.keyType(), input.key()),
+        keyId,
         new Trigger.Event(producer.id, input.position(), input.payload()),
         head.arrivalTime());
   }
@@ -100,6 +105,17 @@ final class InputAdmission {
     if (producer != null && context.journal().hasOpenEntry()) {
       producers.markChanged(producer);
     }
+  }
+
+  private KeyId takeNextKey() {
+    if (nextKeys.isEmpty()) {
+      int endIndex = Math.min(inputs.size(), inputIndex + RowCache.PREFETCH_BATCH_SIZE);
+      for (Input input : inputs.subList(inputIndex, endIndex)) {
+        nextKeys.add(new KeyId(input.keyType(), input.key()));
+      }
+      context.journal().prefetchKeys(nextKeys);
+    }
+    return nextKeys.remove();
   }
 
   private @Nullable Execution admitSingleEvent(

@@ -33,6 +33,10 @@ final class PointRowTable {
   private long[] slots = new long[MIN_SLOT_COUNT];
   private int rowCount;
 
+  /** Keeps the compiler from removing the loads of {@link #prefetchRows}. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchSink;
+
   /** Returns a key's hash, which is valid for all tables. It is odd, so no used slot is zero. */
   static int hashKey(byte[] source, int offset, int length) {
     return (int) HASHER.hashBytesToLong(source, offset, length) | 1;
@@ -41,6 +45,34 @@ final class PointRowTable {
   /** Returns a reference for {@link #copyValue}, or {@link #NOT_FOUND}. */
   long findRow(byte[] key, int hash) {
     return slots[findSlotIndex(key, 0, key.length, hash)];
+  }
+
+  /**
+   * Loads the slots and rows of {@code hashes} into the CPU cache, and moves those without a row to
+   * the front. The loads of one loop are independent, so their cache misses overlap.
+   *
+   * @return the number of hashes without a row
+   */
+  int prefetchRows(int[] hashes, int count) {
+    int sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum += (int) slots[getHomeIndex(hashes[index])];
+    }
+    int missingCount = 0;
+    for (int index = 0; index < count; index++) {
+      int hash = hashes[index];
+      int slotIndex = getHomeIndex(hash);
+      while (slots[slotIndex] != EMPTY_SLOT && getHighHalf(slots[slotIndex]) != hash) {
+        slotIndex = getNextIndex(slotIndex);
+      }
+      if (slots[slotIndex] == EMPTY_SLOT) {
+        hashes[missingCount++] = hash;
+      } else {
+        sum += arena.touchRow(getAddress(slots[slotIndex]));
+      }
+    }
+    prefetchSink = sum;
+    return missingCount;
   }
 
   /** Returns the value of a row that {@link #findRow} found, or null if it was deleted. */

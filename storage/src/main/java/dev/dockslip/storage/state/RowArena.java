@@ -31,6 +31,9 @@ final class RowArena {
   private static final int VALUE_CAPACITY_OFFSET = 8;
   private static final int HEADER_BYTES = 12;
 
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final int TOUCHED_LINE_COUNT = 7;
+
   private static final int ALIGNMENT_BITS = 3;
   private static final int OFFSET_BITS = 20;
   private static final int MAX_SLAB_COUNT = 1 << (Integer.SIZE - OFFSET_BITS);
@@ -92,6 +95,16 @@ final class RowArena {
     }
     int offset = getValueOffset(slab, row);
     return Arrays.copyOfRange(slab, offset, offset + length);
+  }
+
+  /** Reads one byte of each of the first cache lines at {@code address}, and returns their sum. */
+  int touchRow(int address) {
+    byte[] slab = getSlab(address);
+    int sum = 0;
+    for (int line = 0; line < TOUCHED_LINE_COUNT; line++) {
+      sum += slab[Math.min(getRowOffset(address) + line * CACHE_LINE_BYTES, slab.length - 1)];
+    }
+    return sum;
   }
 
   boolean hasKey(int address, byte[] source, int offset, int length) {

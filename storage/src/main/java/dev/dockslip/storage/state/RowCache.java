@@ -24,6 +24,11 @@ public final class RowCache implements RowReader {
   /** The first key byte of point rows. */
   public static final byte POINT_ROW_TAG = 0;
 
+  /** The most rows that one {@link #prefetchBatch} loads. */
+  public static final int PREFETCH_BATCH_SIZE = 64;
+
+  private final int[] prefetchHashes = new int[PREFETCH_BATCH_SIZE];
+  private int prefetchCount;
   private final PartitionStore store;
   private final EmptyRangeCache storedRows;
   private RowChanges active = new RowChanges(new PointRowTable());
@@ -46,6 +51,29 @@ public final class RowCache implements RowReader {
     checkOrderedPrefix(prefix);
     RowScanner olderRows = frozen == null ? storedRows : frozen.orderedRows.layerOver(storedRows);
     active.orderedRows.layerOver(olderRows).scan(prefix, startKey, visitor);
+  }
+
+  /** Announces that a row will be used soon. Only point rows count, up to the batch size. */
+  public void addToPrefetchBatch(byte[] source, int keyOffset, int keyLength) {
+    if (prefetchCount < PREFETCH_BATCH_SIZE && RowKeys.isPointKey(source, keyOffset, keyLength)) {
+      prefetchHashes[prefetchCount++] = PointRowTable.hashKey(source, keyOffset, keyLength);
+    }
+  }
+
+  /**
+   * Loads the announced rows into the CPU cache, at a fraction of the cost of missing one by one.
+   *
+   * @param isForReading whether they will be read, and not only overwritten
+   */
+  public void prefetchBatch(boolean isForReading) {
+    int missingCount = active.pointRows.prefetchRows(prefetchHashes, prefetchCount);
+    if (isForReading && frozen != null) {
+      missingCount = frozen.pointRows.prefetchRows(prefetchHashes, missingCount);
+    }
+    if (isForReading && keptTable != null) {
+      keptTable.prefetchRows(prefetchHashes, missingCount);
+    }
+    prefetchCount = 0;
   }
 
   /** Sets a row. The cache may keep both arrays. */
