@@ -110,6 +110,9 @@ run_main_class() {
   fi
   export_java_home
   build_module "$module"
+  if [[ -n "${EXTRA_JVM_OPTIONS_FILE:-}" ]]; then
+    jvm_options+=("@$EXTRA_JVM_OPTIONS_FILE")
+  fi
   # shellcheck disable=SC2086 # DOCKSLIP_JAVA_OPTIONS is a list of words.
   exec "$JAVA_HOME/bin/java" "${jvm_options[@]}" ${DOCKSLIP_JAVA_OPTIONS:-} \
     -Ddockslip.home="$ROOT_DIRECTORY" -cp "$LAUNCHER_DIRECTORY/$module/*" "$main_class" "$@"

@@ -44,6 +44,11 @@ public final class JavaCommand {
     return command;
   }
 
+  /** Returns the options that {@code dockslip server} adds: a fixed, pre-touched heap. */
+  public static List<String> readNodeOptions() {
+    return readOptions("jvm-node.options");
+  }
+
   private static List<String> readOptions(String fileName) {
     try (InputStream input =
         requireNonNull(JavaCommand.class.getResourceAsStream(OPTIONS_DIRECTORY + fileName))) {
