@@ -3,7 +3,7 @@ package dev.dockslip.verification.simulation;
 import dev.dockslip.verification.simulation.application.Command;
 import dev.dockslip.verification.simulation.application.InvocationReport;
 import dev.dockslip.verification.simulation.history.History;
-import dev.dockslip.verification.simulation.history.Submission;
+import dev.dockslip.verification.simulation.history.SubmittedEvent;
 import dev.dockslip.verification.simulation.kernel.Simulator;
 import java.util.HashMap;
 import java.util.Locale;
@@ -14,7 +14,7 @@ final class HistoryCoverage {
   private HistoryCoverage() {}
 
   static void countEvents(History history, Simulator simulator) {
-    for (Submission submission : history.submissions) {
+    for (SubmittedEvent submission : history.submissions) {
       simulator.incrementCounter("event.outcome_" + toLowerCase(submission.getOutcome().name()));
     }
 

@@ -18,6 +18,7 @@ import dev.dockslip.verification.simulation.workload.SimulatedServices;
 import dev.dockslip.verification.simulation.workload.Workload;
 import dev.dockslip.verification.simulation.workload.WorkloadContext;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -34,10 +35,19 @@ public final class Simulation {
   /** The checker name of a healed cluster that does not recover or does not finish its work. */
   public static final String PROGRESS = "Progress";
 
+  /** The checker name of a log that stays far above its retention once all work is done. */
+  public static final String BOUNDED_LOG = "BoundedLog";
+
+  /** Room for segments that hold one very large entry, and for spare segment files. */
+  private static final long LOG_SLACK_BYTES = 2 << 20;
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration HEALTHY_LOAD_DURATION = Duration.ofSeconds(4);
-  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(300);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(5);
+
+  /** The time in which leadership may still move back to preferred replicas that have caught up. */
+  private static final Duration MAX_ELECTION_PERIOD = Duration.ofSeconds(10);
 
   /** The time after an election in which the timer grace period may still apply. */
   private static final Duration SETTLING_DURATION = Duration.ofSeconds(2);
@@ -104,13 +114,32 @@ public final class Simulation {
     if (unfinishedWork != null) {
       return List.of(new Violation(PROGRESS, unfinishedWork + describeNodes()));
     }
-    return Checker.findViolations(
-        new CompletedRun(
-            history,
-            scripts,
-            configuration.servicePolicy().idempotencyWindow(),
-            lastUnhealthyNanos + SETTLING_DURATION.toNanos(),
-            simulator.getNowNanos()));
+    List<Violation> violations = findOversizedLogs();
+    violations.addAll(
+        Checker.findViolations(
+            new CompletedRun(
+                history,
+                scripts,
+                configuration.servicePolicy().idempotencyWindow(),
+                lastUnhealthyNanos + SETTLING_DURATION.toNanos(),
+                simulator.getNowNanos())));
+    return violations;
+  }
+
+  private List<Violation> findOversizedLogs() {
+    long maxBytes = 2 * configuration.cluster().logSettings().retentionBytes() + LOG_SLACK_BYTES;
+    List<Violation> violations = new ArrayList<>();
+    for (SimulatedNode node : cluster.getNodes()) {
+      long logBytes = node.getStorage().getLogBytes();
+      if (logBytes > maxBytes) {
+        violations.add(
+            new Violation(
+                BOUNDED_LOG,
+                "the log of %s has %d bytes, expected at most %d"
+                    .formatted(node.getHost(), logBytes, maxBytes)));
+      }
+    }
+    return violations;
   }
 
   /** Returns what was still unfinished at a timeout, or null. */
@@ -118,10 +147,14 @@ public final class Simulation {
     if (!pollUntil(this::isClusterReady, RECOVERY_TIMEOUT)) {
       return "the cluster is not ready " + RECOVERY_TIMEOUT + " after the last fault";
     }
+    long readyNanos = simulator.getNowNanos();
     pollUntil(() -> false, HEALTHY_LOAD_DURATION);
     workload.stopLoad();
     if (!pollUntil(() -> workload.findUnfinishedWork(QUIET_DURATION) == null, DRAIN_TIMEOUT)) {
       return workload.findUnfinishedWork(QUIET_DURATION) + ", " + DRAIN_TIMEOUT + " after the load";
+    }
+    if (lastUnhealthyNanos - readyNanos > MAX_ELECTION_PERIOD.toNanos()) {
+      return "the healthy cluster held an election at " + Simulator.formatTime(lastUnhealthyNanos);
     }
     return null;
   }

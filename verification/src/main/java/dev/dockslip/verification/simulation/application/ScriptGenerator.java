@@ -1,6 +1,7 @@
 package dev.dockslip.verification.simulation.application;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +21,10 @@ public final class ScriptGenerator {
   private static final int MAX_DEPTH = 3;
 
   private static final int MAX_STEP_COUNT = 6;
+
+  /** Above the size at which a producer sends a second batch without waiting for the first. */
+  private static final int LARGE_EVENT_BYTES = 66_000;
+
   private static final int MAX_BURST_STEP_COUNT = 120;
   private static final int MAX_LARGE_VALUE_BYTES = 40_000;
 
@@ -35,6 +40,7 @@ public final class ScriptGenerator {
   private final double burstProbability;
   private final double largeValueProbability;
   private final double undecodableProbability;
+  private final boolean hasLargeEvents;
   private final Map<String, Script> scripts = new HashMap<>();
 
   /** Creates a generator whose scripts send messages to {@code keys}. */
@@ -48,6 +54,15 @@ public final class ScriptGenerator {
     burstProbability = random.nextBoolean() ? 0.006 : 0;
     largeValueProbability = random.nextBoolean() ? 0.05 : 0;
     undecodableProbability = random.nextBoolean() ? 0.01 : 0;
+    hasLargeEvents = random.nextInt(4) == 0;
+  }
+
+  /** Encodes an event. In some runs, a tenth of the events are padded to a large size. */
+  public byte[] encodeEvent(Command command) {
+    byte[] bytes = Command.CODEC.encode(command);
+    return hasLargeEvents && command.id().hashCode() % 10 == 0
+        ? Arrays.copyOf(bytes, LARGE_EVENT_BYTES)
+        : bytes;
   }
 
   public Script getScript(String commandId) {

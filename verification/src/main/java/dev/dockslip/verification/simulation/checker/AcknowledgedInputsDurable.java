@@ -1,7 +1,7 @@
 package dev.dockslip.verification.simulation.checker;
 
 import dev.dockslip.verification.simulation.application.Step;
-import dev.dockslip.verification.simulation.history.Submission;
+import dev.dockslip.verification.simulation.history.SubmittedEvent;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class AcknowledgedInputsDurable implements Checker {
   @Override
   public void check(CompletedRun run, Consumer<String> violations) {
-    for (Submission submission : run.getHistory().submissions) {
+    for (SubmittedEvent submission : run.getHistory().submissions) {
       if (submission.getAcceptedNanos() == Long.MAX_VALUE) {
         continue;
       }
@@ -21,8 +21,8 @@ final class AcknowledgedInputsDurable implements Checker {
         continue;
       }
       CommittedInvocation first = invocations.getFirst();
-      boolean isProcessed = submission.getOutcome() == Submission.Outcome.PROCESSED;
-      boolean isFailed = submission.getOutcome() == Submission.Outcome.FAILED;
+      boolean isProcessed = submission.getOutcome() == SubmittedEvent.Outcome.PROCESSED;
+      boolean isFailed = submission.getOutcome() == SubmittedEvent.Outcome.FAILED;
       if (first.report() == null ? isProcessed : isFailed) {
         violations.accept(submission + " committed as " + first);
       } else if (isProcessed) {

@@ -55,9 +55,10 @@ record CommittedInvocation(
       if (letter.input().startsWith(TIMER_PREFIX)) {
         trigger = InvocationReport.Trigger.TIMER;
       }
+      // A timer without a payload is named by its command. An empty event is no command at all.
       command =
           letter.payload().length == 0
-              ? new Command(letter.input().substring(TIMER_PREFIX.length()), 0)
+              ? new Command(letter.input().replaceFirst(TIMER_PREFIX, ""), 0)
               : Command.CODEC.decode(letter.payload());
     }
     return new CommittedInvocation(

@@ -10,7 +10,7 @@ import dev.dockslip.verification.simulation.application.ScriptGenerator;
 import dev.dockslip.verification.simulation.application.ScriptedApplication;
 import dev.dockslip.verification.simulation.application.Step;
 import dev.dockslip.verification.simulation.history.History;
-import dev.dockslip.verification.simulation.history.Submission;
+import dev.dockslip.verification.simulation.history.SubmittedEvent;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,7 +36,7 @@ public final class CompletedRun {
   private final Map<KeyId, List<CommittedInvocation>> keyHistories = new LinkedHashMap<>();
   private final Map<String, List<CommittedInvocation>> invocationsByCommand = new LinkedHashMap<>();
   private final Map<String, List<History.HandlerStart>> startsByCommand = new HashMap<>();
-  private final Map<String, Submission> firstSubmissions = new HashMap<>();
+  private final Map<String, SubmittedEvent> firstSubmissions = new HashMap<>();
   private final Map<String, CommittedStep> steps = new LinkedHashMap<>();
 
   /**
@@ -153,7 +153,7 @@ public final class CompletedRun {
     return startsByCommand.getOrDefault(commandId, List.of());
   }
 
-  @Nullable Submission findFirstSubmission(String commandId) {
+  @Nullable SubmittedEvent findFirstSubmission(String commandId) {
     return firstSubmissions.get(commandId);
   }
 

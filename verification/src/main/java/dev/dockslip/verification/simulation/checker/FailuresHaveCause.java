@@ -9,8 +9,8 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /**
- * A key pauses, and an input is dead-lettered, only for a cause that the run injected. In
- * particular, the replay of a deterministic script never diverges from its journal.
+ * A key pauses, an input is dead-lettered, and a client fails only for a cause that the run
+ * injected. In particular, the replay of a deterministic script never diverges from its journal.
  */
 final class FailuresHaveCause implements Checker {
   private static final Pattern EXTERNAL_CAUSE =
@@ -29,6 +29,7 @@ final class FailuresHaveCause implements Checker {
         }
       }
     }
+    run.getHistory().clientErrors.forEach(violations);
     for (History.Pause pause : run.getHistory().pauses) {
       if (!isInjected(pause.error()) && !isExplained(run, pause)) {
         violations.accept(pause + " has no injected cause");

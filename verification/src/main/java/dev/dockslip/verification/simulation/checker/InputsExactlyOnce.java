@@ -2,7 +2,7 @@ package dev.dockslip.verification.simulation.checker;
 
 import dev.dockslip.verification.simulation.application.Command;
 import dev.dockslip.verification.simulation.application.KeyId;
-import dev.dockslip.verification.simulation.history.Submission;
+import dev.dockslip.verification.simulation.history.SubmittedEvent;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -13,18 +13,18 @@ import java.util.function.Consumer;
  * every committed event is one that a producer submitted to that key.
  */
 final class InputsExactlyOnce implements Checker {
-  private record SubmittedEvent(KeyId key, Command command) {}
+  private record KeyedCommand(KeyId key, Command command) {}
 
   @Override
   public void check(CompletedRun run, Consumer<String> violations) {
-    Set<SubmittedEvent> submittedEvents = new HashSet<>();
-    for (Submission submission : run.getHistory().submissions) {
-      submittedEvents.add(new SubmittedEvent(submission.getKey(), submission.getCommand()));
+    Set<KeyedCommand> submittedEvents = new HashSet<>();
+    for (SubmittedEvent submission : run.getHistory().submissions) {
+      submittedEvents.add(new KeyedCommand(submission.getKey(), submission.getCommand()));
     }
     for (List<CommittedInvocation> invocations : run.getInvocationsByCommand().values()) {
       CommittedInvocation first = invocations.getFirst();
       if (first.command().isExternal()
-          && !submittedEvents.contains(new SubmittedEvent(first.key(), first.command()))) {
+          && !submittedEvents.contains(new KeyedCommand(first.key(), first.command()))) {
         violations.accept(first + " was never submitted");
       }
       if (invocations.size() > 1

@@ -1,7 +1,7 @@
 package dev.dockslip.verification.simulation.checker;
 
 import dev.dockslip.verification.simulation.application.KeyId;
-import dev.dockslip.verification.simulation.history.Submission;
+import dev.dockslip.verification.simulation.history.SubmittedEvent;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,30 +13,30 @@ final class InputsInOrder implements Checker {
 
   @Override
   public void check(CompletedRun run, Consumer<String> violations) {
-    Map<Stream, Submission> lastConsumed = new HashMap<>();
+    Map<Stream, SubmittedEvent> lastConsumed = new HashMap<>();
     for (List<CommittedInvocation> keyHistory : run.getKeyHistories().values()) {
       for (CommittedInvocation invocation : keyHistory) {
-        Submission submission = run.findFirstSubmission(invocation.command().id());
+        SubmittedEvent submission = run.findFirstSubmission(invocation.command().id());
         if (submission != null && !invocation.isRedriven()) {
-          Submission previous = lastConsumed.put(getStream(submission), submission);
+          SubmittedEvent previous = lastConsumed.put(getStream(submission), submission);
           if (previous != null && previous.getPosition() > submission.getPosition()) {
             violations.accept(invocation + " ran after " + previous);
           }
         }
       }
     }
-    for (Submission submission : run.getHistory().submissions) {
-      Submission last = lastConsumed.get(getStream(submission));
+    for (SubmittedEvent submission : run.getHistory().submissions) {
+      SubmittedEvent last = lastConsumed.get(getStream(submission));
       if (last != null
           && last.getPosition() > submission.getPosition()
-          && submission.getOutcome() != Submission.Outcome.NOT_APPLIED
+          && submission.getOutcome() != SubmittedEvent.Outcome.NOT_APPLIED
           && run.getInvocations(submission.getCommand().id()).isEmpty()) {
         violations.accept(submission + " was skipped, although " + last + " committed");
       }
     }
   }
 
-  private static Stream getStream(Submission submission) {
+  private static Stream getStream(SubmittedEvent submission) {
     return new Stream(submission.getProducer(), submission.getKey());
   }
 }

@@ -3,7 +3,7 @@ package dev.dockslip.verification.simulation.checker;
 import dev.dockslip.verification.simulation.application.InvocationReport;
 import dev.dockslip.verification.simulation.application.KeyId;
 import dev.dockslip.verification.simulation.history.History;
-import dev.dockslip.verification.simulation.history.Submission;
+import dev.dockslip.verification.simulation.history.SubmittedEvent;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -23,9 +23,9 @@ final class LinearizableReads implements Checker {
   @Override
   public void check(CompletedRun run, Consumer<String> violations) {
     Map<String, Long> acknowledgementNanos = new HashMap<>();
-    for (Submission submission : run.getHistory().submissions) {
-      if (submission.getOutcome() == Submission.Outcome.PROCESSED
-          || submission.getOutcome() == Submission.Outcome.FAILED) {
+    for (SubmittedEvent submission : run.getHistory().submissions) {
+      if (submission.getOutcome() == SubmittedEvent.Outcome.PROCESSED
+          || submission.getOutcome() == SubmittedEvent.Outcome.FAILED) {
         acknowledgementNanos.merge(
             submission.getCommand().id(), submission.getOutcomeNanos(), Math::min);
       }

@@ -3,7 +3,7 @@ package dev.dockslip.verification.simulation.checker;
 import dev.dockslip.verification.simulation.application.InvocationReport;
 import dev.dockslip.verification.simulation.application.Step;
 import dev.dockslip.verification.simulation.history.History;
-import dev.dockslip.verification.simulation.history.Submission;
+import dev.dockslip.verification.simulation.history.SubmittedEvent;
 import dev.dockslip.verification.simulation.kernel.Simulator;
 import java.util.function.Consumer;
 
@@ -31,7 +31,7 @@ final class TimersNeverEarly implements Checker {
       }
     }
     for (CommittedStep step : run.getSteps(Step.Kind.SET_TIMER)) {
-      Submission submission = run.findFirstSubmission(step.invocation().command().id());
+      SubmittedEvent submission = run.findFirstSubmission(step.invocation().command().id());
       if (submission != null && !step.result().equals(InvocationReport.ABSENT)) {
         long earliestNanos = submission.getSubmitNanos() + step.step().amount() * 1_000_000L;
         if (toNanos(step.result()) < earliestNanos) {

@@ -1,6 +1,6 @@
 package dev.dockslip.verification.simulation.checker;
 
-import dev.dockslip.verification.simulation.history.Submission;
+import dev.dockslip.verification.simulation.history.SubmittedEvent;
 import dev.dockslip.verification.simulation.kernel.Simulator;
 import java.time.Duration;
 import java.util.List;
@@ -24,7 +24,7 @@ final class TimersOrderedWithInputs implements Checker {
         if (fired != null && (latestFired == null || fired.dueMillis() > latestFired.dueMillis())) {
           latestFired = fired;
         }
-        Submission submission = run.findFirstSubmission(invocation.command().id());
+        SubmittedEvent submission = run.findFirstSubmission(invocation.command().id());
         if (submission != null && !invocation.isRedriven()) {
           if (latestFired != null && submission.getAcceptedNanos() < latestFired.getDueNanos()) {
             violations.accept(

@@ -24,6 +24,8 @@ final class DataLossFaults {
 
   private static final Duration RECOVERY_POLL_INTERVAL = Duration.ofMillis(10);
 
+  private static final int NO_PROCESS = 0;
+
   private final SimulatedCluster cluster;
   private final Simulator simulator;
   private final Set<SimulatedNode> damagedNodes = new HashSet<>();
@@ -107,18 +109,22 @@ final class DataLossFaults {
 
     node.losePower();
     damage.run();
-    pollRecovery(node, /* hasStarted= */ false);
+    pollRecovery(node, NO_PROCESS);
     return node::start;
   }
 
-  /** A node that never starts a recovery counts as damaged for the rest of the run. */
-  private void pollRecovery(SimulatedNode node, boolean hasStarted) {
-    if (hasStarted && node.isRunning() && !node.isRecovering()) {
+  /**
+   * A node counts as damaged until one of its processes is seen to start and finish a recovery.
+   *
+   * @param recoveringProcess the start count at which the node was last seen recovering
+   */
+  private void pollRecovery(SimulatedNode node, int recoveringProcess) {
+    if (node.getStartCount() == recoveringProcess && node.isRunning() && !node.isRecovering()) {
       damagedNodes.remove(node);
       simulator.incrementCounter("storage.recoveries_completed");
     } else {
-      boolean isStarted = hasStarted || node.isRecovering();
-      simulator.schedule(RECOVERY_POLL_INTERVAL.toNanos(), () -> pollRecovery(node, isStarted));
+      int process = node.isRecovering() ? node.getStartCount() : recoveringProcess;
+      simulator.schedule(RECOVERY_POLL_INTERVAL.toNanos(), () -> pollRecovery(node, process));
     }
   }
 }

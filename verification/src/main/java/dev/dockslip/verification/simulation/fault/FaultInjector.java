@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Starts faults at random times, overlapping each other, and ends each after a random duration. */
 public final class FaultInjector {
   private static final double MIN_DURATION_MILLIS = 20;
+  private static final double MIN_LONG_DURATION_MILLIS = 2_000;
   private static final double MAX_DURATION_MILLIS = 6_000;
 
   /** Starts a fault outside the nodes and the network, and returns the action that ends it. */
@@ -78,20 +79,35 @@ public final class FaultInjector {
         Math.max(0, quietUntilNanos - simulator.getNowNanos())
             + (long) (simulator.getRandom().nextExponential() * meanIntervalMillis * 1e6),
         () -> {
-          if (!isHealed) {
-            injectFault(simulator.drawElement(enabledTypes));
-            scheduleFault();
+          if (isHealed) {
+            return;
           }
+          if (simulator.drawChance(0.5)) {
+            injectFault(drawNode());
+          } else {
+            // Most windows of interest lie between a handler run and the effects of its commit.
+            cluster.onNextHandlerRun(
+                node -> simulator.schedule(simulator.drawNanos(0.05, 50), () -> injectFault(node)));
+          }
+          scheduleFault();
         });
   }
 
-  private void injectFault(FaultType type) {
-    SimulatedNode node = drawNode();
-    long durationNanos = simulator.drawNanos(MIN_DURATION_MILLIS, MAX_DURATION_MILLIS);
+  private void injectFault(SimulatedNode node) {
+    if (isHealed) {
+      return;
+    }
+    FaultType type = simulator.drawElement(enabledTypes);
+    // A quarter of the faults outlast the timeouts of elections, connections and sessions.
+    long durationNanos =
+        simulator.drawNanos(
+            simulator.drawChance(0.25) ? MIN_LONG_DURATION_MILLIS : MIN_DURATION_MILLIS,
+            MAX_DURATION_MILLIS);
     String description = type + " (" + node.getHost() + ")";
     simulator.trace("faults", () -> "start " + description);
     Runnable end = startFault(type, node, durationNanos);
     if (end == null) {
+      simulator.trace("faults", () -> "skip " + description + ", which is not possible now");
       return;
     }
     simulator.incrementCounter("fault." + type.name().toLowerCase(Locale.ROOT));
@@ -140,6 +156,7 @@ public final class FaultInjector {
       case CORRUPT_LOG -> dataLossFaults.corruptLog(node);
       case EMPTY_DISK -> dataLossFaults.emptyDisk(node);
       case EMPTY_STATE_STORE -> dataLossFaults.emptyStateStore(node);
+      case EMPTY_DISK_WITH_LAGGING_PEER -> emptyDiskWithLaggingPeer(node, durationNanos);
       case RESTORED_BACKUP -> dataLossFaults.restoreBackup(node);
       case ROLLED_BACK_DISK -> dataLossFaults.rollBackDisk(node);
       case CLOCK_JUMP -> moveClock();
@@ -167,6 +184,21 @@ public final class FaultInjector {
           simulator.drawNanos(MIN_DURATION_MILLIS, MAX_DURATION_MILLIS), node::start);
     }
     return () -> simulator.drawElement(cluster.getNodes()).start();
+  }
+
+  private Runnable emptyDiskWithLaggingPeer(SimulatedNode node, long durationNanos) {
+    SimulatedNode laggingNode = simulator.drawElement(cluster.getNodes());
+    laggingNode.kill();
+    simulator.schedule(
+        durationNanos / 4,
+        () -> {
+          if (!isHealed && dataLossFaults.emptyDisk(node) != null) {
+            cluster.getNodes().forEach(SimulatedNode::kill);
+            laggingNode.start();
+            node.start();
+          }
+        });
+    return () -> cluster.getNodes().forEach(SimulatedNode::start);
   }
 
   private @Nullable Runnable failDisk(SimulatedNode node, Consumer<SimulatedDisk> failure) {

@@ -26,6 +26,11 @@ public enum FaultType {
   CORRUPT_LOG,
   EMPTY_DISK,
   EMPTY_STATE_STORE,
+  /**
+   * Empties a disk while one peer lags and all others are down, so the two must not form a
+   * majority.
+   */
+  EMPTY_DISK_WITH_LAGGING_PEER,
   /** Restores an old file-level backup. */
   RESTORED_BACKUP,
   /** Restores an old block-level snapshot, which only peers can detect. */

@@ -62,7 +62,7 @@ public final class History {
   /** A paused key, as an operator saw it. */
   public record Pause(KeyId key, long invocationId, String error, long timeNanos) {}
 
-  public final List<Submission> submissions = new ArrayList<>();
+  public final List<SubmittedEvent> submissions = new ArrayList<>();
   public final List<HandlerStart> handlerStarts = new ArrayList<>();
   public final List<Delivery<InvocationReport>> reports = new ArrayList<>();
   public final List<Delivery<DeadLetter>> deadLetters = new ArrayList<>();
@@ -79,4 +79,7 @@ public final class History {
   public final List<Read> reads = new ArrayList<>();
   public final List<OperatorCommand> operatorCommands = new ArrayList<>();
   public final List<Pause> pauses = new ArrayList<>();
+
+  /** The failures of client operations that no fault explains. */
+  public final List<String> clientErrors = new ArrayList<>();
 }

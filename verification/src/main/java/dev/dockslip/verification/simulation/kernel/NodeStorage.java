@@ -10,6 +10,14 @@ public record NodeStorage(SimulatedDisk logDisk, InMemoryStateStore stateStore) 
         new SimulatedDisk(simulator.getRandom().nextLong()), new InMemoryStateStore());
   }
 
+  /** Returns the size of the log, without the files that it has set aside as damaged. */
+  public long getLogBytes() {
+    return logDisk.listFiles().stream()
+        .filter(name -> !name.startsWith("damaged-"))
+        .mapToLong(name -> logDisk.readFile(name).length)
+        .sum();
+  }
+
   /** Returns a file-level backup, which the log recognizes as a copy. */
   public NodeStorage copyFiles() {
     return new NodeStorage(logDisk.copyFiles(), stateStore.copy());

@@ -3,12 +3,15 @@ package dev.dockslip.verification.simulation.kernel;
 import dev.dockslip.api.Application;
 import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.protocol.Placement;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.UUID;
+import java.util.function.Consumer;
 
 /** A bootstrapped cluster of production nodes, on hosts {@code node1}, {@code node2} and so on. */
 public final class SimulatedCluster {
@@ -19,6 +22,7 @@ public final class SimulatedCluster {
   private final SimulatedNetwork network;
   private final Placement placement;
   private final List<SimulatedNode> nodes = new ArrayList<>();
+  private final Queue<Consumer<SimulatedNode>> handlerRunListeners = new ArrayDeque<>();
 
   /** Creates and starts the nodes, which send their calls to {@code services}. */
   public SimulatedCluster(
@@ -58,6 +62,11 @@ public final class SimulatedCluster {
         .max(Comparator.comparingLong(node -> node.getLeadingTerm(partition)));
   }
 
+  /** Passes the next node that starts a handler run to {@code listener}, once, as its own event. */
+  public void onNextHandlerRun(Consumer<SimulatedNode> listener) {
+    handlerRunListeners.add(listener);
+  }
+
   public List<String> getClientAddresses() {
     return placement.members().stream().map(Placement.Member::clientAddress).toList();
   }
@@ -76,6 +85,13 @@ public final class SimulatedCluster {
 
   public Placement getPlacement() {
     return placement;
+  }
+
+  void notifyHandlerRun(SimulatedNode node) {
+    Consumer<SimulatedNode> listener = handlerRunListeners.poll();
+    if (listener != null) {
+      simulator.schedule(0, () -> listener.accept(node));
+    }
   }
 
   Application getApplication() {

@@ -27,6 +27,7 @@ public final class SimulatedNode {
   private NodeStorage storage;
   private @Nullable SimulatedProcess process;
   private @Nullable Node node;
+  private int startCount;
   private long clockOffsetNanos;
   private long diskStalledUntilNanos;
   private boolean isDiskSpaceLow;
@@ -58,6 +59,7 @@ public final class SimulatedNode {
       simulator.trace(getHost(), () -> "starts");
       SimulatedProcess newProcess = new SimulatedProcess(simulator, getHost(), this::handleError);
       process = newProcess;
+      startCount++;
       newProcess.runTask(() -> startNode(newProcess));
     }
   }
@@ -125,6 +127,10 @@ public final class SimulatedNode {
     return "node" + member.id();
   }
 
+  public int getStartCount() {
+    return startCount;
+  }
+
   public boolean isRunning() {
     return node != null;
   }
@@ -177,7 +183,11 @@ public final class SimulatedNode {
             new ObservedStateStore(
                 storage.stateStore(), simulator, configuration.snapshotChunkBytes()),
             diskExecutor,
-            new SimulatedWorkerScheduler(simulator, process, configuration.workerSettings()),
+            new SimulatedWorkerScheduler(
+                simulator,
+                process,
+                configuration.workerSettings(),
+                () -> cluster.notifyHandlerRun(this)),
             (service, callId, request, callback) ->
                 cluster
                     .getServices()

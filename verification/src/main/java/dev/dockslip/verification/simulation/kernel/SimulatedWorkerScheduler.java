@@ -27,11 +27,14 @@ public final class SimulatedWorkerScheduler implements WorkerScheduler {
   private final Simulator simulator;
   private final SimulatedProcess process;
   private final Settings settings;
+  private final Runnable runListener;
 
-  SimulatedWorkerScheduler(Simulator simulator, SimulatedProcess process, Settings settings) {
+  SimulatedWorkerScheduler(
+      Simulator simulator, SimulatedProcess process, Settings settings, Runnable runListener) {
     this.simulator = simulator;
     this.process = process;
     this.settings = settings;
+    this.runListener = runListener;
   }
 
   @Override
@@ -64,7 +67,10 @@ public final class SimulatedWorkerScheduler implements WorkerScheduler {
         if (isWoken) {
           wake();
         }
-      } else if (simulator.drawChance(settings.detachProbability())) {
+        return;
+      }
+      runListener.run();
+      if (simulator.drawChance(settings.detachProbability())) {
         runDetached(run);
       } else {
         continueWith(

@@ -3,6 +3,7 @@ package dev.dockslip.verification.simulation.kernel;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -21,8 +22,11 @@ import org.jspecify.annotations.Nullable;
  * and in order of submission within one instant, so a seed determines the whole run.
  */
 public final class Simulator {
-  /** The true time at which every simulation starts, in nanoseconds since the Unix epoch. */
-  private static final long START_EPOCH_NANOS = 1_800_000_000L * 1_000_000_000L;
+  /**
+   * The true time at which every simulation starts: shortly before midnight, so the day changes.
+   */
+  private static final long START_EPOCH_NANOS =
+      Instant.parse("2030-01-01T23:59:54Z").getEpochSecond() * 1_000_000_000L;
 
   /** More events than this without the clock advancing are reported as a livelock. */
   private static final int MAX_EVENTS_PER_INSTANT = 1_000_000;

@@ -25,6 +25,7 @@ import java.util.function.Consumer;
  */
 final class ConsumerActor<T> {
   private static final double TRANSACTION_FAILURE_PROBABILITY = 0.01;
+  private static final double SLOW_TRANSACTION_PROBABILITY = 0.02;
 
   private final Simulator simulator;
   private final Output<T> output;
@@ -47,8 +48,7 @@ final class ConsumerActor<T> {
   OutputConsumer startInstance(SimulatedClient process, DockslipClient client) {
     ConsumerSettings settings =
         ConsumerSettings.named(subscription)
-            .withExecutor(
-                process.getProcess().createThreadPool(() -> simulator.drawNanos(0.05, 20)))
+            .withExecutor(process.getProcess().createThreadPool(this::drawDatabaseLatencyNanos))
             .withMaxBatchBytes(simulator.drawChance(0.3) ? 1 << 10 : 1 << 20)
             .withSessionTimeout(Duration.ofSeconds(2));
     OutputConsumer consumer =
@@ -58,6 +58,13 @@ final class ConsumerActor<T> {
         _ -> process.kill(),
         failure -> simulator.reportFatalError(subscription, failure));
     return consumer;
+  }
+
+  /** A slow transaction can outlast the handover of its partition to another instance. */
+  private long drawDatabaseLatencyNanos() {
+    return simulator.drawChance(SLOW_TRANSACTION_PROBABILITY)
+        ? simulator.drawNanos(500, 2_000)
+        : simulator.drawNanos(0.05, 20);
   }
 
   private Cursor claimPartition(int partition, Cursor offered) {

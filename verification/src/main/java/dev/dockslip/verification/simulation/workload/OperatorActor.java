@@ -145,7 +145,7 @@ final class OperatorActor {
   }
 
   private void recordCommand(
-      KeyId key, String action, long invocationId, CompletableFuture<@Nullable Void> future) {
+      KeyId key, String action, long invocationId, CompletableFuture<?> future) {
     var command = new History.OperatorCommand(key, action, invocationId, context.getNowNanos());
     context.history().operatorCommands.add(command);
     await(future, _ -> simulator.incrementCounter("operator." + action.toLowerCase(Locale.ROOT)));
@@ -160,7 +160,7 @@ final class OperatorActor {
         failure -> {
           if (failure.getReason() != DockslipException.Reason.TIMEOUT
               && failure.getReason() != DockslipException.Reason.CONFLICT) {
-            simulator.reportFatalError(HOST, failure);
+            context.history().clientErrors.add(failure.getMessage());
           }
         });
   }

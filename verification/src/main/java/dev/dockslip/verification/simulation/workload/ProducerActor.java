@@ -5,10 +5,11 @@ import dev.dockslip.client.DockslipException;
 import dev.dockslip.client.Outcome;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.client.Submission;
 import dev.dockslip.verification.simulation.application.Command;
 import dev.dockslip.verification.simulation.application.KeyId;
 import dev.dockslip.verification.simulation.application.Payloads;
-import dev.dockslip.verification.simulation.history.Submission;
+import dev.dockslip.verification.simulation.history.SubmittedEvent;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import dev.dockslip.verification.simulation.kernel.Simulator;
 import java.time.Duration;
@@ -110,6 +111,7 @@ final class ProducerActor {
     private @Nullable Producer producer;
     private int nextIndex;
     private int pendingCount;
+    private boolean isRetryScheduled;
     private boolean hasFailed;
 
     Instance(int number) {
@@ -147,14 +149,15 @@ final class ProducerActor {
       KeyId key = eventKeys.get(nextIndex);
       Command command = new Command(streamName + ":" + position, number);
       var input =
-          dev.dockslip.client.Submission.of(
-              context.application().getKeyType(key.keyType()), key.key(), command);
+          Submission.ofBytes(key.keyType(), key.key(), context.scripts().encodeEvent(command));
       Optional<CompletableFuture<Outcome>> future =
           target.trySubmit(hasSourcePositions ? input.withPosition(position) : input);
       if (future.isEmpty()) {
+        scheduleRetry();
         return false;
       }
-      var submission = new Submission(streamName, position, key, command, context.getNowNanos());
+      var submission =
+          new SubmittedEvent(streamName, position, key, command, context.getNowNanos());
       context.history().submissions.add(submission);
       simulator.trace(name, () -> "submits " + command + " to " + key);
       pendingCount++;
@@ -165,9 +168,24 @@ final class ProducerActor {
       return true;
     }
 
-    private void recordOutcome(Submission submission, Outcome outcome) {
+    /** The buffer may release an input's bytes later than it reports the outcome. */
+    private void scheduleRetry() {
+      if (!isRetryScheduled) {
+        isRetryScheduled = true;
+        client
+            .getProcess()
+            .schedule(
+                RETRY_DELAY_NANOS,
+                () -> {
+                  isRetryScheduled = false;
+                  submitEvents();
+                });
+      }
+    }
+
+    private void recordOutcome(SubmittedEvent submission, Outcome outcome) {
       submission.recordOutcome(
-          Submission.Outcome.valueOf(outcome.status().name()),
+          SubmittedEvent.Outcome.valueOf(outcome.status().name()),
           outcome.decodeReply(Codec.utf8()).map(Payloads::computeDigest).orElse(null),
           context.getNowNanos());
       simulator.trace(name, () -> submission + ": " + outcome);
@@ -184,7 +202,7 @@ final class ProducerActor {
       switch (failure.getReason()) {
         case FENCED -> simulator.incrementCounter("client.producers_fenced");
         case TIMEOUT -> simulator.incrementCounter("client.producer_timeouts");
-        default -> simulator.reportFatalError(name, failure);
+        default -> context.history().clientErrors.add(failure.getMessage());
       }
       scheduleReplacement();
     }

@@ -100,7 +100,7 @@ final class ReaderActor {
           pendingCount--;
           sweepStartNanos = -1;
           if (failure.getReason() != DockslipException.Reason.TIMEOUT) {
-            simulator.reportFatalError(HOST, failure);
+            context.history().clientErrors.add(failure.getMessage());
           }
         });
   }

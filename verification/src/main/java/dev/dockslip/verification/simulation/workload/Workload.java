@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class Workload {
   private static final double BURST_PROBABILITY = 0.05;
   private static final int MAX_BURST_EVENT_COUNT = 40;
+  private static final double IDEMPOTENT_EVENT_PROBABILITY = 0.1;
   private static final double MEAN_EVENTS_PER_APPEND =
       1 + BURST_PROBABILITY * MAX_BURST_EVENT_COUNT / 2;
 
@@ -20,6 +21,7 @@ public final class Workload {
   private final SimulatedServices services;
   private final int eventsPerSecond;
   private final List<ProducerActor> producers = new ArrayList<>();
+  private final IdempotentSender sender;
   private final Consumers consumers;
   private final ReaderActor reader;
   private final OperatorActor operator;
@@ -34,6 +36,7 @@ public final class Workload {
     producers.add(
         new ProducerActor(
             context, "p2", simulator.drawElement(List.of(ProducerActor.Mode.values()))));
+    sender = new IdempotentSender(context);
     consumers = new Consumers(context);
     reader = new ReaderActor(context);
     operator = new OperatorActor(context);
@@ -41,7 +44,8 @@ public final class Workload {
   }
 
   public List<String> getHosts() {
-    List<String> hosts = new ArrayList<>(List.of(ReaderActor.HOST, OperatorActor.HOST));
+    List<String> hosts =
+        new ArrayList<>(List.of(IdempotentSender.HOST, ReaderActor.HOST, OperatorActor.HOST));
     producers.forEach(producer -> hosts.add(producer.getHost()));
     hosts.addAll(consumers.getHosts());
     return hosts;
@@ -80,6 +84,9 @@ public final class Workload {
         return "producer " + producer.getHost() + " lacks outcomes; " + operator.getStatuses();
       }
     }
+    if (!sender.isFinished()) {
+      return "events with idempotency keys lack outcomes";
+    }
     if (!operator.isDrained()) {
       return "a backlog remains: " + operator.getStatuses();
     }
@@ -92,6 +99,9 @@ public final class Workload {
       int extraCount =
           simulator.drawChance(BURST_PROBABILITY) ? random.nextInt(MAX_BURST_EVENT_COUNT) : 0;
       simulator.drawElement(producers).appendEvents(1 + extraCount);
+      if (simulator.drawChance(IDEMPOTENT_EVENT_PROBABILITY)) {
+        sender.submitNewEvent();
+      }
       double meanIntervalNanos = 1e9 * MEAN_EVENTS_PER_APPEND / eventsPerSecond;
       simulator.schedule((long) (random.nextExponential() * meanIntervalNanos), this::appendEvents);
     }

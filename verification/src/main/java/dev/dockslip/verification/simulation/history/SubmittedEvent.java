@@ -6,7 +6,7 @@ import dev.dockslip.verification.simulation.kernel.Simulator;
 import org.jspecify.annotations.Nullable;
 
 /** One event that one producer instance submitted, and what that instance was told. */
-public final class Submission {
+public final class SubmittedEvent {
   /** The producer's final knowledge of the event. */
   public enum Outcome {
     UNKNOWN,
@@ -27,7 +27,8 @@ public final class Submission {
   private long outcomeNanos = Long.MAX_VALUE;
   private @Nullable String replyDigest;
 
-  public Submission(String producer, long position, KeyId key, Command command, long submitNanos) {
+  public SubmittedEvent(
+      String producer, long position, KeyId key, Command command, long submitNanos) {
     this.producer = producer;
     this.position = position;
     this.key = key;

@@ -1,0 +1,73 @@
+package dev.dockslip.verification.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.verification.simulation.fault.FaultType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+final class SimulationTest {
+  private static final int SEED_COUNT = 100;
+
+  @Test
+  void fixedSeedsKeepEveryPromiseAndReachEveryFault() {
+    List<RunResult> results =
+        LongStream.rangeClosed(1, SEED_COUNT)
+            .parallel()
+            .mapToObj(seed -> Simulation.runSeed(seed, null))
+            .toList();
+
+    assertThat(results)
+        .allSatisfy(
+            result ->
+                assertThat(result.violations())
+                    .as("bin/simulate --seed %d --trace", result.seed())
+                    .isEmpty());
+    Set<String> counterNames = new TreeSet<>();
+    results.forEach(result -> counterNames.addAll(result.counters().keySet()));
+    assertThat(counterNames)
+        .containsAll(
+            Arrays.stream(FaultType.values())
+                .map(type -> "fault." + type.name().toLowerCase(Locale.ROOT))
+                .toList())
+        .contains(
+            "call.repeats",
+            "client.producers_fenced",
+            "disk.opened_corrupt",
+            "event.outcome_not_applied",
+            "event.outcome_unknown",
+            "invocation.discarded_runs",
+            "invocation.replays_after_failover",
+            "operator.redrive",
+            "storage.recoveries_completed",
+            "storage.snapshots_installed");
+  }
+
+  @Test
+  void seedDeterminesTrace() {
+    Set<List<String>> traces = new HashSet<>();
+    for (long seed = 1; seed <= 8; seed++) {
+      List<String> trace = new ArrayList<>();
+      List<String> repeatedTrace = new ArrayList<>();
+      RunResult result = runTraced(seed, trace);
+      runTraced(seed, repeatedTrace);
+
+      assertThat(Arrays.mismatch(trace.toArray(), repeatedTrace.toArray()))
+          .as("first differing trace line of seed %d", seed)
+          .isEqualTo(-1);
+      assertThat(Simulation.runSeed(seed, null)).as("result without tracing").isEqualTo(result);
+      assertThat(traces.add(trace.subList(0, 1_000))).as("seed %d is distinct", seed).isTrue();
+    }
+  }
+
+  private static RunResult runTraced(long seed, List<String> trace) {
+    return Simulation.runSeed(seed, line -> trace.add(SimulateCommand.normalizeTrace(line)));
+  }
+}

@@ -1,0 +1,28 @@
+package dev.dockslip.verification.simulation.mutation;
+
+import dev.dockslip.verification.simulation.Simulation;
+import dev.dockslip.verification.simulation.checker.Violation;
+import java.util.List;
+import java.util.function.BiFunction;
+
+/** Runs seeds inside a {@link MutatingClassLoader}. Only JDK types cross that boundary. */
+public final class MutantRunner implements BiFunction<Integer, Long, List<String>> {
+  private static final ScopedValue<Integer> ACTIVE_MUTATION = ScopedValue.newInstance();
+
+  /** Called by rewritten code, with the ordinal of its {@link Mutation}. */
+  public static boolean isActive(int mutationOrdinal) {
+    return ACTIVE_MUTATION.get() == mutationOrdinal;
+  }
+
+  /** Runs {@code seed} with one mutation, and returns the names of the checkers that report it. */
+  @Override
+  public List<String> apply(Integer mutationOrdinal, Long seed) {
+    return ScopedValue.where(ACTIVE_MUTATION, mutationOrdinal)
+        .call(() -> Simulation.runSeed(seed, null))
+        .violations()
+        .stream()
+        .map(Violation::checker)
+        .distinct()
+        .toList();
+  }
+}

@@ -1,0 +1,96 @@
+package dev.dockslip.verification.simulation.mutation;
+
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.MethodTypeDesc;
+
+/** Deliberate bugs, each with the checkers that must report it. */
+@SuppressWarnings("ImmutableEnumChecker") // The fields are never modified.
+enum Mutation {
+  ACKNOWLEDGEMENT_BEFORE_FSYNC(
+      new Rewrite(
+          "raft.RaftLog.getDurableIndex",
+          "GETFIELD durableIndex",
+          (code, _) ->
+              code.invokevirtual(
+                  ClassDesc.of("dev.dockslip.raft.RaftLog"),
+                  "getLastIndex",
+                  MethodTypeDesc.of(ConstantDescs.CD_long))),
+      "AcknowledgedInputsDurable"),
+  FSYNC_OMITTED(Rewrite.skip("storage.log.LogWriter.writeBatch", "sync"), "Progress"),
+  /** The quorum's index is replaced by the first argument, which is the leader's own. */
+  COMMIT_WITHOUT_QUORUM(
+      new Rewrite(
+          "raft.Leader.advanceCommitIndex",
+          "getQuorumValue",
+          (code, _) -> code.pop().dup2_x1().pop2().pop()),
+      "NoFatalError"),
+  DAMAGED_DISK_VOTES(
+      Rewrite.replaceResult("raft.HardState.recovering", "GETFIELD recovering", 0), "NoFatalError"),
+  IDEMPOTENCY_KEY_FORGOTTEN_AT_MIDNIGHT(
+      Rewrite.addToResult("engine.leader.IdempotencyTable.expireEntries", "getTime", 86_400_000),
+      "InputsExactlyOnce"),
+  CHECKPOINT_REQUEST_IGNORED(
+      Rewrite.skip("engine.partition.PartitionEngine.requestCheckpoint", "requestCheckpoint"),
+      "BoundedLog"),
+  DELETED_KEY_KEEPS_ROWS(
+      Rewrite.skip("engine.invocation.KeyData.clear", "deletePrefix"), "SerialKeyHistory"),
+  RESPONSE_BEFORE_COMMIT(
+      Rewrite.runBeforeCommit("engine.leader.LeaderContext.respondAfterCommit"),
+      "AcknowledgedInputsDurable",
+      "LinearizableReads"),
+  LEADER_FENCE_REMOVED(
+      Rewrite.replaceResult("raft.RaftNode.handleAppend", "getTerm", 0L), "NoFatalError"),
+  CONSUMER_FENCE_REMOVED(
+      Rewrite.replaceResult("client.Cursor.advance", "equals", 1), "EmitsExactlyOnce"),
+  CALL_BEFORE_INTENT(
+      Rewrite.runBeforeCommit("engine.leader.CallQueues.add"),
+      "OneIdPerCall",
+      "CallsHaveCommittedInvocation"),
+  DEDUPLICATION_OFF(
+      Rewrite.replaceResult("engine.leader.InputAdmission.admitNext", "GETFIELD lastPosition", 0L),
+      "InputsExactlyOnce",
+      "MessagesExactlyOnce"),
+  POSITION_GAP_ACCEPTED(
+      Rewrite.replaceResult("engine.leader.ProducerTable.beginBatch", "previousPosition", 0L),
+      "InputsInOrder"),
+  UNKNOWN_REPORTED_AS_NOT_APPLIED(
+      Rewrite.replaceResult("client.InputLedger.abortInputs", "mayBeDelivered", 0),
+      "RefusedInputsNotApplied"),
+  SPECULATIVE_STATE_KEPT(
+      Rewrite.skip("engine.partition.ReplicatedRows.discardSpeculation", "PUTFIELD cache"),
+      "NoFatalError"),
+  DIVERGENT_REPLAY_ACCEPTED(
+      Rewrite.replaceResult("engine.invocation.CallReplay.replayCall", "equals", 1),
+      "CallResultsStable"),
+  REPLAY_CHANGES_TIME(
+      Rewrite.addToResult("engine.invocation.Invocation.withCallResult", "GETFIELD time", 1),
+      "FailuresHaveCause"),
+  CALL_DEADLINE_IGNORED(
+      Rewrite.addToResult("engine.leader.CallQueues.add", "getTime", 3_600_000),
+      "CallsWithinIdempotencyWindow"),
+  TIMER_FIRED_ON_ONE_CLOCK(
+      new Rewrite(
+          "engine.replication.ClockEstimator.estimateBounds",
+          "IDIV",
+          (code, _) -> code.pop2().iconst_0()),
+      "TimersNeverEarly"),
+  TIMER_CANCELLATION_IGNORED(
+      Rewrite.skip("engine.invocation.StateViews$TimerView.cancel", "removeTimer"),
+      "TimersExactlyOnce"),
+  TIMERS_LATE(
+      Rewrite.addToResult("engine.leader.Leader.beginRound", "getTimerTime", -6_000),
+      "TimersTimely"),
+  LATER_INPUT_OVERTAKES_TIMER(
+      Rewrite.replaceResult("engine.leader.InvocationStarter.startWaitingInput", "arrivalTime", 0L),
+      "TimersOrderedWithInputs"),
+  BACKOFF_NEVER_ENDS(Rewrite.skip("engine.leader.RunQueue.endBackoffs", "add"), "Progress");
+
+  final Rewrite rewrite;
+  final String[] expectedCheckers;
+
+  Mutation(Rewrite rewrite, String... expectedCheckers) {
+    this.rewrite = rewrite;
+    this.expectedCheckers = expectedCheckers;
+  }
+}
