@@ -126,8 +126,8 @@ final class ConfigurationParser {
 
   private NodeSettings parseNodeSettings() {
     NodeSettings defaults = NodeSettings.DEFAULT;
-    // Dirty rows can occupy three times their size, which leaves half of the heap for the rest.
-    long dirtyBytes = Math.min(defaults.maxDirtyBytes(), Runtime.getRuntime().maxMemory() / 6);
+    // With the leaders' read caches, rows occupy up to one and a half times this much heap.
+    long dirtyBytes = Math.min(defaults.maxDirtyBytes(), Runtime.getRuntime().maxMemory() / 8 * 3);
     return new NodeSettings(
         reader.readBytes("limits.dirty-state", 1, dirtyBytes),
         reader.readBytes("limits.queued-input", 1, defaults.maxQueuedInputBytes()),
