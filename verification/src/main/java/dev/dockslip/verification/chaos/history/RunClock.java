@@ -9,7 +9,9 @@ import java.util.function.BooleanSupplier;
 
 /** Monotonic microseconds since the epoch. They follow the wall clock unless that is stepped. */
 public final class RunClock {
+  @SuppressWarnings("TimeInStaticInitializer") // Any moment serves as the origin.
   private static final long ORIGIN_US = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+
   private static final long ORIGIN_NANOS = System.nanoTime();
 
   private RunClock() {}

@@ -104,6 +104,7 @@ public final class CheckedRun implements AutoCloseable {
     recorder.recordCallAttempts(getServiceLogDirectory());
     HistoryIndex index = new HistoryIndex(recorder.copyHistory());
     Promise.checkAll(index, violations);
+    new Timeline(index.getHistory()).writeCsv(settings.directory().resolve("timeline.csv"));
     Map<String, Long> figures =
         measurements.computeFigures(new Statistics(index, placement), violations);
     return new Report(violations.getCounts(), violations.getExamples(), figures);

@@ -39,13 +39,7 @@ final class HotKeyLoad {
     startLoad();
     int partition = workload.findPartition(key);
     requireLatency(partition, context.sleepScaled(15));
-    int ownerId =
-        context.cluster().readLeaders(context.chooseNode()).stream()
-            .filter(leader -> leader.partition() == partition && leader.leaderId() != 0)
-            .mapToInt(leader -> leader.leaderId())
-            .findFirst()
-            .orElseThrow(
-                () -> new IllegalStateException("partition " + partition + " has no leader"));
+    int ownerId = workload.getClient().getAdmin().findLeaderId(partition).join();
     context.requireFailover(
         new ProcessFaults(context).killNode(context.cluster().getNode(ownerId)));
     context.sleepScaled(5);

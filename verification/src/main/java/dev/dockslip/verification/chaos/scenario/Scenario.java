@@ -1,11 +1,11 @@
 package dev.dockslip.verification.chaos.scenario;
 
-import dev.dockslip.server.cluster.LoopbackPorts;
 import dev.dockslip.verification.chaos.fault.FaultyCluster;
 import dev.dockslip.verification.chaos.run.CheckedRun;
 import dev.dockslip.verification.chaos.run.Report;
 import dev.dockslip.verification.chaos.run.RunSettings;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
@@ -39,7 +39,8 @@ public enum Scenario {
   /** Runs this scenario on a new cluster that uses {@link #PORT_COUNT} ports. */
   public Report runScenario(RunSettings settings, int basePort) throws IOException {
     var servicesAddress =
-        new InetSocketAddress(LoopbackPorts.HOST, basePort + FaultyCluster.PORT_COUNT);
+        new InetSocketAddress(
+            InetAddress.getLoopbackAddress(), basePort + FaultyCluster.PORT_COUNT);
     try (CheckedRun run = new CheckedRun(settings, servicesAddress, Duration.ZERO);
         FaultyCluster cluster =
             new FaultyCluster(

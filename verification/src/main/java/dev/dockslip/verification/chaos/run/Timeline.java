@@ -1,0 +1,71 @@
+package dev.dockslip.verification.chaos.run;
+
+import dev.dockslip.verification.chaos.application.Invocation;
+import dev.dockslip.verification.chaos.history.History;
+import dev.dockslip.verification.chaos.history.History.Acknowledgement;
+import dev.dockslip.verification.chaos.load.Workload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Summarizes a history by second, to be read next to the nodes' logs. */
+final class Timeline {
+  private static final class Second {
+    long acknowledgedCount;
+    long maxLiveLatencyUs;
+    long emitCount;
+    long firedTimerCount;
+    long callAttemptCount;
+  }
+
+  private final Map<Long, Second> seconds = new TreeMap<>();
+
+  Timeline(History history) {
+    for (Acknowledgement acknowledgement : history.acknowledgements()) {
+      History.Input input = history.inputs().get(acknowledgement.inputId());
+      Second second = getSecond(acknowledgement.timeUs());
+      second.acknowledgedCount += acknowledgement.isDurable() ? 1 : 0;
+      if (input.source().name().equals(Workload.LIVE_LOAD)) {
+        second.maxLiveLatencyUs =
+            Math.max(second.maxLiveLatencyUs, acknowledgement.timeUs() - input.submitUs());
+      }
+    }
+    for (History.Delivery delivery : history.deliveries()) {
+      Second second = getSecond(delivery.timeUs());
+      second.emitCount++;
+      second.firedTimerCount +=
+          delivery.getInvocation().trigger() == Invocation.Trigger.TIMER ? 1 : 0;
+    }
+    history.callAttempts().forEach(attempt -> getSecond(attempt.timeUs()).callAttemptCount++);
+  }
+
+  void writeCsv(Path file) throws IOException {
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "time,acknowledged_count,max_live_latency_ms,emit_count,fired_timer_count,call_attempt_count");
+    seconds.forEach(
+        (epochSecond, second) ->
+            lines.add(
+                "%tT,%d,%d,%d,%d,%d"
+                    .formatted(
+                        LocalTime.ofInstant(
+                            Instant.ofEpochSecond(epochSecond), ZoneId.systemDefault()),
+                        second.acknowledgedCount,
+                        second.maxLiveLatencyUs / 1000,
+                        second.emitCount,
+                        second.firedTimerCount,
+                        second.callAttemptCount)));
+    Files.write(file, lines);
+  }
+
+  private Second getSecond(long timeUs) {
+    return seconds.computeIfAbsent(timeUs / 1_000_000, _ -> new Second());
+  }
+}
