@@ -24,6 +24,8 @@ public interface StoredMap<V> {
   /**
    * Returns up to {@code limit} entries whose key is {@code firstEntryKey} or greater, ordered by
    * the keys' UTF-8 bytes. Pass an empty string to start with the first entry.
+   *
+   * @throws IllegalArgumentException if the entries before the last one exceed 16 MiB
    */
   List<Map.Entry<String, V>> getEntries(String firstEntryKey, int limit);
 }

@@ -17,6 +17,9 @@ public final class Limits {
   /** The synchronous calls of one invocation. */
   public static final int MAX_CALL_COUNT = 256;
 
+  /** The map entries that a handler reads at once, with their keys. The last one may exceed it. */
+  public static final int MAX_MAP_PAGE_BYTES = 16 << 20;
+
   /** The value states of one key. */
   public static final int MAX_VALUE_STATE_COUNT = 24;
 

@@ -19,7 +19,7 @@ public final class PendingCall {
    * Creates a call that has had no attempt.
    *
    * @param deadline epoch milliseconds by which every attempt must have ended
-   * @param isBacklog whether live calls go first
+   * @param isBacklog whether it yields most of a limited service to live calls
    * @param callback receives the definite result, or an ambiguous one once the deadline has passed
    */
   public PendingCall(

@@ -14,14 +14,21 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs the attempts of one service's calls. The partitions bound how many calls it holds. */
 final class ServiceQueue {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ServiceQueue.class);
   private static final long INITIAL_BACKOFF_MILLIS = 50;
   private static final long MAX_BACKOFF_MILLIS = 5_000;
   private static final long MAX_RETRY_AFTER_MILLIS = 600_000;
   private static final long RECHECK_DELAY_MILLIS = 20;
   private static final long SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** While both kinds of calls wait, the backlog gets one turn in this many. */
+  private static final int BACKLOG_TURN_INTERVAL = 4;
 
   /** Compared by identity, so that the late result of an attempt that timed out is ignored. */
   private static final class Attempt {
@@ -46,6 +53,8 @@ final class ServiceQueue {
           (first, second) -> Long.signum(first.nextAttemptNanos - second.nextAttemptNanos));
   private final LinkedHashSet<Attempt> attempts = new LinkedHashSet<>();
   private long sweepNanos;
+  private long nextWarningNanos;
+  private long turnCount;
 
   ServiceQueue(
       Application.ServiceBinding service,
@@ -59,6 +68,7 @@ final class ServiceQueue {
     this.transport = transport;
     this.random = random;
     sweepNanos = eventLoop.getNanoTime();
+    nextWarningNanos = sweepNanos;
   }
 
   void submitCall(PendingCall call) {
@@ -95,7 +105,7 @@ final class ServiceQueue {
       if (!limiter.isAttemptAllowed(attempts.size(), nowNanos)) {
         return;
       }
-      PendingCall call = (liveCalls.isEmpty() ? backlogCalls : liveCalls).remove();
+      PendingCall call = removeNextCall();
       if (endIfObsolete(call, nowNanos)) {
         continue;
       }
@@ -108,6 +118,11 @@ final class ServiceQueue {
         delayCall(call, RECHECK_DELAY_MILLIS);
       }
     }
+  }
+
+  private PendingCall removeNextCall() {
+    boolean isBacklogTurn = ++turnCount % BACKLOG_TURN_INTERVAL == 0 && !backlogCalls.isEmpty();
+    return (isBacklogTurn || liveCalls.isEmpty() ? backlogCalls : liveCalls).remove();
   }
 
   /** Returns true if the call's leadership has ended, or its deadline has certainly passed. */
@@ -164,6 +179,7 @@ final class ServiceQueue {
       case AttemptResult.Ambiguous(String reason, long retryAfterMillis) -> {
         limiter.onAmbiguousResult(eventLoop.getNanoTime());
         call.lastFailure = reason;
+        warnOfRetry(call);
         long backoffMillis =
             Math.min(
                 MAX_BACKOFF_MILLIS, INITIAL_BACKOFF_MILLIS << Math.min(call.attemptCount - 1, 16));
@@ -172,6 +188,20 @@ final class ServiceQueue {
             Math.clamp(retryAfterMillis, backoffMillis / 2, MAX_RETRY_AFTER_MILLIS)
                 + random.nextLong(backoffMillis / 2));
       }
+    }
+  }
+
+  /** A key shows a call's failure only at the deadline, so the log has to show it before. */
+  private void warnOfRetry(PendingCall call) {
+    long nowNanos = eventLoop.getNanoTime();
+    if (nowNanos - nextWarningNanos >= 0) {
+      nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS;
+      LOGGER.warn(
+          "Retrying call {} to service '{}' after attempt {}: {}",
+          call.request.callId(),
+          service.name(),
+          call.attemptCount,
+          call.lastFailure);
     }
   }
 

@@ -73,7 +73,7 @@ public final class InvocationContext implements Context {
           throwable instanceof TerminalException
               ? RunResult.Recovery.DEAD_LETTER
               : RunResult.Recovery.RETRY;
-      result = new RunResult.Failed(recovery, throwable.toString(), throwable);
+      result = RunResult.Failed.fromThrowable(recovery, throwable);
     }
     return guard.finish(result);
   }

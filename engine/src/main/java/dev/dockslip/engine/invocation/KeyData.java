@@ -168,6 +168,11 @@ public final class KeyData {
         .toList();
   }
 
+  /** Returns whether an entry follows the last one of {@code page}. */
+  public boolean hasMapEntriesAfter(String mapName, List<Response.NamedValue> page) {
+    return !page.isEmpty() && !getMapEntries(mapName, page.getLast().name() + '\0', 1, 0).isEmpty();
+  }
+
   Trigger.@Nullable Timer getTimer(String name) {
     int index = findInlineTimerIndex(name);
     return index >= 0 ? inlineTimers.get(index) : getOverflowTimer(name);

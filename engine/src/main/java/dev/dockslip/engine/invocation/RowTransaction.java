@@ -38,7 +38,7 @@ public final class RowTransaction implements RowWriter {
 
   /**
    * Returns the first rows under {@code prefix} from {@code startKey} on: {@code maxCount} of them,
-   * or fewer once their values exceed {@code maxBytes}.
+   * or fewer once their keys and values exceed {@code maxBytes}.
    */
   public List<Map.Entry<byte[], byte[]>> scan(
       byte[] prefix, byte[] startKey, int maxCount, long maxBytes) {
@@ -51,7 +51,7 @@ public final class RowTransaction implements RowWriter {
           (key, value) -> {
             if (!changes.containsKey(key)) {
               found.put(key, value);
-              foundBytes[0] += value.length;
+              foundBytes[0] += key.length + value.length;
             }
             return found.size() < maxCount && foundBytes[0] <= maxBytes;
           });
@@ -70,7 +70,7 @@ public final class RowTransaction implements RowWriter {
     long rowBytes = 0;
     while (!found.isEmpty() && rows.size() < maxCount && rowBytes <= maxBytes) {
       rows.add(found.pollFirstEntry());
-      rowBytes += rows.getLast().getValue().length;
+      rowBytes += rows.getLast().getKey().length + rows.getLast().getValue().length;
     }
     return rows;
   }

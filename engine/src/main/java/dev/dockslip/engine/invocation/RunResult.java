@@ -1,5 +1,7 @@
 package dev.dockslip.engine.invocation;
 
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import org.jspecify.annotations.Nullable;
 
 /** How one run of a handler ended. Only {@link Succeeded} has any effect on the key's data. */
@@ -17,6 +19,29 @@ public sealed interface RunResult {
     public Failed {
       error =
           error.length() > MAX_ERROR_LENGTH ? error.substring(0, MAX_ERROR_LENGTH) + "..." : error;
+    }
+
+    /** Describes what a handler threw. Its methods are application code too, and may fail. */
+    static Failed fromThrowable(Recovery recovery, Throwable throwable) {
+      try {
+        return new Failed(recovery, throwable.toString(), throwable);
+      } catch (Throwable _) {
+        return new Failed(recovery, throwable.getClass().getName(), throwable);
+      }
+    }
+
+    /** Returns a line break and as much of the cause's stack trace as can be printed, if any. */
+    public String formatStackTrace() {
+      if (cause == null) {
+        return "";
+      }
+      StringWriter text = new StringWriter();
+      try {
+        cause.printStackTrace(new PrintWriter(text));
+      } catch (Throwable failure) {
+        text.append("the rest is missing: printing it threw ").append(failure.getClass().getName());
+      }
+      return System.lineSeparator() + text.toString().stripTrailing();
     }
   }
 

@@ -10,6 +10,7 @@ import dev.dockslip.api.Timers;
 import dev.dockslip.api.ValueState;
 import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.protocol.Limits;
+import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -80,7 +81,14 @@ final class StateViews {
       if (limit < 0) {
         throw new IllegalArgumentException("limit " + limit + " is negative");
       }
-      return data.getMapEntries(state.name(), firstEntryKey, limit, Long.MAX_VALUE).stream()
+      List<Response.NamedValue> entries =
+          data.getMapEntries(state.name(), firstEntryKey, limit, Limits.MAX_MAP_PAGE_BYTES);
+      if (entries.size() < limit && data.hasMapEntriesAfter(state.name(), entries)) {
+        throw new IllegalArgumentException(
+            "%d entries of map '%s' exceed the limit of %d bytes per read; pass a limit below %d"
+                .formatted(entries.size(), state.name(), Limits.MAX_MAP_PAGE_BYTES, limit));
+      }
+      return entries.stream()
           .map(entry -> Map.entry(entry.name(), decodeEntry(entry.value())))
           .toList();
     }
@@ -111,13 +119,13 @@ final class StateViews {
 
     @Override
     public void cancel(String name) {
-      guard.checkActive();
+      checkName(name);
       data.removeTimer(name);
     }
 
     @Override
     public Optional<Instant> getDueTime(String name) {
-      guard.checkActive();
+      checkName(name);
       return Optional.ofNullable(data.getTimer(name))
           .map(timer -> Instant.ofEpochMilli(timer.dueTime()));
     }
@@ -127,9 +135,13 @@ final class StateViews {
       return Instant.ofEpochMilli(invocation.time() + invocation.clockUncertainty()).plus(delay);
     }
 
-    private void setTimer(String name, Instant dueTime, byte[] payload) {
+    private void checkName(String name) {
       guard.checkActive();
       Limits.checkKey("timer name", name);
+    }
+
+    private void setTimer(String name, Instant dueTime, byte[] payload) {
+      checkName(name);
       if (dueTime.isBefore(Instant.EPOCH) || dueTime.isAfter(MAX_DUE_TIME)) {
         throw new IllegalArgumentException(
             "dueTime "

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * passed to {@link #afterCommit}; that is the only way in which effects leave a leader.
  */
 public final class Journal implements RowReader, RowWriter {
+  private static final int MAX_ENTRY_BYTES = 512 << 10;
   private static final int MAX_UNCOMMITTED_BYTES = 8 << 20;
   private static final int MAX_UNCOMMITTED_ENTRY_COUNT = 64;
 
@@ -140,8 +141,9 @@ public final class Journal implements RowReader, RowWriter {
     return committedIndex + uncommittedEntries.size() + 1;
   }
 
-  public int getOpenBytes() {
-    return operations.getSize();
+  /** Returns whether the open entry is so large that it should be proposed before it grows. */
+  public boolean isEntryFull() {
+    return operations.getSize() >= MAX_ENTRY_BYTES;
   }
 
   public boolean hasOpenEntry() {

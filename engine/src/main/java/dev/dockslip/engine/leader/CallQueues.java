@@ -14,6 +14,7 @@ import dev.dockslip.protocol.ByteWriter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The partition's open calls, in one stored queue per service and priority. A call reaches the
@@ -49,7 +50,9 @@ final class CallQueues {
   void add(KeyId keyId, CallRequest request, boolean isAsync, boolean isBacklog) {
     ServicePolicy policy =
         requireNonNull(context.application().services().get(request.service())).policy();
-    long deadline = context.clock().getTime() + policy.idempotencyWindow().toMillis() / 10 * 9;
+    long deadline =
+        context.clock().getTime()
+            + TimeUnit.MILLISECONDS.convert(policy.idempotencyWindow()) / 10 * 9;
     StoredCall call = new StoredCall(keyId, request, isAsync, deadline);
     CallQueue queue = requireNonNull(queues.get(new QueueId(request.service(), isBacklog)));
     long sequence = ++journal.getHeader().lastCallSequence;

@@ -24,14 +24,16 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Deduplicates single events by the idempotency keys of their senders. Rows are grouped by the day
- * of their creation and dropped a day at a time, so each is kept for 24 to 48 hours.
+ * Deduplicates single events by the idempotency keys of their senders. An event's row is kept while
+ * the event waits. It then moves to the day of the outcome, and days are dropped whole, so it is
+ * kept for another 24 to 48 hours.
  */
 final class IdempotencyTable implements InputOutcomes {
-  /**
-   * Such an event's producer id is this prefix and its idempotency key. Its position is the day.
-   */
+  /** Such an event's producer id is this prefix and its idempotency key. Its position is 0. */
   private static final String PRODUCER_PREFIX = "i";
+
+  /** The day in the row keys of events that are accepted and not processed. It is never dropped. */
+  private static final long WAITING_DAY = 0;
 
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
   private static final long MAX_WAIT_MILLIS = 60_000;
@@ -61,43 +63,40 @@ final class IdempotencyTable implements InputOutcomes {
 
   /** Returns the event to run, or null if it is a duplicate, which is answered from its row. */
   Trigger.@Nullable Event admitEvent(Caller caller, KeyId keyId, Request.SubmitEvent request) {
-    long today = context.clock().getTime() / DAY_MILLIS;
+
     String producerId = PRODUCER_PREFIX + request.idempotencyKey();
     long waitNanos =
         TimeUnit.MILLISECONDS.toNanos(Math.clamp(request.maxWaitMillis(), 0, MAX_WAIT_MILLIS));
     Waiter waiter = new Waiter(caller, context.clock().getNanoTime() + waitNanos);
-    PartitionHeader header = journal.getHeader();
-    for (long day = today;
-        header.firstIdempotencyDay != 0 && day >= header.firstIdempotencyDay;
-        day--) {
-      byte[] value = journal.get(createKey(day, keyId, producerId));
-      if (value != null) {
-        answerDuplicate(waiter, new WaitKey(keyId, producerId), request, new ByteReader(value));
-        return null;
-      }
+    byte[] value = findRow(keyId, producerId);
+    if (value != null) {
+      answerDuplicate(waiter, new WaitKey(keyId, producerId), request, new ByteReader(value));
+      return null;
     }
+    PartitionHeader header = journal.getHeader();
     if (header.firstIdempotencyDay == 0) {
-      header.firstIdempotencyDay = today;
+      header.firstIdempotencyDay = getToday();
     }
     submitter = waiter;
-    return new Trigger.Event(producerId, today, request.payload());
+    return new Trigger.Event(producerId, 0, request.payload());
   }
 
   @Override
   public void reportAccepted(KeyId keyId, Trigger.Event event) {
-    putResult(keyId, event, InputResult.Status.ACCEPTED, RowWriter.EMPTY_VALUE);
+    putResult(WAITING_DAY, keyId, event, InputResult.Status.ACCEPTED, RowWriter.EMPTY_VALUE);
     addWaiter(new WaitKey(keyId, event.producerId()), requireNonNull(submitter));
   }
 
   @Override
   public void reportFinished(
       KeyId keyId, Trigger.Event event, InputResult result, boolean wasAccepted) {
-    putResult(keyId, event, result.status(), result.detail());
+    putResult(getToday(), keyId, event, result.status(), result.detail());
     Response response = new Response.Submitted(result.status(), result.detail());
     if (!wasAccepted) {
       context.respondAfterCommit(requireNonNull(submitter).caller(), response);
       return;
     }
+    journal.delete(createKey(WAITING_DAY, keyId, event.producerId()));
     List<Waiter> finished = waiters.remove(new WaitKey(keyId, event.producerId()));
     if (finished != null) {
       waiterCount -= finished.size();
@@ -115,8 +114,7 @@ final class IdempotencyTable implements InputOutcomes {
               return list.isEmpty();
             });
     PartitionHeader header = journal.getHeader();
-    while (header.firstIdempotencyDay != 0
-        && header.firstIdempotencyDay < context.clock().getTime() / DAY_MILLIS - 1) {
+    while (header.firstIdempotencyDay != 0 && header.firstIdempotencyDay < getToday() - 1) {
       journal.deletePrefix(
           Table.IDEMPOTENCY_KEY.startKey().writeLong(header.firstIdempotencyDay++).toByteArray());
     }
@@ -164,18 +162,30 @@ final class IdempotencyTable implements InputOutcomes {
         new Response.Submitted(InputResult.Status.ACCEPTED, RowWriter.EMPTY_VALUE));
   }
 
-  /** Stores an outcome, unless the event has waited so long that its day was dropped. */
-  private void putResult(
-      KeyId keyId, Trigger.Event event, InputResult.Status status, byte[] detail) {
-    if (event.position() >= journal.getHeader().firstIdempotencyDay) {
-      journal.put(
-          createKey(event.position(), keyId, event.producerId()),
-          new ByteWriter()
-              .writeLong(hashPayload(event.payload()))
-              .writeEnum(status)
-              .writeBytes(detail)
-              .toByteArray());
+  private byte @Nullable [] findRow(KeyId keyId, String producerId) {
+    long firstDay = journal.getHeader().firstIdempotencyDay;
+    for (long day = getToday(); firstDay != 0 && day >= firstDay; day--) {
+      byte[] value = journal.get(createKey(day, keyId, producerId));
+      if (value != null) {
+        return value;
+      }
     }
+    return journal.get(createKey(WAITING_DAY, keyId, producerId));
+  }
+
+  private void putResult(
+      long day, KeyId keyId, Trigger.Event event, InputResult.Status status, byte[] detail) {
+    journal.put(
+        createKey(day, keyId, event.producerId()),
+        new ByteWriter()
+            .writeLong(hashPayload(event.payload()))
+            .writeEnum(status)
+            .writeBytes(detail)
+            .toByteArray());
+  }
+
+  private long getToday() {
+    return context.clock().getTime() / DAY_MILLIS;
   }
 
   private static long hashPayload(byte[] payload) {

@@ -11,7 +11,6 @@ import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.storage.state.RowCache;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * advances in the same log entry that holds the input, so a position alone identifies duplicates.
  */
 final class InputAdmission {
+  private static final long MAX_UNSENT_RESPONSE_BYTES = 96 << 20;
+
   /** Input, or an {@code OpenProducer}, which must not overtake the batches it fences. */
   private record QueuedRequest(Caller caller, Request request, long arrivalTime, int byteCount) {}
 
@@ -163,13 +164,12 @@ final class InputAdmission {
     }
     if (Producer.isOutbox(producer.id)) {
       // An outbox may match this answer to any of its attempts, so it names the position.
-      producer.batchResults.add(
+      producer.addBatchResult(
           new InputResult(
               producer.lastPosition, InputResult.Status.ACCEPTED, RowWriter.EMPTY_VALUE));
     }
     producers.markChanged(producer);
-    finishRequest(new Response.Produced(producer.batchResults));
-    producer.batchResults = new ArrayList<>();
+    finishRequest(new Response.Produced(producer.takeBatchResults()));
     producer = null;
     inputs = List.of();
   }
@@ -185,6 +185,7 @@ final class InputAdmission {
   }
 
   private void checkInputs(Request.Produce batch) {
+    Limits.checkKey("producer name", batch.producer());
     long previousPosition = 0;
     for (Input input : batch.inputs()) {
       if (input.position() <= previousPosition) {
@@ -200,6 +201,7 @@ final class InputAdmission {
 
   /** Only external input is refused, so partitions that message each other cannot deadlock. */
   private void checkQuota() {
+    context.checkUnsentResponses(MAX_UNSENT_RESPONSE_BYTES);
     long backlogBytes = context.journal().getHeader().backlogBytes;
     if (backlogBytes >= context.settings().maxBacklogBytes()) {
       throw new RequestException(

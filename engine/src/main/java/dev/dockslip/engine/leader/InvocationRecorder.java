@@ -82,13 +82,16 @@ final class InvocationRecorder {
     keys.save(pinInvocation(run, run.invocation));
   }
 
-  /** Pauses the keys whose detached runs have exceeded the handler timeout. */
+  /**
+   * Pauses the keys whose detached runs have exceeded the handler timeout. Each pause rewrites an
+   * input, so those that do not fit the open entry are left for the next call.
+   */
   void pauseTimedOutRuns(long nowNanos) {
     Duration timeout = context.settings().handlerTimeout();
     for (Execution run : List.copyOf(runQueue.getDetachedRuns())) {
       if (run.deadlineNanos == null) {
         run.deadlineNanos = run.isStarted() ? nowNanos + timeout.toNanos() : null;
-      } else if (nowNanos - run.deadlineNanos >= 0) {
+      } else if (nowNanos - run.deadlineNanos >= 0 && !journal.isEntryFull()) {
         run.abandon();
         runQueue.removeDetachedRun(run.keyId);
         recordFailedRun(
@@ -155,10 +158,10 @@ final class InvocationRecorder {
       FailurePolicy policy =
           requireNonNull(context.application().keyTypes().get(run.getKeyType())).failurePolicy();
       if (failureCount < policy.maxAttempts()) {
+        long initialMillis =
+            Math.min(MAX_BACKOFF_MILLIS, TimeUnit.MILLISECONDS.convert(policy.initialBackoff()));
         long backoffMillis =
-            Math.min(
-                MAX_BACKOFF_MILLIS,
-                policy.initialBackoff().toMillis() << Math.min(failureCount - 1, 16));
+            Math.min(MAX_BACKOFF_MILLIS, initialMillis << Math.min(failureCount - 1, 16));
         runQueue.startBackoff(
             run.keyId,
             context.clock().getNanoTime() + TimeUnit.MILLISECONDS.toNanos(backoffMillis));
@@ -180,11 +183,11 @@ final class InvocationRecorder {
       journal.afterCommit(
           () ->
               LOGGER.warn(
-                  "Paused key {} at invocation {}: {}",
+                  "Paused key {} at invocation {}: {}{}",
                   run.keyId,
                   run.invocation.id(),
                   failure.error(),
-                  failure.cause()));
+                  failure.formatStackTrace()));
     }
     keys.save(row);
   }

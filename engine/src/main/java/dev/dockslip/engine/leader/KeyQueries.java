@@ -60,11 +60,7 @@ final class KeyQueries {
             request.firstEntryKey(),
             Math.clamp(request.limit(), 1, MAX_MAP_ENTRY_COUNT),
             MAX_MAP_BYTES);
-    boolean hasMore =
-        !entries.isEmpty()
-            && !data.getMapEntries(request.mapName(), entries.getLast().name() + '\0', 1, 0)
-                .isEmpty();
-    return new Response.MapEntries(entries, hasMore);
+    return new Response.MapEntries(entries, data.hasMapEntriesAfter(request.mapName(), entries));
   }
 
   Response.Failures listFailures(Request.ListFailures request) {

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Leader {
   private static final int MAX_STEPS_PER_ROUND = 2048;
-  private static final int MAX_ENTRY_BYTES = 512 << 10;
+
   private static final long MAX_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final int MAX_DETACHED_RUN_COUNT = 1024;
   private static final long BUSY_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -176,7 +176,7 @@ public final class Leader {
 
   /** Returns whether the open entry is so large that it should be proposed before it grows. */
   public boolean isEntryFull() {
-    return journal.getOpenBytes() >= MAX_ENTRY_BYTES;
+    return journal.isEntryFull();
   }
 
   public long getQueuedInputBytes() {

@@ -6,6 +6,7 @@ import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.protocol.Limits;
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Response;
 
 /** What the parts of one leader share. */
@@ -38,6 +39,17 @@ record LeaderContext(
 
   /** Sends {@code response} once everything that it may reflect has committed. */
   void respondAfterCommit(Caller caller, Response response) {
-    journal.afterCommit(() -> host.respond(caller, response));
+    journal.afterCommit(host.prepareResponse(caller, response));
+  }
+
+  /** Refuses a request, whose answer may be far larger than itself, above {@code maxBytes}. */
+  void checkUnsentResponses(long maxBytes) {
+    long unsentBytes = host.getUnsentResponseBytes();
+    if (unsentBytes >= maxBytes) {
+      throw new RequestException(
+          ErrorCode.OVERLOADED,
+          "partition %d holds %d bytes of unsent responses; the limit is %d"
+              .formatted(partition, unsentBytes, maxBytes));
+    }
   }
 }

@@ -12,7 +12,15 @@ public interface LeaderHost extends CallOwner {
   void propose(byte[] command);
 
   /** Sends {@code response} at once. Most answers must wait for a commit instead. */
-  void respond(Caller caller, Response response);
+  default void respond(Caller caller, Response response) {
+    prepareResponse(caller, response).run();
+  }
+
+  /** Encodes {@code response}, and returns the action that sends it. */
+  Runnable prepareResponse(Caller caller, Response response);
+
+  /** Returns the size of the prepared responses that have not reached their connections. */
+  long getUnsentResponseBytes();
 
   /** Sends a request to another node, or to this one. It may be lost. */
   void sendToNode(int nodeId, Frame frame);

@@ -1,5 +1,6 @@
 package dev.dockslip.engine.leader;
 
+import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class Producer {
   private static final String CLIENT_PREFIX = "c";
   private static final String OUTBOX_PREFIX = "o";
+
+  /** The replies and errors in one frame. */
+  private static final int MAX_DETAIL_BYTES = 8 << 20;
 
   final String id;
   long epoch;
@@ -31,10 +35,14 @@ final class Producer {
   @Nullable Session session;
 
   /** The results for the batch in progress. Not stored. */
-  List<InputResult> batchResults = new ArrayList<>();
+  private List<InputResult> batchResults = new ArrayList<>();
+
+  private long batchDetailBytes;
 
   /** The outcomes of accepted inputs in the open log entry. Not stored. */
-  List<InputResult> lateResults = new ArrayList<>();
+  private List<InputResult> lateResults = new ArrayList<>();
+
+  private long lateDetailBytes;
 
   /** Decodes {@code value}, or creates a producer with epoch 0 if it is null. */
   Producer(String id, byte @Nullable [] value) {
@@ -63,6 +71,40 @@ final class Producer {
 
   String getName() {
     return id.substring(CLIENT_PREFIX.length());
+  }
+
+  /** Adds to the batch's answer. Once that is full, outcomes are reported as if they came later. */
+  void addBatchResult(InputResult result) {
+    if (batchDetailBytes < MAX_DETAIL_BYTES || result.detail().length == 0) {
+      batchResults.add(result);
+      batchDetailBytes += result.detail().length;
+    } else {
+      batchResults.add(
+          new InputResult(result.position(), InputResult.Status.ACCEPTED, RowWriter.EMPTY_VALUE));
+      addLateResult(result);
+    }
+  }
+
+  /** Adds to the next notification. An outcome that does not fit stays stored, to be asked for. */
+  void addLateResult(InputResult result) {
+    if (session != null && lateDetailBytes < MAX_DETAIL_BYTES) {
+      lateResults.add(result);
+      lateDetailBytes += result.detail().length;
+    }
+  }
+
+  List<InputResult> takeBatchResults() {
+    List<InputResult> results = batchResults;
+    batchResults = new ArrayList<>();
+    batchDetailBytes = 0;
+    return results;
+  }
+
+  List<InputResult> takeLateResults() {
+    List<InputResult> results = lateResults;
+    lateResults = new ArrayList<>();
+    lateDetailBytes = 0;
+    return results;
   }
 
   byte[] encode() {

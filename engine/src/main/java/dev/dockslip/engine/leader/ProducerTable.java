@@ -108,7 +108,7 @@ final class ProducerTable implements InputOutcomes {
             : journal.get(createResultKey(producer.id, position));
     if (value != null) {
       ByteReader reader = new ByteReader(value);
-      producer.batchResults.add(
+      producer.addBatchResult(
           new InputResult(position, reader.readEnum(STATUSES), reader.readBytes()));
     }
   }
@@ -134,8 +134,8 @@ final class ProducerTable implements InputOutcomes {
       } else {
         journal.put(createResultKey(producer.id, result.position()), encodeResult(result));
       }
-      if (producer.session != null) {
-        producer.lateResults.add(result);
+      if (producer.session != null && event.position() > producer.settledPosition) {
+        producer.addLateResult(result);
         changedProducers.add(producer);
       }
     }
@@ -145,12 +145,11 @@ final class ProducerTable implements InputOutcomes {
   void flush() {
     for (Producer producer : changedProducers) {
       journal.put(createProducerKey(producer.id), producer.encode());
-      if (!producer.lateResults.isEmpty()) {
+      List<InputResult> lateResults = producer.takeLateResults();
+      if (!lateResults.isEmpty()) {
         context.respondAfterCommit(
             new Caller(requireNonNull(producer.session), Frame.NOTIFICATION_ID),
-            new Response.InputsCompleted(
-                context.partition(), producer.getName(), producer.lateResults));
-        producer.lateResults = new ArrayList<>();
+            new Response.InputsCompleted(context.partition(), producer.getName(), lateResults));
       }
     }
     changedProducers.clear();
@@ -189,7 +188,7 @@ final class ProducerTable implements InputOutcomes {
     if (result.status() != InputResult.Status.PROCESSED && !Producer.isOutbox(event.producerId())) {
       Producer producer = getProducer(event.producerId());
 
-      producer.batchResults.add(result);
+      producer.addBatchResult(result);
       producer.lastResultPosition = result.position();
       journal.insert(createResultKey(producer.id, result.position()), encodeResult(result));
     }

@@ -7,6 +7,9 @@ import java.util.function.Supplier;
 
 /** Passes each request to the part of the leader that serves it. */
 final class RequestRouter {
+  /** Lower than the limit for input, so that readers cannot keep producers out. */
+  private static final long MAX_UNSENT_RESPONSE_BYTES = 32 << 20;
+
   private final LeaderContext context;
   private final InputAdmission admission;
   private final Subscriptions subscriptions;
@@ -37,6 +40,9 @@ final class RequestRouter {
   /** Answers and refusals alike wait for a commit, because they reflect speculative rows. */
   void routeRequest(Caller caller, Request.ToPartition request, long arrivalNanos, int byteCount) {
     try {
+      if (isBulkRead(request)) {
+        context.checkUnsentResponses(MAX_UNSENT_RESPONSE_BYTES);
+      }
       switch (request) {
         case Request.Produce _, Request.SubmitEvent _, Request.OpenProducer _ ->
             admission.enqueueRequest(caller, request, arrivalNanos, byteCount);
@@ -65,6 +71,13 @@ final class RequestRouter {
     } catch (RequestException exception) {
       context.respondAfterCommit(caller, exception.toFailure());
     }
+  }
+
+  private static boolean isBulkRead(Request request) {
+    return request instanceof Request.Fetch
+        || request instanceof Request.ReadKey
+        || request instanceof Request.ReadMapEntries
+        || request instanceof Request.ListFailures;
   }
 
   private void runCommand(Caller caller, Runnable command) {

@@ -14,6 +14,7 @@ import dev.dockslip.protocol.message.Response;
 import dev.dockslip.storage.state.RowReader;
 import dev.dockslip.storage.state.RowVisitor;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ final class Leadership implements LeaderHost, RowReader {
   private final PartitionEngine engine;
   private final Partition partition;
   private final NodeServices services;
+  private final AtomicLong unsentResponseBytes = new AtomicLong();
   private final Journal journal;
   private final Leader leader;
   private volatile boolean isLeading = true;
@@ -59,9 +61,20 @@ final class Leadership implements LeaderHost, RowReader {
   }
 
   @Override
-  public void respond(Caller caller, Response response) {
+  public Runnable prepareResponse(Caller caller, Response response) {
     byte[] frame = caller.encodeResponse(response);
-    engine.runOnLoop(() -> caller.session().sendFrame(frame));
+    unsentResponseBytes.addAndGet(frame.length);
+    return () ->
+        engine.runOnLoop(
+            () -> {
+              unsentResponseBytes.addAndGet(-frame.length);
+              caller.session().sendFrame(frame);
+            });
+  }
+
+  @Override
+  public long getUnsentResponseBytes() {
+    return unsentResponseBytes.get();
   }
 
   @Override

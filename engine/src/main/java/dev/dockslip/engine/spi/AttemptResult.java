@@ -1,6 +1,7 @@
 package dev.dockslip.engine.spi;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.api.CallRefusedException;
 import dev.dockslip.api.ServiceEndpoint;
@@ -39,7 +40,9 @@ public sealed interface AttemptResult {
   /** Runs one attempt of {@code endpoint} on the calling thread. */
   static AttemptResult runFunction(ServiceEndpoint.Local endpoint, String callId, byte[] request) {
     try {
-      return new Definite(0, endpoint.function().call(callId, request));
+      return new Definite(
+          0,
+          requireNonNull(endpoint.function().call(callId, request), "the function returned null"));
     } catch (CallRefusedException refusal) {
       return new Definite(refusal.getStatus(), refusal.getBody().getBytes(UTF_8));
     } catch (Exception exception) {

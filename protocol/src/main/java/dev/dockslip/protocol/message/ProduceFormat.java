@@ -21,6 +21,9 @@ final class ProduceFormat {
   /** A typical size of an input's position delta, key type index and two length prefixes. */
   private static final int INPUT_HEADER_BYTES = 8;
 
+  /** Bounds the objects that one frame decodes into. Clients and outboxes send far fewer. */
+  private static final int MAX_INPUT_COUNT = 1 << 17;
+
   private ProduceFormat() {}
 
   static int estimateSize(Request.Produce produce) {
@@ -70,12 +73,16 @@ final class ProduceFormat {
   private static final class InputReader {
     private final List<String> keyTypes = new ArrayList<>();
     private long position;
+    private int inputCount;
 
     InputReader(long previousPosition) {
       position = previousPosition;
     }
 
     Input readInput(ByteReader reader) {
+      if (++inputCount > MAX_INPUT_COUNT) {
+        throw new MalformedDataException("batch has more than " + MAX_INPUT_COUNT + " inputs");
+      }
       position += reader.readVarint();
       int keyTypeIndex = reader.readVarintAsInt();
       if (keyTypeIndex == keyTypes.size()) {

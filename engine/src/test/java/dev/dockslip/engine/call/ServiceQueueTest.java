@@ -1,0 +1,224 @@
+package dev.dockslip.engine.call;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.api.Application;
+import dev.dockslip.api.ServiceEndpoint;
+import dev.dockslip.api.ServicePolicy;
+import dev.dockslip.engine.invocation.CallRequest;
+import dev.dockslip.engine.replication.ClockBounds;
+import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.engine.spi.ServiceTransport;
+import dev.dockslip.protocol.transport.EventLoop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class ServiceQueueTest {
+  private static final long DEADLINE_MILLIS = 100_000;
+  private static final ServicePolicy POLICY =
+      ServicePolicy.DEFAULT.withTimeout(Duration.ofSeconds(1));
+  private static final AttemptResult RESPONSE = new AttemptResult.Definite(0, new byte[0]);
+  private static final AttemptResult FAILURE = new AttemptResult.Ambiguous("HTTP status 503", 0);
+
+  private record Attempt(String callId, long startMillis, Consumer<AttemptResult> callback) {}
+
+  private final List<Attempt> attempts = new ArrayList<>();
+  private final List<AttemptResult> results = new ArrayList<>();
+  private final Queue<Runnable> loopTasks = new ArrayDeque<>();
+  private final Host host = new Host();
+  private ServiceQueue queue = createQueue(POLICY);
+  private @Nullable AttemptResult automaticAnswer;
+  private long nowMillis;
+  private boolean isLeading = true;
+  private boolean hasLease = true;
+
+  @Test
+  void repeatsAnUnansweredAttemptAndIgnoresItsLateAnswer() {
+    submitCalls(1, false);
+    advanceClock(1_100);
+
+    attempts.getFirst().callback().accept(RESPONSE);
+    advanceClock(10);
+    assertThat(results).isEmpty();
+    attempts.getLast().callback().accept(RESPONSE);
+    advanceClock(5_000);
+
+    assertThat(results).containsExactly(RESPONSE);
+    assertThat(attempts).map(Attempt::callId).containsExactly("live0", "live0");
+  }
+
+  @Test
+  void backsOffAndEndsEveryAttemptBeforeTheDeadline() {
+    automaticAnswer = FAILURE;
+    submitCalls(1, false);
+
+    advanceClock(DEADLINE_MILLIS - 10);
+    assertThat(results).isEmpty();
+    advanceClock(1_100);
+
+    assertThat(results).containsExactly(FAILURE);
+    assertThat(attempts).hasSizeBetween(25, 48);
+    assertThat(attempts.getLast().startMillis()).isLessThan(DEADLINE_MILLIS - 1_000);
+  }
+
+  @Test
+  void waitsForTheDelayThatTheServiceAskedFor() {
+    automaticAnswer = new AttemptResult.Ambiguous("HTTP status 429", 30_000);
+    submitCalls(1, false);
+
+    advanceClock(31_000);
+
+    assertThat(attempts).hasSize(2);
+    assertThat(attempts.getLast().startMillis()).isGreaterThanOrEqualTo(30_000);
+  }
+
+  @Test
+  void sendsOnlyUnderALeaseAndDropsTheCallsOfAnEndedLeadership() {
+    automaticAnswer = FAILURE;
+    hasLease = false;
+    submitCalls(1, false);
+    advanceClock(1_000);
+    assertThat(attempts).isEmpty();
+
+    hasLease = true;
+    advanceClock(30);
+    isLeading = false;
+    advanceClock(2 * DEADLINE_MILLIS);
+
+    assertThat(attempts).hasSize(1);
+    assertThat(results).isEmpty();
+  }
+
+  @Test
+  void limitsTheAttemptsInFlight() {
+    queue = createQueue(POLICY.withMaxConcurrency(3));
+    submitCalls(10, false);
+    assertThat(attempts).hasSize(3);
+
+    attempts.getFirst().callback().accept(RESPONSE);
+    advanceClock(10);
+
+    assertThat(attempts).hasSize(4);
+  }
+
+  @Test
+  void sendsOnlyProbesDuringAnOutageAndRecoversAfterIt() {
+    queue = createQueue(POLICY.withMaxConcurrency(16));
+    automaticAnswer = FAILURE;
+    submitCalls(500, false);
+    advanceClock(5_000);
+    assertThat(attempts).hasSizeBetween(80, 140);
+
+    automaticAnswer = RESPONSE;
+    advanceClock(500);
+
+    assertThat(results).hasSize(500);
+  }
+
+  @Test
+  void givesAQuarterOfALimitedRateToTheBacklog() {
+    queue = createQueue(POLICY.withMaxRatePerSecond(100));
+    automaticAnswer = RESPONSE;
+    submitCalls(1_000, false);
+    submitCalls(1_000, true);
+
+    advanceClock(4_000);
+
+    assertThat(attempts).hasSizeBetween(400, 403);
+    assertThat(attempts)
+        .filteredOn(attempt -> attempt.callId().startsWith("backlog"))
+        .hasSizeBetween(99, 101);
+  }
+
+  @Test
+  void functionThatReturnsNullIsRetried() {
+    automaticAnswer =
+        AttemptResult.runFunction(new ServiceEndpoint.Local((_, _) -> null), "id", new byte[0]);
+    submitCalls(1, false);
+
+    advanceClock(200);
+
+    assertThat(attempts).hasSizeGreaterThan(1);
+    assertThat(results).isEmpty();
+  }
+
+  private ServiceQueue createQueue(ServicePolicy policy) {
+    ServiceEndpoint endpoint = new ServiceEndpoint.Local((_, request) -> request);
+    return new ServiceQueue(
+        new Application.ServiceBinding("service", endpoint, policy),
+        new ServiceLimiter(policy, 1, 0),
+        host,
+        host,
+        new SplittableRandom(1));
+  }
+
+  private void submitCalls(int count, boolean isBacklog) {
+    for (int index = 0; index < count; index++) {
+      CallRequest request =
+          new CallRequest((isBacklog ? "backlog" : "live") + index, "name", "service", new byte[0]);
+      queue.submitCall(new PendingCall(host, request, DEADLINE_MILLIS, isBacklog, results::add));
+    }
+  }
+
+  private void advanceClock(long durationMillis) {
+    for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; ) {
+      while (!loopTasks.isEmpty()) {
+        loopTasks.remove().run();
+      }
+      nowMillis += 10;
+      queue.tick();
+    }
+  }
+
+  private final class Host implements EventLoop, CallOwner, ServiceTransport {
+    @Override
+    public void execute(Runnable task) {
+      loopTasks.add(task);
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+      throw new UnsupportedOperationException("the queue is driven by ticks");
+    }
+
+    @Override
+    public long getNanoTime() {
+      return TimeUnit.MILLISECONDS.toNanos(nowMillis);
+    }
+
+    @Override
+    public boolean isLeading() {
+      return isLeading;
+    }
+
+    @Override
+    public boolean hasLease() {
+      return hasLease;
+    }
+
+    @Override
+    public ClockBounds getClockBounds() {
+      return new ClockBounds(0, 0);
+    }
+
+    @Override
+    public void send(
+        Application.ServiceBinding service,
+        String callId,
+        byte[] request,
+        Consumer<AttemptResult> callback) {
+      attempts.add(new Attempt(callId, nowMillis, callback));
+      if (automaticAnswer != null) {
+        callback.accept(automaticAnswer);
+      }
+    }
+  }
+}

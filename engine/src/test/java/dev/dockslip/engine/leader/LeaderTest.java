@@ -1,0 +1,172 @@
+package dev.dockslip.engine.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.api.Application;
+import dev.dockslip.api.Codec;
+import dev.dockslip.api.KeyType;
+import dev.dockslip.engine.NodeSettings;
+import dev.dockslip.engine.call.PendingCall;
+import dev.dockslip.engine.invocation.InvocationEnvironment;
+import dev.dockslip.engine.journal.Journal;
+import dev.dockslip.engine.replication.ClockBounds;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.Frame;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import dev.dockslip.storage.state.InMemoryStateStore;
+import dev.dockslip.storage.state.RowCache;
+import dev.dockslip.storage.state.RowReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+/** Drives one leader directly, for what depends on the exact timing of its worker threads. */
+class LeaderTest {
+  private static final int EVENT_BYTES = 256 << 10;
+
+  private final Journal journal =
+      new Journal(new RowCache(new InMemoryStateStore().openPartition(0)), 0);
+  private final List<byte[]> proposals = new ArrayList<>();
+  private long nowNanos;
+  private int committedCount;
+
+  @Test
+  void runsThatTimeOutTogetherArePausedInEntriesOfBoundedSize() {
+    Leader leader = createLeader();
+    List<Execution> runs = new ArrayList<>();
+    for (int number = 0; number < 40; number++) {
+      byte[] event = new byte[EVENT_BYTES];
+      new SplittableRandom(number).nextBytes(event);
+      leader.handleRequest(
+          new Caller(new ClosedSession(), 1),
+          new Request.SubmitEvent(0, "item", "key" + number, "id", event, 0),
+          nowNanos,
+          EVENT_BYTES);
+      leader.beginRound(nowNanos);
+      runs.add(leader.startNextRun());
+      leader.detachRun(runs.getLast());
+      runs.getLast().execute();
+      finishRound(leader);
+    }
+
+    for (int count = 0; count < 30; count++) {
+      nowNanos += NodeSettings.DEFAULT.handlerTimeout().toNanos();
+      leader.beginRound(nowNanos);
+      finishRound(leader);
+    }
+
+    assertThat(runs).allMatch(Execution::isAbandoned);
+    assertThat(proposals)
+        .map(command -> command.length)
+        .allMatch(length -> length < 4 * EVENT_BYTES);
+  }
+
+  private void finishRound(Leader leader) {
+    leader.proposeEntry();
+    while (committedCount < proposals.size()) {
+      leader.onEntryCommitted(++committedCount);
+    }
+  }
+
+  private Leader createLeader() {
+    Placement placement =
+        Placement.createUniform(
+            new UUID(1, 1), List.of(new Placement.Member(1, "node:1", "node:2")), 1, 1);
+    Application application =
+        Application.builder()
+            .addKeyType(new KeyType<>("item", Codec.bytes()), (_, _) -> {})
+            .build();
+    Host host = new Host();
+    return new Leader(
+        0,
+        placement,
+        NodeSettings.DEFAULT,
+        new InvocationEnvironment(placement.clusterId(), application, host),
+        host,
+        journal);
+  }
+
+  private static final class ClosedSession implements Session {
+    @Override
+    public void sendFrame(byte[] frame) {}
+
+    @Override
+    public boolean isOpen() {
+      return false;
+    }
+
+    @Override
+    public boolean isPeer() {
+      return false;
+    }
+  }
+
+  /** Records proposals, and drops every other effect. */
+  private final class Host implements LeaderHost, InvocationEnvironment.PreviewSink {
+    @Override
+    public void propose(byte[] command) {
+      proposals.add(command);
+    }
+
+    @Override
+    public Runnable prepareResponse(Caller caller, Response response) {
+      return () -> {};
+    }
+
+    @Override
+    public long getUnsentResponseBytes() {
+      return 0;
+    }
+
+    @Override
+    public void sendToNode(int nodeId, Frame frame) {}
+
+    @Override
+    public void submitCall(PendingCall call) {}
+
+    @Override
+    public void post(Runnable task) {}
+
+    @Override
+    public RowReader getSynchronizedRows() {
+      return journal;
+    }
+
+    @Override
+    public long getNanoTime() {
+      return nowNanos;
+    }
+
+    @Override
+    public boolean isDiskSpaceLow() {
+      return false;
+    }
+
+    @Override
+    public boolean isLeading() {
+      return true;
+    }
+
+    @Override
+    public boolean hasLease() {
+      return true;
+    }
+
+    @Override
+    public ClockBounds getClockBounds() {
+      return new ClockBounds(TimeUnit.DAYS.toNanos(20_000), TimeUnit.DAYS.toNanos(20_000));
+    }
+
+    @Override
+    public boolean isWatched(String output) {
+      return false;
+    }
+
+    @Override
+    public void publishPreview(Response.Preview preview) {}
+  }
+}

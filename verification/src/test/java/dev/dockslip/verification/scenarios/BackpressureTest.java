@@ -1,0 +1,191 @@
+package dev.dockslip.verification.scenarios;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.protocol.message.ErrorCode;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import dev.dockslip.verification.simulation.kernel.NodeStorage;
+import dev.dockslip.verification.simulation.kernel.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** At a quota, external input is refused, and everything that frees space continues. */
+class BackpressureTest extends SimulatedScenario {
+  private static final long QUOTA_BYTES = 64 << 10;
+  private static final Request SINGLE_EVENT =
+      new Request.SubmitEvent(0, "item", "refused", "id", new byte[1], 0);
+
+  @Test
+  void laggingSubscriptionRefusesInputByNameAndLosesNoEmit() {
+    limitBacklog(QUOTA_BYTES);
+    startsConsumer = false;
+    startCluster();
+    List<String> events = createNames("x".repeat(1_000), 70);
+    awaitProcessed(events.stream().map(event -> submitEvent("key", event)).toList());
+
+    connectToLeader()
+        .assertRefused(
+            SINGLE_EVENT,
+            ErrorCode.OVERLOADED,
+            "subscription 'audit' of output 'log' lags by 70 emits");
+    var delayed = submitEvent("delayed", "event");
+    failOver();
+    assertThat(delayed).isNotDone();
+
+    startConsumer();
+    assertEmits("key", events);
+    assertEmits("delayed", "event");
+    assertEmits("refused");
+  }
+
+  @Test
+  void unreadEmitsAndAnOldIntentPinNoLogAndSurviveASnapshot() {
+    startsConsumer = false;
+    services.responder = _ -> RecordingServices.UNAVAILABLE;
+    eventHandler =
+        (context, event) ->
+            context.emit(
+                LOG,
+                event.equals("hold")
+                    ? context.call("hold", PAYMENTS, event).substring(0, 6)
+                    : event);
+    startCluster();
+    var _ = submitEvent("waiting", "hold");
+    List<String> events = Stream.generate(() -> createRandomText(10_000)).limit(300).toList();
+    events.forEach(event -> processEvent("key", event));
+
+    // The preferred leader returns with an empty disk, and takes the partition back.
+    SimulatedNode replaced = findLeader();
+    replaced.replaceStorage(NodeStorage.createEmpty(simulator));
+    replaced.start();
+    waitUntil("the replaced node leads", () -> replaced.getLeadingTerm(0) > 0);
+    services.responder = RecordingServices::answerWithIndex;
+    startConsumer();
+
+    assertThat(simulator.getCounters()).containsKey("storage.snapshots_installed");
+    assertEmits("key", events);
+    assertEmits("waiting", "answer");
+    assertThat(services.getCallIds()).hasSize(1);
+  }
+
+  @Test
+  void lowDiskSpaceRefusesInputButNotTimersCallResultsCommandsOrAcknowledgements() {
+    services.responder = _ -> RecordingServices.UNAVAILABLE;
+    eventHandler =
+        (context, event) -> {
+          context.timers().set("check-in", Duration.ofSeconds(1));
+          context.callAsync("text", TEXTS, event);
+        };
+    startCluster();
+    processEvent("key", "event");
+
+    cluster.getNodes().forEach(node -> node.setDiskSpaceLow(true));
+    assertEmits("key", "timer check-in");
+    services.responder = _ -> new AttemptResult.Definite(0, "sent".getBytes(UTF_8));
+
+    assertEmits("key", "timer check-in", "result sent");
+    connectToLeader().assertRefused(SINGLE_EVENT, ErrorCode.OVERLOADED, "low on disk space");
+    awaitResult(client.getAdmin().pauseKey("item", "key"));
+    assertThat(readPartitionStatus().backlogBytes()).isZero();
+  }
+
+  @Test
+  void inboxOfAPausedKeyGrowsUpToTheQuotaWithoutDelayingOtherKeys() {
+    limitBacklog(QUOTA_BYTES);
+    startCluster();
+    awaitResult(client.getAdmin().pauseKey("item", "hub"));
+    List<String> events = createNames("x".repeat(1_000), 70);
+
+    events
+        .subList(0, 50)
+        .forEach(
+            event -> {
+              var _ = submitEvent("hub", event);
+            });
+    processEvent("other", "event");
+    events
+        .subList(50, 70)
+        .forEach(
+            event -> {
+              var _ = submitEvent("hub", event);
+            });
+    pollUntil("the inbox holds all events", () -> readKey("hub").inboxSize() == events.size());
+
+    connectToLeader()
+        .assertRefused(SINGLE_EVENT, ErrorCode.OVERLOADED, "its quota is " + QUOTA_BYTES);
+    failOver();
+    awaitResult(client.getAdmin().retryKey("item", "hub"));
+    assertEmits("hub", events);
+    assertThat(readPartitionStatus().backlogBytes()).isZero();
+  }
+
+  @Test
+  void fullPartitionsThatMessageEachOtherDoNotDeadlock() {
+    partitionCount = 3;
+    limitBacklog(1);
+    startsConsumer = false;
+    List<String> keys = createNames("key", 12);
+    eventHandler =
+        (context, event) -> {
+          countAndEmit(context, event);
+          if (event.length() < 4) {
+            keys.forEach(key -> context.send(ITEMS, key, event + "+"));
+          }
+        };
+    startCluster();
+
+    // No consumer frees the quota, so every partition stays full from its first emit on.
+    processEvent(keys.getFirst(), "+");
+    failOver();
+
+    int expectedCount = 1 + 12 + 12 * 12 + 12 * 12 * 12;
+    pollUntil(
+        "all messages are processed",
+        () -> keys.stream().mapToInt(this::readCount).sum() >= expectedCount);
+    runFor(Duration.ofSeconds(2));
+    assertThat(keys.stream().mapToInt(this::readCount).sum()).isEqualTo(expectedCount);
+  }
+
+  @Test
+  void burstBeyondTheInputQueueIsRefusedOrDelayedAndNeverPartlyApplied() {
+    startCluster();
+    findFollowers().forEach(follower -> follower.stallDisk(TimeUnit.MILLISECONDS.toNanos(500)));
+    RawConnection connection = connectToLeader();
+    List<Long> requestIds =
+        createNames("id", 200).stream()
+            .map(
+                id ->
+                    connection.sendRequest(
+                        new Request.SubmitEvent(
+                            0,
+                            "item",
+                            "flooded",
+                            id,
+                            createRandomText(100_000).getBytes(UTF_8),
+                            0)))
+            .toList();
+    runFor(Duration.ofMillis(100));
+    List<String> events = createNames("event", 100);
+    events.forEach(
+        event -> {
+          var _ = submitEvent("key", event);
+        });
+
+    List<Response> responses = requestIds.stream().map(connection::awaitResponse).toList();
+
+    assertThat(responses)
+        .filteredOn(Response.Failure.class::isInstance)
+        .isNotEmpty()
+        .allMatch(response -> ((Response.Failure) response).retryAfterMillis() > 0);
+    assertThat(responses)
+        .filteredOn(Response.Submitted.class::isInstance)
+        .hasSize(readCount("flooded"));
+    assertEmits("key", events);
+  }
+}

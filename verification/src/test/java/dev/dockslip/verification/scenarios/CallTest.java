@@ -1,0 +1,275 @@
+package dev.dockslip.verification.scenarios;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.api.Codec;
+import dev.dockslip.api.Context;
+import dev.dockslip.api.FailurePolicy;
+import dev.dockslip.api.ServicePolicy;
+import dev.dockslip.api.ValueState;
+import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.verification.simulation.kernel.SimulatedNode;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/** A service sees one id and one request per call, and every replay sees one result. */
+class CallTest extends SimulatedScenario {
+  CallTest() {
+    eventHandler = CallTest::placeHold;
+  }
+
+  @Test
+  void callLeavesOnlyAfterItsIntentIsOnAMajority() {
+    AtomicInteger runCount = new AtomicInteger();
+    eventHandler =
+        (context, event) -> {
+          runCount.incrementAndGet();
+          placeHold(context, event);
+        };
+    startCluster();
+    findFollowers().forEach(follower -> follower.stallDisk(TimeUnit.MILLISECONDS.toNanos(500)));
+
+    var _ = submitEvent("key", "hold");
+    runFor(Duration.ofMillis(400));
+
+    assertThat(runCount).hasValue(1);
+    assertThat(services.getAttempts()).isEmpty();
+    assertEmits("key", "hold: answer 0");
+  }
+
+  @Test
+  void successorFinishesTheIntentBeforeAnyOtherInputWithoutTheClient() {
+    services.responder = _ -> null;
+    startCluster();
+    connectToLeader()
+        .sendRequest(new Request.SubmitEvent(0, "item", "key", "id", "A".getBytes(UTF_8), 0));
+    waitUntil("the call is sent", () -> !services.getAttempts().isEmpty());
+
+    findLeader().losePower();
+    services.responder = RecordingServices::answerWithIndex;
+    processEvent("key", "B");
+
+    assertEmits("key", "A: answer 1", "B: answer 2");
+    assertThat(services.getCallIds()).hasSize(2);
+  }
+
+  /** Report 6: two owners recover one invocation, and disagree about its result. */
+  @Test
+  void stateOutputAndCallerAgreeWhenOldAndNewOwnerBothGetAnAnswer() {
+    ValueState<String> hold = new ValueState<>("hold", Codec.utf8());
+    eventHandler =
+        (context, event) -> {
+          String answer = context.call("hold", PAYMENTS, event);
+          context.state(hold).set(answer);
+          context.emit(LOG, answer);
+          context.reply(Codec.utf8(), answer);
+        };
+    startCluster();
+    SimulatedNode oldOwner = findLeader();
+    var outcome = submitEvent("key", "hold");
+    waitUntil("the call is sent", () -> !services.getAttempts().isEmpty());
+
+    oldOwner.pause();
+    waitUntil("the new owner repeats the call", () -> services.getAttempts().size() == 2);
+    oldOwner.resume();
+
+    assertThat(awaitResult(outcome).decodeReply(Codec.utf8())).contains("answer 1");
+    assertEmits("key", "answer 1");
+    assertThat(awaitResult(client.getStateReader().readValue(ITEMS, "key", hold)))
+        .contains("answer 1");
+    assertThat(services.getCallIds()).hasSize(1);
+  }
+
+  /** Report 7: an added random draw shifts the ids of running invocations. */
+  @Test
+  void extraRandomDrawAfterADeploymentKeepsTheCallId() {
+    crashDuringHold(
+        (context, event) -> {
+          context.random().nextLong();
+          context.newId();
+          placeHold(context, event);
+        });
+
+    assertEmits("key", "hold: answer 1");
+    assertThat(services.getCallIds()).hasSize(1);
+  }
+
+  /** Report 7, and a deployment that changes a request while its intent is open. */
+  @Test
+  void earlierCallAfterADeploymentPausesTheKeyUntilTheRollback() {
+    crashDuringHold(
+        (context, event) -> {
+          context.call("notify", TEXTS, "new call");
+          placeHold(context, event);
+        });
+
+    assertThat(waitUntilPaused("key").error())
+        .contains("has changed", "call 'hold'", "call 'notify'");
+    eventHandler = CallTest::placeHold;
+    awaitResult(client.getAdmin().retryKey("item", "key"));
+
+    assertEmits("key", "hold: answer 1");
+    assertThat(services.getCallIds()).hasSize(1);
+    assertThat(services.getRequests()).containsExactly("hold");
+  }
+
+  @Test
+  void timeRandomNumbersAndIdsAreTheSameInEveryReplay() {
+    List<String> draws = new ArrayList<>();
+    eventHandler =
+        (context, event) -> {
+          draws.add(context.now() + " " + context.random().nextLong() + " " + context.newId());
+          context.call("hold", PAYMENTS, event);
+          context.call("hold", PAYMENTS, event);
+        };
+    startCluster();
+    var outcome = submitEvent("key", "hold");
+    waitUntil("the call is sent", () -> !services.getAttempts().isEmpty());
+
+    failOver();
+
+    awaitProcessed(List.of(outcome));
+    assertThat(draws).hasSize(3).containsOnly(draws.getFirst());
+    assertThat(services.getCallIds()).hasSize(2);
+  }
+
+  @Test
+  void zombieDoesNotRepeatACallThatItsSuccessorHasSettled() {
+    services.responder = _ -> RecordingServices.UNAVAILABLE;
+    startCluster();
+    SimulatedNode zombie = findLeader();
+    var outcome = submitEvent("key", "hold");
+    waitUntil("the call is in backoff", () -> services.getAttempts().size() == 2);
+    runFor(Duration.ofMillis(20));
+
+    // The zombie wakes with a due retry, and hears from no peer that it has been replaced.
+    findFollowers()
+        .forEach(peer -> cluster.getNetwork().blockLink(peer.getHost(), zombie.getHost()));
+    zombie.pause();
+    services.responder = RecordingServices::answerWithIndex;
+    awaitProcessed(List.of(outcome));
+    zombie.resume();
+    runFor(Duration.ofSeconds(10));
+
+    assertThat(services.getAttempts()).hasSize(3);
+    assertEmits("key", "hold: answer 2");
+  }
+
+  @Test
+  void ambiguousAnswersAreRetriedWithTheSameIdAndBytes() {
+    List<Integer> statuses = List.of(409, 429, 500, 503);
+    services.responder =
+        attempt -> {
+          if (attempt.index() < statuses.size()) {
+            return AttemptResult.classifyHttpResponse(
+                statuses.get(attempt.index()), new byte[0], 0);
+          }
+          return attempt.index() == statuses.size()
+              ? null
+              : RecordingServices.answerWithIndex(attempt);
+        };
+    startCluster();
+
+    processEvent("key", "hold");
+
+    assertEmits("key", "hold: answer 5");
+    assertThat(services.getCallIds()).hasSize(1);
+    assertThat(services.getRequests()).containsExactly("hold");
+  }
+
+  /** Report 11: a restored backlog floods the services. */
+  @Test
+  void backlogDrainsWithinTheLimitsOfAThrottledServiceWhilePaymentsContinue() {
+    partitionCount = 3;
+    textPolicy = ServicePolicy.DEFAULT.withMaxRatePerSecond(300);
+    services.responder =
+        attempt ->
+            attempt.service().equals(TEXTS.name()) && attempt.index() % 10 == 0
+                ? AttemptResult.classifyHttpResponse(429, new byte[0], 1_000)
+                : RecordingServices.answerWithIndex(attempt);
+    eventHandler = (context, _) -> context.timers().set("check-in", Duration.ofMinutes(1));
+    timerHandler =
+        (context, _) -> {
+          context.call("text", TEXTS, context.key());
+          context.emit(LOG, "texted");
+        };
+    startCluster();
+    List<String> keys = createNames("key", 3_000);
+    processEvents(keys, "arm");
+    eventHandler = CallTest::placeHold;
+
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    cluster.getNodes().forEach(node -> node.setClockOffset(TimeUnit.HOURS.toNanos(1)));
+    restartAllNodes(Duration.ofSeconds(1));
+    waitUntil("the backlog drains", () -> consumer.getEmitCount() > 100);
+    Instant startTime = getTrueTime();
+    processEvent("payer", "hold");
+
+    assertThat(Duration.between(startTime, getTrueTime())).isLessThan(Duration.ofMillis(100));
+    assertEmitsOfEach(keys, "texted");
+    assertThat(services.getCallIds()).hasSize(keys.size() + 1);
+    assertThat(
+            services.getAttempts().stream()
+                .collect(
+                    Collectors.groupingBy(
+                        attempt -> attempt.nanos() / 1_000_000_000, Collectors.counting()))
+                .values())
+        .hasSizeGreaterThan(10)
+        .allMatch(attemptCount -> attemptCount <= 310);
+  }
+
+  @Test
+  void liveCallsAtTheRateLimitDoNotStarveThoseOfOverdueTimers() {
+    partitionCount = 3;
+    textPolicy = ServicePolicy.DEFAULT.withMaxRatePerSecond(100);
+    eventHandler = (context, _) -> context.timers().set("check-in", Duration.ofSeconds(5));
+    timerHandler = (context, _) -> context.call("text", TEXTS, "overdue");
+    startCluster();
+    processEvents(createNames("overdue", 100), "arm");
+    eventHandler = (context, event) -> context.callAsync("text", TEXTS, event);
+
+    restartAllNodes(Duration.ofMinutes(1));
+    processEvents(createNames("live", 1_000), "live");
+    waitUntil("700 of the 1,100 calls are sent", () -> services.getAttempts().size() >= 700);
+
+    assertThat(services.getAttempts())
+        .filteredOn(attempt -> attempt.request().equals("overdue"))
+        .hasSize(100);
+  }
+
+  @Test
+  void endlessIdempotencyWindowAndBackoffDoNotOverflow() {
+    Duration forever = ChronoUnit.FOREVER.getDuration();
+    paymentPolicy = ServicePolicy.DEFAULT.withIdempotencyWindow(forever);
+    failurePolicy = new FailurePolicy(2, forever, FailurePolicy.Action.DEAD_LETTER);
+    eventHandler =
+        (context, event) -> {
+          throw new IllegalStateException(context.call("hold", PAYMENTS, event));
+        };
+    startCluster();
+
+    assertThat(processEvent("key", "hold").error()).contains("answer 0");
+  }
+
+  private void crashDuringHold(BiConsumer<Context, String> newHandler) {
+    startCluster();
+    var _ = submitEvent("key", "hold");
+    waitUntil("the call is sent", () -> !services.getAttempts().isEmpty());
+    eventHandler = newHandler;
+    failOver();
+  }
+
+  private static void placeHold(Context context, String event) {
+    context.emit(LOG, event + ": " + context.call("hold", PAYMENTS, event));
+  }
+}

@@ -1,0 +1,75 @@
+package dev.dockslip.verification.scenarios;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.dockslip.api.Application;
+import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.engine.spi.ServiceTransport;
+import dev.dockslip.verification.simulation.kernel.Simulator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Outside services that record every attempt, and answer as a test tells them to. */
+final class RecordingServices implements ServiceTransport {
+  static final AttemptResult UNAVAILABLE = AttemptResult.classifyHttpResponse(503, new byte[0], 0);
+
+  private static final long LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  /** {@code index} counts the attempts of all services, and {@code processId} is the sender's. */
+  record Attempt(
+      int index, String service, String callId, String request, long nanos, int processId) {}
+
+  /** Returns an attempt's answer, or null to drop it. */
+  Function<Attempt, @Nullable AttemptResult> responder = RecordingServices::answerWithIndex;
+
+  private final Simulator simulator;
+  private final List<Attempt> attempts = new ArrayList<>();
+
+  RecordingServices(Simulator simulator) {
+    this.simulator = simulator;
+  }
+
+  /** Every answer differs, which reveals a replay that has called again. */
+  static AttemptResult answerWithIndex(Attempt attempt) {
+    return new AttemptResult.Definite(0, ("answer " + attempt.index()).getBytes(UTF_8));
+  }
+
+  @Override
+  public void send(
+      Application.ServiceBinding service,
+      String callId,
+      byte[] request,
+      Consumer<AttemptResult> callback) {
+    Attempt attempt =
+        new Attempt(
+            attempts.size(),
+            service.name(),
+            callId,
+            new String(request, UTF_8),
+            simulator.getNowNanos(),
+            simulator.getCurrentProcessId());
+    attempts.add(attempt);
+    AttemptResult result = responder.apply(attempt);
+    if (result != null) {
+      simulator.schedule(LATENCY_NANOS, () -> callback.accept(result));
+    }
+  }
+
+  List<Attempt> getAttempts() {
+    return attempts;
+  }
+
+  /** Returns the distinct call ids in order of their first attempt. */
+  List<String> getCallIds() {
+    return attempts.stream().map(Attempt::callId).distinct().toList();
+  }
+
+  /** Returns the distinct requests in order of their first attempt. */
+  List<String> getRequests() {
+    return attempts.stream().map(Attempt::request).distinct().toList();
+  }
+}

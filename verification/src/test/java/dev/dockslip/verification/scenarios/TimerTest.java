@@ -1,0 +1,196 @@
+package dev.dockslip.verification.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.protocol.message.Response;
+import dev.dockslip.verification.simulation.kernel.SimulatedNode;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Timers fire once, never early, and in order with the inputs of their key. */
+class TimerTest extends SimulatedScenario {
+  private static final Duration CHECK_IN_DELAY = Duration.ofSeconds(10);
+
+  private final Map<String, Duration> latenessByKey = new HashMap<>();
+
+  TimerTest() {
+    eventHandler =
+        (context, event) -> {
+          switch (event) {
+            case "ping" -> context.timers().set("check-in", CHECK_IN_DELAY);
+            case "cancel" -> context.timers().cancel("check-in");
+            default -> context.emit(LOG, event);
+          }
+        };
+    timerHandler =
+        (context, timer) -> {
+          latenessByKey.put(context.key(), Duration.between(timer.dueTime(), getTrueTime()));
+          context.emit(LOG, "fired");
+        };
+  }
+
+  @AfterEach
+  void assertNoTimerWasEarly() {
+    assertThat(latenessByKey.values()).noneMatch(Duration::isNegative);
+  }
+
+  /** Report 1: after a full restart, overdue timers crowd out everything else. */
+  @Test
+  void overdueTimersAfterAFullRestartDelayNeitherInputsNorTimersThatAreDueNow() {
+    startCluster();
+    List<String> keys = createNames("key", 30_000);
+    processEvents(keys, "ping");
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    runFor(Duration.ofMinutes(10));
+    for (SimulatedNode node : cluster.getNodes()) {
+      runFor(Duration.ofMillis(500));
+      node.start();
+    }
+    eventHandler = (context, _) -> context.timers().set("prompt", Duration.ofMillis(5));
+
+    waitUntil("the backlog starts to drain", () -> latenessByKey.size() > 100);
+    Response.PartitionStatus status = readPartitionStatus();
+    processEvent("live", "event");
+    waitUntil("the live key's timer fires", () -> latenessByKey.containsKey("live"));
+
+    assertThat(latenessByKey).hasSizeLessThan(keys.size() / 2);
+    assertThat(Duration.ofMillis(status.timerLagMillis())).isGreaterThan(Duration.ofMinutes(9));
+    assertEmitsOfEach(keys, "fired");
+    assertThat(readPartitionStatus().timerLagMillis()).isZero();
+  }
+
+  /** Report 2: the timer of a silent key stays overdue without firing. */
+  @ParameterizedTest
+  @ValueSource(ints = {-5_000, -200, 0, 5, 12, 1_000})
+  void timersOfSilentKeysFireOnceWhenTheirOwnerDiesAroundTheDueTime(int crashOffsetMillis) {
+    startCluster();
+    List<String> keys = createNames("key", 300);
+    processEvents(keys, "ping");
+
+    runUntilDueTime(keys.getFirst(), Duration.ofMillis(crashOffsetMillis));
+    failOver();
+
+    assertEmitsOfEach(keys, "fired");
+    assertThat(latenessByKey.values()).allMatch(lateness -> lateness.toSeconds() < 5);
+  }
+
+  /** Report 3: setting one name three times creates three timers. */
+  @Test
+  void onlyTheLatestDueTimeFiresAndACancelLeavesNothing() {
+    startCluster();
+    for (int count = 0; count < 4; count++) {
+      processEvents(List.of("moved", "cancelled"), "ping");
+      failOver();
+      runFor(Duration.ofSeconds(4));
+    }
+    assertThat(readKey("moved").timers()).hasSize(1);
+    assertThat(latenessByKey).isEmpty();
+
+    processEvent("cancelled", "cancel");
+    runFor(CHECK_IN_DELAY.multipliedBy(3));
+
+    assertEmits("moved", "fired");
+    assertEmits("cancelled");
+    assertThat(readKey("cancelled").timers()).isEmpty();
+  }
+
+  @Test
+  void waitingInputCancelsATimerOnlyIfItArrivedBeforeTheDueTime() {
+    startCluster();
+    processEvents(List.of("timely", "late"), "ping");
+    awaitResult(client.getAdmin().pauseKey("item", "timely"));
+    awaitResult(client.getAdmin().pauseKey("item", "late"));
+
+    runUntilDueTime("timely", Duration.ofMillis(-100));
+    var _ = submitEvent("timely", "cancel");
+    runFor(Duration.ofMillis(200));
+    var _ = submitEvent("late", "cancel");
+    var _ = submitEvent("late", "after");
+    runFor(Duration.ofMillis(100));
+    failOver();
+    awaitResult(client.getAdmin().retryKey("item", "timely"));
+    awaitResult(client.getAdmin().retryKey("item", "late"));
+
+    assertEmits("late", "fired", "after");
+    assertEmits("timely");
+  }
+
+  @Test
+  void inputThatIsResentAfterAnOutageCountsAsTimely() {
+    startCluster();
+    processEvents(List.of("resent", "silent"), "ping");
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    var _ = submitEvent("resent", "cancel");
+
+    restartAllNodes(Duration.ofSeconds(30));
+
+    assertEmits("silent", "fired");
+    assertEmits("resent");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-10, 10})
+  void wrongClockOfTheLeaderNeitherArmsNorFiresEarly(int offsetMinutes) {
+    startCluster();
+    Instant startTime = getTrueTime();
+    processEvent("before", "ping");
+    findLeader().setClockOffset(TimeUnit.MINUTES.toNanos(offsetMinutes));
+    runFor(Duration.ofSeconds(1));
+    processEvent("after", "ping");
+    failOver();
+
+    waitUntil("a timer fires", () -> !latenessByKey.isEmpty());
+
+    assertThat(getTrueTime()).isAfter(startTime.plus(CHECK_IN_DELAY));
+    assertEmitsOfEach(List.of("before", "after"), "fired");
+  }
+
+  @Test
+  void postponedTimersLeaveANewLeaderNoBacklog() {
+    startCluster();
+    List<String> keys = createNames("key", 2_000);
+    for (int count = 0; count < 8; count++) {
+      processEvents(keys, "ping");
+      runFor(Duration.ofSeconds(4));
+    }
+    processEvents(keys, "ping");
+
+    failOver();
+
+    assertThat(readPartitionStatus().timerLagMillis()).isLessThan(2_000);
+    assertThat(latenessByKey).isEmpty();
+    assertEmitsOfEach(keys, "fired");
+  }
+
+  @Test
+  void thousandsOfTimersOfOneKeyFireInOrderOfDueTimeAcrossFailover() {
+    List<String> names = createNames("timer", 3_000);
+    eventHandler =
+        (context, _) -> {
+          for (int index = names.size() - 1; index >= 0; index--) {
+            context.timers().set(names.get(index), Duration.ofMillis(100 + index));
+          }
+        };
+    timerHandler = (context, timer) -> context.emit(LOG, timer.name());
+    startCluster();
+    processEvent("key", "arm");
+
+    waitUntil("some timers have fired", () -> consumer.getEmitCount() > 100);
+    restartAllNodes(Duration.ofSeconds(5));
+
+    assertEmits("key", names);
+  }
+
+  private void runUntilDueTime(String key, Duration offset) {
+    Instant dueTime = Instant.ofEpochMilli(readKey(key).timers().getFirst().dueTimeMillis());
+    runFor(Duration.between(getTrueTime(), dueTime.plus(offset)));
+  }
+}
