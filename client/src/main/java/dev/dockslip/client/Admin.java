@@ -124,9 +124,7 @@ public final class Admin {
   }
 
   private Request.GetPartitionStatus createStatusRequest(int partition) {
-    if (router.getPlacement().findPartitionById(partition) == null) {
-      throw new IllegalArgumentException("the cluster has no partition " + partition);
-    }
+    router.checkPartition(partition);
     return new Request.GetPartitionStatus(partition);
   }
 

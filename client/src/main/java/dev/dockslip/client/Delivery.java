@@ -2,8 +2,6 @@ package dev.dockslip.client;
 
 import dev.dockslip.api.Output;
 import dev.dockslip.protocol.message.Emit;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,21 +30,9 @@ record Delivery<T>(
    * Runs on the consumer's executor.
    */
   long deliverEmits(int partition, Cursor cursor, List<Emit> emits) throws Exception {
-    List<Emitted<T>> decoded = new ArrayList<>(emits.size());
-    long sequence = cursor.sequence();
-    for (Emit emit : emits) {
-      decoded.add(
-          new Emitted<>(
-              partition,
-              ++sequence,
-              emit.keyType(),
-              emit.key(),
-              emit.invocationId(),
-              output.codec().decode(emit.payload())));
-    }
-    handler.handleBatch(
-        new EmitBatch<>(
-            partition, cursor.epoch(), cursor.sequence(), Collections.unmodifiableList(decoded)));
-    return sequence;
+    List<Emitted<T>> decoded =
+        Emitted.decodeEmits(partition, cursor.sequence(), emits, output.codec());
+    handler.handleBatch(new EmitBatch<>(partition, cursor.epoch(), cursor.sequence(), decoded));
+    return cursor.sequence() + emits.size();
   }
 }

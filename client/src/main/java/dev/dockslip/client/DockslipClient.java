@@ -9,6 +9,7 @@ import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.transport.EventLoop;
 import dev.dockslip.protocol.transport.Network;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -28,6 +29,9 @@ import java.util.random.RandomGenerator;
  * {@link DockslipException}. Invalid arguments throw {@link IllegalArgumentException} at once.
  */
 public final class DockslipClient implements AutoCloseable {
+  /** The longest that a partition holds a request while it waits for an outcome or an emit. */
+  public static final Duration MAX_WAIT = Duration.ofMinutes(1);
+
   private final ClientLoop loop;
   private final Router router;
   private final PreviewWatches previewWatches;
@@ -102,6 +106,26 @@ public final class DockslipClient implements AutoCloseable {
    */
   public CompletableFuture<Producer> openProducerAsync(ProducerSettings settings) {
     return loop.startOperation(result -> new ProducerOpening(router, settings, result).start());
+  }
+
+  /**
+   * Submits one event without a producer. For 24 hours or more, repeating it with the same {@code
+   * idempotencyKey} and key applies nothing and returns the event's current outcome, so every
+   * outcome is safe to retry. Concurrent submissions have no guaranteed order.
+   *
+   * <p>The future fails with {@code CONFLICT} if {@code idempotencyKey} was used for another
+   * payload, and with {@code OVERLOADED}, without a retry, if the partition refuses input.
+   *
+   * @param maxWait how long to wait for processing, before the outcome is {@code ACCEPTED}
+   */
+  public CompletableFuture<Outcome> submitEvent(
+      Submission submission, String idempotencyKey, Duration maxWait) {
+    return IdempotentSubmission.start(router, submission, idempotencyKey, maxWait);
+  }
+
+  /** Returns single requests on a subscription, as an alternative to {@link #subscribe}. */
+  public <T> ManualConsumer<T> getManualConsumer(Output<T> output, String subscription) {
+    return new ManualConsumer<>(router, output, subscription);
   }
 
   /**

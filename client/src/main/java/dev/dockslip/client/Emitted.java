@@ -1,5 +1,11 @@
 package dev.dockslip.client;
 
+import dev.dockslip.api.Codec;
+import dev.dockslip.protocol.message.Emit;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
 /**
  * One committed emit. Within an output, {@code partition} and {@code sequence} identify it, and are
  * the same in every delivery.
@@ -7,4 +13,22 @@ package dev.dockslip.client;
  * @param sequence counts the partition's emits to the output from 1, without gaps
  */
 public record Emitted<T>(
-    int partition, long sequence, String keyType, String key, long invocationId, T value) {}
+    int partition, long sequence, String keyType, String key, long invocationId, T value) {
+  /** Decodes the consecutive {@code emits} that follow {@code previousSequence}. */
+  static <T> List<Emitted<T>> decodeEmits(
+      int partition, long previousSequence, List<Emit> emits, Codec<T> codec) {
+    List<Emitted<T>> decoded = new ArrayList<>(emits.size());
+    long sequence = previousSequence;
+    for (Emit emit : emits) {
+      decoded.add(
+          new Emitted<>(
+              partition,
+              ++sequence,
+              emit.keyType(),
+              emit.key(),
+              emit.invocationId(),
+              codec.decode(emit.payload())));
+    }
+    return Collections.unmodifiableList(decoded);
+  }
+}

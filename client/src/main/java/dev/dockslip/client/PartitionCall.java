@@ -26,6 +26,7 @@ final class PartitionCall<R extends Response> implements Route.Observer, ClientL
   private long startTimeNanos;
   private boolean inFlight;
   private boolean finished;
+  private boolean retriesOverload = true;
   private int unansweredAttemptCount;
   private @Nullable String overloadMessage;
 
@@ -50,6 +51,16 @@ final class PartitionCall<R extends Response> implements Route.Observer, ClientL
     loop.addActivity(this);
     route.addObserver(this);
     sendAttempt();
+  }
+
+  /** Makes a refusal for overload end the call. */
+  void disableOverloadRetries() {
+    retriesOverload = false;
+  }
+
+  /** Returns whether an attempt may have taken effect without the client learning of it. */
+  boolean hasUnansweredAttempt() {
+    return unansweredAttemptCount > 0;
   }
 
   /** Stops retrying. No callback runs afterwards. */
@@ -104,7 +115,8 @@ final class PartitionCall<R extends Response> implements Route.Observer, ClientL
       cancel();
       onSuccess.accept(responseType.cast(response));
     } else if (response instanceof Response.Failure failure
-        && failure.code() == ErrorCode.OVERLOADED) {
+        && failure.code() == ErrorCode.OVERLOADED
+        && retriesOverload) {
       overloadMessage = failure.message();
       loop.schedule(backoff.nextDelayNanos(failure), this::sendAttempt);
     } else if (!(response instanceof Response.Failure failure
@@ -117,7 +129,7 @@ final class PartitionCall<R extends Response> implements Route.Observer, ClientL
     DockslipException refusal = DockslipException.fromResponse(request, response);
     boolean command =
         request instanceof Request.ControlKey || request instanceof Request.ResolveCall;
-    return command && unansweredAttemptCount > 0
+    return command && hasUnansweredAttempt()
         ? new DockslipException(
             refusal.getReason(),
             refusal.getMessage()

@@ -1,12 +1,10 @@
 package dev.dockslip.client;
 
-import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.MalformedDataException;
 import dev.dockslip.protocol.message.Emit;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
@@ -170,11 +168,9 @@ final class PartitionReader {
   }
 
   private void handleEmits(Response.Emits response) {
-    List<Emit> emits = new ArrayList<>();
+    List<Emit> emits;
     try {
-      for (ByteReader reader = new ByteReader(response.block()); reader.hasRemaining(); ) {
-        emits.add(Emit.readFrom(reader));
-      }
+      emits = Emit.readBlock(response.block());
     } catch (MalformedDataException exception) {
       owner.onFailure(
           new DockslipException(

@@ -107,6 +107,13 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
     return placement.findPartition(key).id();
   }
 
+  /** Throws {@link IllegalArgumentException} if there is no {@code partition}. Thread-safe. */
+  void checkPartition(int partition) {
+    if (getPlacement().findPartitionById(partition) == null) {
+      throw new IllegalArgumentException("the cluster has no partition " + partition);
+    }
+  }
+
   /** Throws {@link IllegalArgumentException} if no node has {@code keyType}. Thread-safe. */
   void checkKeyType(String keyType) {
     if (!keyTypes.contains(keyType)) {

@@ -5,11 +5,12 @@ import dev.dockslip.client.netty.NettyEventLoop;
 import dev.dockslip.client.netty.NettyNetwork;
 import dev.dockslip.engine.Node;
 import dev.dockslip.engine.NodeEnvironment;
+import dev.dockslip.server.api.HttpApi;
 import dev.dockslip.server.calls.ThreadedServiceTransport;
 import dev.dockslip.server.config.ConfigurationException;
 import dev.dockslip.server.config.ListenAddresses;
 import dev.dockslip.server.config.ServerConfiguration;
-import dev.dockslip.server.http.HttpServer;
+import dev.dockslip.server.http.LoopbackAuthorizer;
 import dev.dockslip.server.scheduling.ThreadedWorkerScheduler;
 import dev.dockslip.storage.log.LogStore;
 import dev.dockslip.storage.log.WriteAheadLog;
@@ -136,7 +137,9 @@ public final class DockslipServer implements AutoCloseable {
 
   private void startNode(Application application) throws IOException {
     ListenAddresses addresses = configuration.listenAddresses();
-    closeActions.push(new HttpServer(addresses.http(), this::isReady));
+    HttpApi httpApi = new HttpApi(configuration.nodeId(), application, this::isReady);
+    closeActions.push(httpApi);
+    closeActions.push(httpApi.listen(addresses.http(), new LoopbackAuthorizer()));
     NettyNetwork network = new NettyNetwork(eventLoop);
     NodeEnvironment environment = createEnvironment(application, network);
     Node node =
@@ -153,6 +156,7 @@ public final class DockslipServer implements AutoCloseable {
     closeActions.push(network.listen(addresses.peer(), callOnEventLoop(node::getPeerListener)));
     closeActions.push(network.listen(addresses.client(), callOnEventLoop(node::getClientListener)));
     eventLoop.execute(() -> sampleReadiness(node));
+    httpApi.connect(addresses.client());
     LOGGER.info(
         "Node {} of cluster {} listens for clients on {}, for peers on {} and for HTTP on {}",
         configuration.nodeId(),

@@ -65,6 +65,17 @@ public final class NettyNetwork implements Network {
    * @throws IOException if the address cannot be bound
    */
   public Acceptor listen(String address, ConnectionListener listener) throws IOException {
+    return bindListener(
+        address,
+        channel ->
+            new NettyConnection(eventLoop, listener, String.valueOf(channel.remoteAddress()))
+                .attachChannel(channel));
+  }
+
+  /**
+   * Like {@link #listen}, for another protocol: {@code attachment} sets up each accepted channel.
+   */
+  public Acceptor bindListener(String address, Consumer<Channel> attachment) throws IOException {
     InetSocketAddress unresolved = parseAddress(address);
     ChannelFuture binding =
         new ServerBootstrap()
@@ -72,12 +83,7 @@ public final class NettyNetwork implements Network {
             .channel(
                 Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
-            .childHandler(
-                createInitializer(
-                    channel ->
-                        new NettyConnection(
-                                eventLoop, listener, String.valueOf(channel.remoteAddress()))
-                            .attachChannel(channel)))
+            .childHandler(createInitializer(attachment))
             .bind(unresolved.getHostString(), unresolved.getPort())
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {

@@ -2,6 +2,8 @@ package dev.dockslip.protocol.message;
 
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
 
 /** One element of an output or outbox. A <em>block</em> is a concatenation of encoded emits. */
 public record Emit(String keyType, String key, long invocationId, byte[] payload) {
@@ -12,5 +14,13 @@ public record Emit(String keyType, String key, long invocationId, byte[] payload
   public static Emit readFrom(ByteReader reader) {
     return new Emit(
         reader.readString(), reader.readString(), reader.readVarint(), reader.readBytes());
+  }
+
+  public static List<Emit> readBlock(byte[] block) {
+    List<Emit> emits = new ArrayList<>();
+    for (ByteReader reader = new ByteReader(block); reader.hasRemaining(); ) {
+      emits.add(readFrom(reader));
+    }
+    return emits;
   }
 }

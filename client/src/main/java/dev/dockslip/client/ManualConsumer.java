@@ -1,0 +1,72 @@
+package dev.dockslip.client;
+
+import dev.dockslip.api.Output;
+import dev.dockslip.protocol.Limits;
+import dev.dockslip.protocol.message.Emit;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Reads a subscription one request at a time, for callers that assign partitions and keep cursors
+ * themselves. It holds no state, so any client can continue from a cursor. Thread-safe.
+ */
+public final class ManualConsumer<T> {
+  private final Router router;
+  private final Output<T> output;
+  private final String subscription;
+
+  ManualConsumer(Router router, Output<T> output, String subscription) {
+    Limits.checkKey("subscription name", subscription);
+    this.router = router;
+    this.output = output;
+    this.subscription = subscription;
+  }
+
+  /**
+   * Creates the subscription on {@code partition} if needed, and fences its earlier consumers
+   * there. Returns the new epoch with the acknowledged sequence.
+   */
+  public CompletableFuture<Cursor> claimPartition(int partition) {
+    router.checkPartition(partition);
+    return router
+        .call(new Request.Claim(partition, output.name(), subscription), Response.Claimed.class)
+        .thenApply(claimed -> new Cursor(claimed.epoch(), claimed.acknowledgedSequence()));
+  }
+
+  /**
+   * Reads about {@code maxBytes} of the emits after {@code cursor}. Returns none if there is none
+   * within {@code maxWait}, or if another fetch of the partition replaces this one.
+   */
+  public CompletableFuture<List<Emitted<T>>> fetchEmits(
+      int partition, Cursor cursor, int maxBytes, Duration maxWait) {
+    router.checkPartition(partition);
+    Ranges.checkRange("maxWait", maxWait, Duration.ZERO, DockslipClient.MAX_WAIT);
+    var request =
+        new Request.Fetch(
+            partition,
+            output.name(),
+            subscription,
+            cursor.epoch(),
+            cursor.sequence(),
+            maxBytes,
+            maxWait.toMillis());
+    return router
+        .call(request, Response.Emits.class, router.getRequestTimeout().plus(maxWait))
+        .thenApply(
+            emits ->
+                Emitted.decodeEmits(
+                    partition, cursor.sequence(), Emit.readBlock(emits.block()), output.codec()));
+  }
+
+  /** Lets the cluster delete the emits up to {@code cursor}. */
+  public CompletableFuture<Void> acknowledgeEmits(int partition, Cursor cursor) {
+    router.checkPartition(partition);
+    var request =
+        new Request.Acknowledge(
+            partition, output.name(), subscription, cursor.epoch(), cursor.sequence());
+    return router.call(request, Response.Done.class).thenAccept(done -> {});
+  }
+}

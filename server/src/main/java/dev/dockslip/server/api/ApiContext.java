@@ -1,0 +1,72 @@
+package dev.dockslip.server.api;
+
+import dev.dockslip.api.Application;
+import dev.dockslip.api.Codec;
+import dev.dockslip.api.Output;
+import dev.dockslip.client.DockslipClient;
+import dev.dockslip.server.http.ApiRequest;
+import dev.dockslip.server.http.ApiResponse;
+import dev.dockslip.server.http.Json;
+import dev.dockslip.server.http.Problem;
+import dev.dockslip.server.http.ProblemType;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+
+/**
+ * What the routes work with.
+ *
+ * @param connection completes once the node's own client has connected
+ */
+record ApiContext(Application application, CompletableFuture<DockslipClient> connection) {
+  /** The parameter that limits how long a request waits for an event or an emit. */
+  static final String WAIT_PARAMETER = "wait_ms";
+
+  DockslipClient getClient() {
+    if (connection.state() != Future.State.SUCCESS) {
+      throw new Problem(ProblemType.UNAVAILABLE, "the node is starting");
+    }
+    return connection.resultNow();
+  }
+
+  /** Returns the request's parameter {@code type}. */
+  String getKeyType(ApiRequest request) {
+    return checkName("key type", request.getParameter("type"), application.keyTypes().keySet());
+  }
+
+  /** Returns the output that the parameter {@code output} names, with values ready to encode. */
+  Output<Object> getOutput(ApiRequest request) {
+    return new Output<>(
+        checkName("output", request.getParameter("output"), application.outputs().keySet()),
+        Codec.of(Json::encode, Json::embedPayload));
+  }
+
+  static Duration getWait(ApiRequest request, Duration defaultWait) {
+    return Duration.ofMillis(
+        request.getNumber(
+            WAIT_PARAMETER, 0, DockslipClient.MAX_WAIT.toMillis(), defaultWait.toMillis()));
+  }
+
+  /** Answers with an empty object once {@code command} has succeeded. */
+  static CompletableFuture<ApiResponse> confirmCommand(CompletableFuture<Void> command) {
+    return command.thenApply(_ -> ApiResponse.ofJson(Map.of()));
+  }
+
+  /** Returns the results of {@code futures} in order, or fails if one of them does. */
+  static <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> futures.stream().map(CompletableFuture::resultNow).toList());
+  }
+
+  private static String checkName(String kind, String name, Set<String> knownNames) {
+    if (!knownNames.contains(name)) {
+      throw new Problem(
+          ProblemType.NOT_FOUND,
+          "unknown %s '%s'; the application has %s".formatted(kind, name, knownNames));
+    }
+    return name;
+  }
+}

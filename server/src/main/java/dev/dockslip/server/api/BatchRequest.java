@@ -1,0 +1,182 @@
+package dev.dockslip.server.api;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.client.DockslipClient;
+import dev.dockslip.client.Outcome;
+import dev.dockslip.client.Producer;
+import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.server.http.ApiRequest;
+import dev.dockslip.server.http.ApiResponse;
+import dev.dockslip.server.http.BodyHandler;
+import dev.dockslip.server.http.Json;
+import dev.dockslip.server.http.Problem;
+import dev.dockslip.server.http.ProblemType;
+import io.netty.buffer.ByteBuf;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One NDJSON batch. Nothing is submitted until every line is valid. The request is then one
+ * instance of its named producer, so the node keeps nothing between batches, and a retry may go to
+ * any node.
+ */
+final class BatchRequest implements BodyHandler {
+  private static final Duration DELIVERY_TIMEOUT = Duration.ofSeconds(10);
+  private static final long DENSE_POSITIONS = -1;
+
+  /** {@code results} omits duplicates, and events that reached the requested outcome silently. */
+  private record BatchResult(
+      Outcome.Status outcome,
+      int eventCount,
+      int duplicateCount,
+      int failedCount,
+      long resumePosition,
+      List<LineResult> results) {}
+
+  private record LineResult(
+      int line,
+      long position,
+      Outcome.Status outcome,
+      @Nullable Object reply,
+      @Nullable String error) {}
+
+  private final DockslipClient client;
+  private final ProducerSettings settings;
+  private final long previousPosition;
+  private final BatchParser parser;
+
+  BatchRequest(ApiContext context, ApiRequest request) {
+    client = context.getClient();
+    // The size limit of the batch bounds the producer's buffer, so no submission blocks.
+    settings =
+        ProducerSettings.named(request.getParameter("producer"))
+            .withAcknowledgement(
+                parseAcknowledgement(request.getParameter("acknowledgement", "processed")))
+            .withDeliveryTimeout(DELIVERY_TIMEOUT)
+            .withMaxBufferedBytes(Long.MAX_VALUE);
+    previousPosition = request.getNumber("previous_position", 0, Long.MAX_VALUE, DENSE_POSITIONS);
+    parser = new BatchParser(context.application().keyTypes().keySet());
+  }
+
+  @Override
+  public void addChunk(ByteBuf chunk) {
+    parser.addChunk(chunk);
+  }
+
+  @Override
+  public CompletableFuture<ApiResponse> finishRequest() {
+    List<BatchParser.Line> lines = parser.finishBatch();
+    return client
+        .openProducerAsync(settings)
+        .exceptionally(
+            failure -> {
+              throw describeRefusal(Problem.fromFailure(failure));
+            })
+        .thenCompose(producer -> submitLines(producer, lines));
+  }
+
+  private CompletableFuture<ApiResponse> submitLines(
+      Producer producer, List<BatchParser.Line> lines) {
+    long resumePosition = producer.getResumePosition();
+    List<CompletableFuture<Outcome>> outcomes = new ArrayList<>(lines.size());
+    CompletableFuture<Void> closed;
+    try {
+      checkNoGap(lines, resumePosition);
+      lines.forEach(line -> outcomes.add(producer.submit(line.submission())));
+    } finally {
+      closed = producer.closeAsync();
+    }
+    return closed.handle(
+        (_, failure) -> {
+          List<Outcome> results = outcomes.stream().map(CompletableFuture::resultNow).toList();
+          if (failure == null) {
+            return describeSuccess(lines, results, resumePosition);
+          }
+          Problem problem = Problem.fromFailure(failure);
+          throw results.stream().allMatch(outcome -> outcome.status() == Outcome.Status.NOT_APPLIED)
+              ? describeRefusal(problem)
+              : problem.addMember("outcome", Outcome.Status.UNKNOWN);
+        });
+  }
+
+  /** Once a later position is accepted, the missing events would be dropped as duplicates. */
+  private void checkNoGap(List<BatchParser.Line> lines, long resumePosition) {
+    if (lines.isEmpty()) {
+      return;
+    }
+    long requiredPosition =
+        previousPosition == DENSE_POSITIONS
+            ? lines.getFirst().submission().position() - 1
+            : previousPosition;
+    if (requiredPosition > resumePosition) {
+      throw new Problem(
+              ProblemType.POSITION_GAP,
+              "the batch follows position %d, but producer '%s' is complete only up to position %d; resend the events after that one, or set previous_position=%d if there are none"
+                  .formatted(requiredPosition, settings.name(), resumePosition, resumePosition))
+          .addMember("resume_position", resumePosition);
+    }
+  }
+
+  private ApiResponse describeSuccess(
+      List<BatchParser.Line> lines, List<Outcome> outcomes, long resumePosition) {
+    boolean awaitsProcessing =
+        settings.acknowledgement() == ProducerSettings.Acknowledgement.PROCESSED;
+    List<LineResult> results = new ArrayList<>();
+    int duplicateCount = 0;
+    int failedCount = 0;
+    boolean isProcessed = true;
+    long lastPosition = resumePosition;
+    for (int index = 0; index < lines.size(); index++) {
+      BatchParser.Line line = lines.get(index);
+      Outcome outcome = outcomes.get(index);
+      long position = line.submission().position();
+      boolean isWaiting = outcome.status() == Outcome.Status.ACCEPTED;
+      isProcessed &= !isWaiting;
+      if (position <= resumePosition) {
+        duplicateCount++;
+        continue;
+      }
+      lastPosition = position;
+      failedCount += outcome.status() == Outcome.Status.FAILED ? 1 : 0;
+      byte[] reply = outcome.reply();
+      if (reply != null || outcome.error() != null || (isWaiting && awaitsProcessing)) {
+        results.add(
+            new LineResult(
+                line.number(),
+                position,
+                outcome.status(),
+                reply == null ? null : Json.embedPayload(reply),
+                outcome.error()));
+      }
+    }
+    return ApiResponse.ofJson(
+        new BatchResult(
+            isProcessed ? Outcome.Status.PROCESSED : Outcome.Status.ACCEPTED,
+            lines.size(),
+            duplicateCount,
+            failedCount,
+            lastPosition,
+            results));
+  }
+
+  /** Describes a failure after which no event of this request can be applied. */
+  private static Problem describeRefusal(Problem problem) {
+    return problem.getType() == ProblemType.TIMEOUT
+        ? new Problem(ProblemType.UNAVAILABLE, requireNonNull(problem.getMessage()))
+        : problem.addMember("outcome", Outcome.Status.NOT_APPLIED);
+  }
+
+  private static ProducerSettings.Acknowledgement parseAcknowledgement(String text) {
+    return switch (text) {
+      case "processed" -> ProducerSettings.Acknowledgement.PROCESSED;
+      case "accepted" -> ProducerSettings.Acknowledgement.ACCEPTED;
+      default ->
+          throw new IllegalArgumentException(
+              "parameter 'acknowledgement' is '" + text + "'; expected processed or accepted");
+    };
+  }
+}

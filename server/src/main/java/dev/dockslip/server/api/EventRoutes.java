@@ -1,0 +1,109 @@
+package dev.dockslip.server.api;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.client.Outcome;
+import dev.dockslip.client.Submission;
+import dev.dockslip.protocol.Limits;
+import dev.dockslip.server.http.ApiRequest;
+import dev.dockslip.server.http.ApiResponse;
+import dev.dockslip.server.http.Json;
+import dev.dockslip.server.http.Problem;
+import dev.dockslip.server.http.ProblemType;
+import dev.dockslip.server.http.Role;
+import dev.dockslip.server.http.Route;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Submits events: one with an idempotency key, or a batch with a producer's positions. */
+final class EventRoutes {
+  private static final String IDEMPOTENCY_KEY_HEADER = "Idempotency-Key";
+  private static final Duration DEFAULT_WAIT = Duration.ofSeconds(10);
+  private static final int MAX_BATCH_BYTES = 32 << 20;
+
+  private record EventResult(Outcome.Status outcome, @Nullable Object reply) {}
+
+  private final ApiContext context;
+
+  EventRoutes(ApiContext context) {
+    this.context = context;
+  }
+
+  List<Route> createRoutes() {
+    return List.of(
+        Route.post("/v1/keys/{type}/{key}/events", Role.PRODUCE)
+            .acceptQuery(ApiContext.WAIT_PARAMETER)
+            .acceptBody(Limits.MAX_PAYLOAD_BYTES, Json.MEDIA_TYPE, "application/octet-stream")
+            .handleBody(this::submitEvent),
+        Route.post("/v1/events", Role.PRODUCE)
+            .acceptQuery("producer", "previous_position", "acknowledgement")
+            .acceptBody(MAX_BATCH_BYTES, "application/x-ndjson", "application/jsonl")
+            .handleChunks(request -> new BatchRequest(context, request)));
+  }
+
+  private CompletableFuture<ApiResponse> submitEvent(ApiRequest request, byte[] body) {
+    Submission submission =
+        Submission.ofBytes(
+            context.getKeyType(request), request.getParameter("key"), readEvent(request, body));
+    return context
+        .getClient()
+        .submitEvent(
+            submission, getIdempotencyKey(request), ApiContext.getWait(request, DEFAULT_WAIT))
+        .handle(EventRoutes::describeOutcome);
+  }
+
+  private static byte[] readEvent(ApiRequest request, byte[] body) {
+    if (body.length == 0) {
+      throw new IllegalArgumentException("the body is empty; expected an event");
+    }
+    if (!request.mediaType().equals(Json.MEDIA_TYPE)) {
+      return body;
+    }
+    byte[] event = Json.removeByteOrderMark(body);
+    String error = Json.findSyntaxError(event);
+    if (error != null) {
+      throw new IllegalArgumentException("the body is not JSON: " + error);
+    }
+    return event;
+  }
+
+  /** The header is defined as a quoted string. Most clients send it bare, which means the same. */
+  private static String getIdempotencyKey(ApiRequest request) {
+    List<String> values = request.headers().getAll(IDEMPOTENCY_KEY_HEADER);
+    if (values.isEmpty()) {
+      throw new Problem(
+          ProblemType.IDEMPOTENCY_KEY_MISSING,
+          "send a unique value, such as the event's id, in header Idempotency-Key, and the same value with every retry");
+    }
+    if (values.size() > 1) {
+      throw new IllegalArgumentException("header Idempotency-Key is repeated: " + values);
+    }
+    String value = values.getFirst();
+    return value.length() >= 2 && value.startsWith("\"") && value.endsWith("\"")
+        ? value.substring(1, value.length() - 1).translateEscapes()
+        : value;
+  }
+
+  private static ApiResponse describeOutcome(
+      @Nullable Outcome outcome, @Nullable Throwable failure) {
+    if (outcome == null) {
+      Problem problem = Problem.fromFailure(requireNonNull(failure));
+      throw problem.getType() == ProblemType.CONFLICT
+          ? new Problem(ProblemType.IDEMPOTENCY_KEY_REUSED, requireNonNull(problem.getMessage()))
+          : problem;
+    }
+    byte[] reply = outcome.reply();
+    return switch (outcome.status()) {
+      case PROCESSED ->
+          ApiResponse.ofJson(
+              new EventResult(outcome.status(), reply == null ? null : Json.embedPayload(reply)));
+      case ACCEPTED -> ApiResponse.ofJson(202, new EventResult(outcome.status(), null));
+      case FAILED -> throw new Problem(ProblemType.EVENT_FAILED, requireNonNull(outcome.error()));
+      case NOT_APPLIED ->
+          throw new Problem(ProblemType.UNAVAILABLE, requireNonNull(outcome.error()));
+      case UNKNOWN -> throw new Problem(ProblemType.TIMEOUT, requireNonNull(outcome.error()));
+    };
+  }
+}

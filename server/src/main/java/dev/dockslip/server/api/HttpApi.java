@@ -1,0 +1,78 @@
+package dev.dockslip.server.api;
+
+import dev.dockslip.api.Application;
+import dev.dockslip.client.ClientSettings;
+import dev.dockslip.client.DockslipClient;
+import dev.dockslip.client.netty.NettyEventLoop;
+import dev.dockslip.client.netty.NettyNetwork;
+import dev.dockslip.server.http.Authorizer;
+import dev.dockslip.server.http.HttpServer;
+import dev.dockslip.server.http.Route;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/**
+ * A node's HTTP API. It reaches partitions through a Java client of its own, so any node serves any
+ * key. Connections, routes and that client share one event loop, apart from the node's.
+ */
+public final class HttpApi implements AutoCloseable {
+  /** Long enough for a failover. */
+  private static final ClientSettings CLIENT_SETTINGS =
+      ClientSettings.DEFAULTS.withRequestTimeout(Duration.ofSeconds(5));
+
+  private final NettyEventLoop eventLoop = new NettyEventLoop("http");
+  private final NettyNetwork network = new NettyNetwork(eventLoop);
+  private final CompletableFuture<DockslipClient> connection = new CompletableFuture<>();
+  private final List<Route> routes;
+
+  /** Creates the routes. {@code isNodeReady} must not block. */
+  public HttpApi(int nodeId, Application application, BooleanSupplier isNodeReady) {
+    ApiContext context = new ApiContext(application, connection);
+    routes =
+        Stream.of(
+                new EventRoutes(context).createRoutes(),
+                new KeyRoutes(context).createRoutes(),
+                new OutputRoutes(context).createRoutes(),
+                new OperatorRoutes(context).createRoutes(),
+                new NodeRoutes(
+                        context, nodeId, () -> connection.isDone() && isNodeReady.getAsBoolean())
+                    .createRoutes())
+            .flatMap(List::stream)
+            .toList();
+  }
+
+  public List<Route> getRoutes() {
+    return routes;
+  }
+
+  /** Listens on {@code address}. Routes that need the cluster answer 503 until it is connected. */
+  public HttpServer listen(String address, Authorizer authorizer) throws IOException {
+    return new HttpServer(network, address, routes, authorizer);
+  }
+
+  /** Connects to the cluster through the node's own {@code clientAddress}, in the background. */
+  public void connect(String clientAddress) {
+    var _ =
+        DockslipClient.connectAsync(
+                List.of(clientAddress), CLIENT_SETTINGS, eventLoop, network, new SecureRandom())
+            .whenComplete(
+                (client, failure) -> {
+                  if (failure == null) {
+                    connection.complete(client);
+                  } else {
+                    connect(clientAddress);
+                  }
+                });
+  }
+
+  /** Ends all connections. The outcome of their unanswered requests is unknown. */
+  @Override
+  public void close() {
+    eventLoop.close();
+  }
+}

@@ -1,0 +1,104 @@
+package dev.dockslip.server.api;
+
+import dev.dockslip.api.Codec;
+import dev.dockslip.api.KeyType;
+import dev.dockslip.api.MapState;
+import dev.dockslip.protocol.message.Response;
+import dev.dockslip.server.http.ApiRequest;
+import dev.dockslip.server.http.ApiResponse;
+import dev.dockslip.server.http.Json;
+import dev.dockslip.server.http.Role;
+import dev.dockslip.server.http.Route;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Linearizable reads of one key. */
+final class KeyRoutes {
+  private static final int DEFAULT_PAGE_SIZE = 100;
+  private static final int MAX_PAGE_SIZE = 1000;
+
+  private record KeyState(
+      Map<String, Object> values,
+      List<Timer> timers,
+      boolean paused,
+      long inboxSize,
+      long openInvocationId,
+      List<String> openCallIds,
+      String error) {}
+
+  private record Timer(String name, Instant dueTime) {}
+
+  private record MapPage(Map<String, Object> entries, @Nullable String nextEntryKey) {}
+
+  private final ApiContext context;
+
+  KeyRoutes(ApiContext context) {
+    this.context = context;
+  }
+
+  List<Route> createRoutes() {
+    return List.of(
+        Route.get("/v1/keys/{type}/{key}", Role.CONSUME).handleRequest(this::readState),
+        Route.get("/v1/keys/{type}/{key}/timers", Role.CONSUME).handleRequest(this::readTimers),
+        Route.get("/v1/keys/{type}/{key}/maps/{map}", Role.CONSUME)
+            .acceptQuery("first_entry_key", "limit")
+            .handleRequest(this::readMapPage));
+  }
+
+  private CompletableFuture<ApiResponse> readState(ApiRequest request) {
+    return readKey(request).thenApply(state -> ApiResponse.ofJson(convertState(state)));
+  }
+
+  private CompletableFuture<ApiResponse> readTimers(ApiRequest request) {
+    return readKey(request)
+        .thenApply(state -> ApiResponse.ofJson(Map.of("timers", convertTimers(state))));
+  }
+
+  private CompletableFuture<ApiResponse> readMapPage(ApiRequest request) {
+    return context
+        .getClient()
+        .getStateReader()
+        .readMapPage(
+            new KeyType<>(context.getKeyType(request), Codec.bytes()),
+            request.getParameter("key"),
+            new MapState<>(request.getParameter("map"), Codec.bytes()),
+            request.getParameter("first_entry_key", ""),
+            (int) request.getNumber("limit", 1, MAX_PAGE_SIZE, DEFAULT_PAGE_SIZE))
+        .thenApply(
+            page -> {
+              Map<String, Object> entries = new LinkedHashMap<>();
+              page.entries().forEach((name, value) -> entries.put(name, Json.embedPayload(value)));
+              return ApiResponse.ofJson(new MapPage(entries, page.nextEntryKey()));
+            });
+  }
+
+  private CompletableFuture<Response.KeyState> readKey(ApiRequest request) {
+    return context
+        .getClient()
+        .getStateReader()
+        .readKey(context.getKeyType(request), request.getParameter("key"));
+  }
+
+  private static KeyState convertState(Response.KeyState state) {
+    Map<String, Object> values = new LinkedHashMap<>();
+    state.values().forEach(value -> values.put(value.name(), Json.embedPayload(value.value())));
+    return new KeyState(
+        values,
+        convertTimers(state),
+        state.paused(),
+        state.inboxSize(),
+        state.openInvocationId(),
+        state.openCallIds(),
+        state.error());
+  }
+
+  private static List<Timer> convertTimers(Response.KeyState state) {
+    return state.timers().stream()
+        .map(timer -> new Timer(timer.name(), Instant.ofEpochMilli(timer.dueTimeMillis())))
+        .toList();
+  }
+}

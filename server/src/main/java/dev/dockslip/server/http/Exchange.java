@@ -1,0 +1,113 @@
+package dev.dockslip.server.http;
+
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** One request, from its head to its response. Used on the HTTP loop only. */
+final class Exchange {
+  /** The memory that a request is charged in addition to its body. */
+  private static final int OVERHEAD_BYTES = 2 << 10;
+
+  private final RequestMemory memory;
+  private final Executor loop;
+  private final Runnable responseListener;
+  private boolean keepAlive;
+  private int maxBodyBytes;
+  private long bodyBytes;
+  private long reservedBytes;
+
+  /** Null before the request is admitted, and once it has been refused or started. */
+  private @Nullable BodyHandler bodyHandler;
+
+  private @Nullable ApiResponse response;
+
+  Exchange(RequestMemory memory, Executor loop, Runnable responseListener) {
+    this.memory = memory;
+    this.loop = loop;
+    this.responseListener = responseListener;
+  }
+
+  /** Admits the request, or answers it with a problem. Returns whether it was admitted. */
+  boolean startRequest(HttpRequest head, RouteTable routes) {
+    // A refused client that awaits "100 Continue" may or may not send its body.
+    keepAlive = HttpUtil.isKeepAlive(head) && !HttpUtil.is100ContinueExpected(head);
+    try {
+      RouteTable.Match match = routes.matchRequest(head);
+      maxBodyBytes = match.route().maxBodyBytes();
+      checkBodySize(HttpUtil.getContentLength(head, 0L));
+      reserveBytes(OVERHEAD_BYTES);
+      bodyHandler = match.route().handler().apply(match.request());
+      keepAlive = HttpUtil.isKeepAlive(head);
+      return true;
+    } catch (RuntimeException exception) {
+      failRequest(exception);
+      return false;
+    }
+  }
+
+  /** Passes {@code content} to the route. The rest of a refused body is read and discarded. */
+  void addContent(HttpContent content) {
+    BodyHandler handler = bodyHandler;
+    if (handler == null) {
+      return;
+    }
+    try {
+      int byteCount = content.content().readableBytes();
+      bodyBytes += byteCount;
+      checkBodySize(bodyBytes);
+      reserveBytes(byteCount);
+      handler.addChunk(content.content());
+      if (content instanceof LastHttpContent) {
+        bodyHandler = null;
+        var _ = handler.finishRequest().whenCompleteAsync(this::completeRequest, loop);
+      }
+    } catch (RuntimeException exception) {
+      failRequest(exception);
+    }
+  }
+
+  /** Answers a request that has not been started, and has the connection closed after it. */
+  void abortRequest(String reason) {
+    keepAlive = false;
+    if (response == null) {
+      failRequest(new Problem(ProblemType.INVALID_REQUEST, reason));
+    }
+  }
+
+  boolean isKeepAlive() {
+    return keepAlive;
+  }
+
+  @Nullable ApiResponse getResponse() {
+    return response;
+  }
+
+  private void checkBodySize(long byteCount) {
+    if (byteCount > maxBodyBytes) {
+      throw new Problem(
+          ProblemType.CONTENT_TOO_LARGE,
+          "the body has at least %d bytes; the limit is %d".formatted(byteCount, maxBodyBytes));
+    }
+  }
+
+  private void reserveBytes(int byteCount) {
+    memory.reserveBytes(byteCount);
+    reservedBytes += byteCount;
+  }
+
+  private void failRequest(RuntimeException cause) {
+    completeRequest(null, cause);
+  }
+
+  private void completeRequest(@Nullable ApiResponse result, @Nullable Throwable failure) {
+    memory.releaseBytes(reservedBytes);
+    reservedBytes = 0;
+    bodyHandler = null;
+    response = failure == null ? result : Problem.fromFailure(failure).toResponse();
+    responseListener.run();
+  }
+}

@@ -1,0 +1,214 @@
+package dev.dockslip.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.timeout.IdleStateEvent;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The requests of one connection. Pipelined requests start in order and run concurrently, and their
+ * responses are written in order.
+ */
+final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
+
+  /** With this many unanswered requests, the connection is not read. */
+  private static final int MAX_PIPELINED_COUNT = 256;
+
+  /** Written past the encoder, which would count it as the response to the request. */
+  private static final String CONTINUE_RESPONSE = "HTTP/1.1 100 Continue\r\n\r\n";
+
+  private final Channel channel;
+  private final RouteTable routes;
+  private final RequestMemory memory;
+  private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>();
+
+  /** The exchange whose body is arriving. */
+  private @Nullable Exchange incoming;
+
+  /** The exchange whose client waits for {@link #CONTINUE_RESPONSE}. */
+  private @Nullable Exchange awaitingContinue;
+
+  /** Set once the connection's last response has begun. */
+  private boolean isFinished;
+
+  private @Nullable Runnable stopEventStream;
+
+  HttpConnection(Channel channel, RouteTable routes, RequestMemory memory) {
+    this.channel = channel;
+    this.routes = routes;
+    this.memory = memory;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+    if (isFinished) {
+      return;
+    }
+    if (message instanceof HttpRequest) {
+      incoming = new Exchange(memory, channel.eventLoop(), this::writeResponses);
+      exchanges.add(incoming);
+    }
+    Exchange exchange = requireNonNull(incoming);
+    if (message.decoderResult().isFailure()) {
+      exchange.abortRequest("malformed HTTP: " + message.decoderResult().cause().getMessage());
+    } else if (message instanceof HttpRequest head) {
+      if (exchange.startRequest(head, routes) && HttpUtil.is100ContinueExpected(head)) {
+        awaitingContinue = exchange;
+      }
+    } else if (message instanceof HttpContent content) {
+      if (content instanceof LastHttpContent) {
+        incoming = null;
+      }
+      exchange.addContent(content);
+    }
+    writeResponses();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    updateReading();
+  }
+
+  /** Closes an idle connection, unless the client is waiting for the node. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (!(event instanceof IdleStateEvent)) {
+      context.fireUserEventTriggered(event);
+    } else if (stopEventStream != null && channel.isWritable()) {
+      writeEventText(":\n\n");
+    } else if (exchanges.isEmpty() || exchanges.element().equals(incoming) || isFinished) {
+      var _ = channel.close();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    isFinished = true;
+    if (incoming != null) {
+      incoming.abortRequest("the connection is closed");
+    }
+    if (stopEventStream != null) {
+      stopEventStream.run();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOGGER.debug("Closing the HTTP connection from {}", channel.remoteAddress(), cause);
+    var _ = channel.close();
+  }
+
+  private void writeResponses() {
+    while (!isFinished && !exchanges.isEmpty()) {
+      Exchange exchange = exchanges.element();
+      ApiResponse response = exchange.getResponse();
+      if (response == null) {
+        writeContinueIfAwaited(exchange);
+        break;
+      }
+      exchanges.remove();
+      switch (response) {
+        case ApiResponse.Content content -> writeContent(content, exchange.isKeepAlive());
+        case ApiResponse.EventStream stream -> startEventStream(stream);
+      }
+    }
+    updateReading();
+  }
+
+  private void writeContinueIfAwaited(Exchange exchange) {
+    if (exchange.equals(awaitingContinue)) {
+      awaitingContinue = null;
+      var _ =
+          channel
+              .pipeline()
+              .context(HttpServerCodec.class)
+              .writeAndFlush(Unpooled.copiedBuffer(CONTINUE_RESPONSE, UTF_8));
+    }
+  }
+
+  private void writeContent(ApiResponse.Content content, boolean keepAlive) {
+    FullHttpResponse response =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(content.status()),
+            Unpooled.wrappedBuffer(content.body()));
+    setContentHeaders(response, content.contentType());
+    response.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, content.body().length);
+    response
+        .headers()
+        .set(
+            HttpHeaderNames.CONNECTION,
+            keepAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
+    content.headers().forEach(response.headers()::set);
+    isFinished = !keepAlive;
+    ChannelFuture write = channel.writeAndFlush(response);
+    if (isFinished) {
+      // A full close with unread input would reset the connection, and could discard the response.
+      var _ = write.addListener(_ -> shutDownOutput());
+    }
+  }
+
+  private void shutDownOutput() {
+    var _ = ((DuplexChannel) channel).shutdownOutput();
+  }
+
+  private void startEventStream(ApiResponse.EventStream stream) {
+    isFinished = true;
+    HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+    setContentHeaders(response, "text/event-stream");
+    response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+    var _ = channel.writeAndFlush(response);
+    stopEventStream = stream.source().apply(this::writeEvent);
+  }
+
+  /** Line breaks in JSON are insignificant white space, but would end the event's data field. */
+  private void writeEvent(Object value) {
+    if (channel.isWritable()) {
+      String data = new String(Json.encode(value), UTF_8).replace('\n', ' ').replace('\r', ' ');
+      writeEventText("data: " + data + "\n\n");
+    }
+  }
+
+  private void writeEventText(String text) {
+    var _ = channel.writeAndFlush(new DefaultHttpContent(Unpooled.copiedBuffer(text, UTF_8)));
+  }
+
+  /** Stops reading from a client that sends faster than it is answered, or than it reads. */
+  private void updateReading() {
+    channel.config().setAutoRead(channel.isWritable() && exchanges.size() < MAX_PIPELINED_COUNT);
+  }
+
+  private static void setContentHeaders(HttpResponse response, String contentType) {
+    response
+        .headers()
+        .set(HttpHeaderNames.CONTENT_TYPE, contentType)
+        .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+        .set("x-content-type-options", "nosniff");
+  }
+}

@@ -1,0 +1,94 @@
+package dev.dockslip.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.TokenStreamFactory;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.cfg.EnumFeature;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.util.RawValue;
+
+/** The API's JSON: UTF-8, names in snake case, enum constants in lower case, and no nulls. */
+public final class Json {
+  public static final String MEDIA_TYPE = "application/json";
+
+  private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder(
+              JsonFactory.builder()
+                  .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
+                  .recyclerPool(JsonRecyclerPools.threadLocalPool())
+                  .build())
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .changeDefaultPropertyInclusion(
+              inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_NULL))
+          .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
+          .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .build();
+
+  private Json() {}
+
+  public static byte[] encode(Object value) {
+    return MAPPER.writeValueAsBytes(value);
+  }
+
+  /** Decodes a request's {@code body}, or throws {@link IllegalArgumentException}. */
+  public static <T> T decode(byte[] body, Class<T> type) {
+    T value;
+    try {
+      value = MAPPER.readValue(removeByteOrderMark(body), type);
+    } catch (JacksonException exception) {
+      throw new IllegalArgumentException(
+          "the body is invalid: " + exception.getOriginalMessage(), exception);
+    }
+    if (value == null) {
+      throw new IllegalArgumentException("the body is null; expected an object");
+    }
+    return value;
+  }
+
+  public static JsonParser createParser(byte[] bytes) {
+    return MAPPER.createParser(bytes);
+  }
+
+  public static byte[] removeByteOrderMark(byte[] bytes) {
+    int length = BYTE_ORDER_MARK.length;
+    return Arrays.mismatch(bytes, BYTE_ORDER_MARK) == length
+            || Arrays.equals(bytes, BYTE_ORDER_MARK)
+        ? Arrays.copyOfRange(bytes, length, bytes.length)
+        : bytes;
+  }
+
+  /** Returns why {@code bytes} are not exactly one JSON value, or null if they are. */
+  public static @Nullable String findSyntaxError(byte[] bytes) {
+    try (JsonParser parser = createParser(bytes)) {
+      if (parser.nextToken() == null) {
+        return "there is no value";
+      }
+      parser.skipChildren();
+      return parser.nextToken() == null ? null : "there is more than one value";
+    } catch (JacksonException exception) {
+      return exception.getOriginalMessage();
+    }
+  }
+
+  /**
+   * Returns a value that encodes as {@code payload} itself if that is JSON, and as {@code
+   * {"base64": ...}} if it comes from another codec.
+   */
+  public static Object embedPayload(byte[] payload) {
+    return findSyntaxError(payload) == null
+        ? new RawValue(new String(payload, UTF_8))
+        : Map.of("base64", Base64.getEncoder().encodeToString(payload));
+  }
+}

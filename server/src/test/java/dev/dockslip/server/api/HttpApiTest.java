@@ -1,0 +1,326 @@
+package dev.dockslip.server.api;
+
+import static dev.dockslip.server.Conditions.awaitResult;
+import static dev.dockslip.server.Conditions.waitUntil;
+import static dev.dockslip.server.Step.Action.CALL_WITH_SHORT_WINDOW;
+import static dev.dockslip.server.Step.Action.EMIT;
+import static dev.dockslip.server.Step.Action.FAIL_TERMINALLY_UNTIL_FILE_EXISTS;
+import static dev.dockslip.server.Step.Action.FAIL_UNTIL_FILE_EXISTS;
+import static dev.dockslip.server.Step.Action.INCREMENT;
+import static dev.dockslip.server.Step.Action.PREVIEW;
+import static dev.dockslip.server.Step.Action.PUT_ENTRY;
+import static dev.dockslip.server.Step.Action.RECORD;
+import static dev.dockslip.server.Step.Action.SET_TIMER;
+import static dev.dockslip.server.api.ApiClient.createLine;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.server.ScriptedCluster;
+import dev.dockslip.server.Step;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** The routes on a healthy cluster. Successive requests go to different nodes. */
+class HttpApiTest {
+  private static ScriptedCluster cluster;
+  private static int requestCount;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new ScriptedCluster(directory, Map.of());
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  private static ApiClient selectNode() {
+    return new ApiClient(cluster.nodes.getNode(1 + requestCount++ % 3).getHttpUrl());
+  }
+
+  @Test
+  void repeatedIdempotencyKeyReturnsFirstReplyAndAppliesNothing() {
+    for (String header : List.of("a-1", "a-1", "\"a-1\"")) {
+      assertThat(selectNode().submitScript("once", header, RECORD.with("x")).text())
+          .isEqualTo("{\"outcome\":\"processed\",\"reply\":[\"x\"]}");
+    }
+    assertThat(
+            selectNode()
+                .submitScript("once", "a-1", RECORD.with("y"))
+                .expectProblem(422, "idempotency-key-reused", "not_applied"))
+        .contains("a-1");
+    assertThat(cluster.readHistory("once")).containsExactly("x");
+  }
+
+  @Test
+  void invalidEventsAreRefusedWithCause() {
+    String path = "/v1/keys/script/invalid/events";
+    selectNode().post(path, "[]").expectProblem(400, "idempotency-key-missing", "not_applied");
+    assertThat(selectNode().post(path, "[{").expectProblem(400, "invalid-request", "not_applied"))
+        .contains("not JSON");
+    assertThat(
+            selectNode()
+                .post("/v1/keys/truck/1/events", "[]")
+                .expectProblem(404, "not-found", "not_applied"))
+        .contains("truck", "script");
+    assertThat(
+            selectNode()
+                .submitScript("k".repeat(513), "1")
+                .expectProblem(400, "invalid-request", "not_applied"))
+        .contains("513");
+    assertThat(
+            selectNode()
+                .submitScript("invalid?wait_ms=60001", "1")
+                .expectProblem(400, "invalid-request", "not_applied"))
+        .contains("wait_ms");
+    assertThat(cluster.listDeadLetters("invalid")).isEmpty();
+  }
+
+  @Test
+  void acceptedEventReportsItsReplyOnceKeyResumes() {
+    selectNode().post("/v1/keys/script/waiting/pause", "").expectStatus(200);
+    ApiClient.Answer accepted =
+        selectNode().submitScript("waiting?wait_ms=20", "1", RECORD.with("x"));
+    assertThat(accepted.expectStatus(202).toString()).isEqualTo("{\"outcome\":\"accepted\"}");
+    assertThat(selectNode().get("/v1/paused-keys").getJson().findValuesAsString("key"))
+        .contains("waiting");
+
+    selectNode().post("/v1/keys/script/waiting/retry", "").expectStatus(200);
+
+    assertThat(
+            selectNode()
+                .submitScript("waiting", "1", RECORD.with("x"))
+                .expectStatus(200)
+                .at("/reply/0")
+                .asString())
+        .isEqualTo("x");
+    assertThat(cluster.readHistory("waiting")).containsExactly("x");
+  }
+
+  @Test
+  void failedEventBecomesDeadLetterThatCanBeRedriven() throws IOException {
+    Step failure = FAIL_TERMINALLY_UNTIL_FILE_EXISTS.with(cluster.getSignalFile("redrive"));
+    assertThat(
+            selectNode()
+                .submitScript("dead", "1", failure, RECORD.with("x"))
+                .expectProblem(422, "event-failed", "failed"))
+        .contains("scripted terminal failure");
+    assertThat(selectNode().get("/v1/dead-letters").getJson().findValuesAsString("key"))
+        .contains("dead");
+    String path =
+        "/v1/keys/script/dead/dead-letters/"
+            + cluster.listDeadLetters("dead").getFirst().invocationId();
+
+    cluster.createSignalFile("redrive");
+    selectNode().post(path + "/redrive", "").expectStatus(200);
+
+    waitUntil("the dead letter has run", () -> cluster.readHistory("dead").equals(List.of("x")));
+    selectNode().post(path + "/discard", "").expectProblem(409, "conflict", "not_applied");
+  }
+
+  @Test
+  void operatorSkipsInvocationAndDiscardsItsDeadLetter() {
+    selectNode()
+        .submitScript(
+            "skipped?wait_ms=0", "1", FAIL_UNTIL_FILE_EXISTS.with(cluster.getSignalFile("never")))
+        .expectStatus(202);
+    cluster.waitUntilPaused("skipped");
+    JsonNode state = selectNode().get("/v1/keys/script/skipped").expectStatus(200);
+    assertThat(state.get("error").asString()).contains("scripted failure");
+    long invocationId = state.get("open_invocation_id").asLong();
+
+    selectNode()
+        .post("/v1/keys/script/skipped/invocations/" + invocationId + "/skip", "")
+        .expectStatus(200);
+    waitUntil("the dead letter exists", () -> cluster.listDeadLetters("skipped").size() == 1);
+    selectNode()
+        .post("/v1/keys/script/skipped/dead-letters/" + invocationId + "/discard", "")
+        .expectStatus(200);
+
+    assertThat(cluster.listDeadLetters("skipped")).isEmpty();
+  }
+
+  @Test
+  void operatorResolvesExpiredCall() {
+    cluster.service.makeUnavailable("expired");
+    selectNode()
+        .submitScript("expired?wait_ms=0", "1", CALL_WITH_SHORT_WINDOW.with("expired"))
+        .expectStatus(202);
+    String path =
+        "/v1/keys/script/expired/calls/"
+            + cluster.waitUntilPaused("expired").openCallIds().getFirst()
+            + "/resolve";
+
+    waitUntil(
+        "the call's deadline has passed",
+        () ->
+            selectNode()
+                    .send("POST", path, "held", "Content-Type", "application/octet-stream")
+                    .status()
+                == 200);
+
+    waitUntil(
+        "the invocation has finished",
+        () -> cluster.readHistory("expired").equals(List.of("held")));
+  }
+
+  @Test
+  void readsReturnStateTimersAndMapPagesOfEncodedKey() {
+    cluster.runScript(
+        "a/b+c ü",
+        INCREMENT.toStep(),
+        SET_TIMER.with("later", "PT2H"),
+        PUT_ENTRY.with("x", "1"),
+        PUT_ENTRY.with("y", "2"));
+    String path = "/v1/keys/script/a%2Fb+c%20%C3%BC";
+
+    assertThat(selectNode().get(path).getJson().at("/values/count").asInt()).isEqualTo(1);
+    JsonNode timer = selectNode().get(path + "/timers").getJson().at("/timers/0");
+    assertThat(timer.get("name").asString()).isEqualTo("later");
+    assertThat(Instant.parse(timer.get("due_time").asString())).isAfter(Instant.now());
+    assertThat(selectNode().get(path + "/maps/entries?limit=1").text())
+        .isEqualTo("{\"entries\":{\"x\":\"1\"},\"next_entry_key\":\"x\\u0000\"}");
+    assertThat(selectNode().get(path + "/maps/entries?first_entry_key=x%00").text())
+        .isEqualTo("{\"entries\":{\"y\":\"2\"}}");
+  }
+
+  @Test
+  void batchRetriesAreDeduplicatedByPositionWhateverTheirLines() {
+    String first = createLine(1, "batch", RECORD.with("1"));
+    String second = createLine(5, "batch", RECORD.with("5"));
+    JsonNode result =
+        selectNode().submitBatch("producer=retry", "", first, second).expectStatus(200);
+    assertThat(result.get("outcome").asString()).isEqualTo("processed");
+    assertThat(result.at("/results/1").toString())
+        .isEqualTo("{\"line\":3,\"position\":5,\"outcome\":\"processed\",\"reply\":[\"5\"]}");
+
+    result =
+        selectNode()
+            .submitBatch("producer=retry", second, createLine(6, "batch", RECORD.with("6")))
+            .expectStatus(200);
+
+    assertThat(result.get("duplicate_count").asInt()).isEqualTo(1);
+    assertThat(cluster.readHistory("batch")).containsExactly("1", "5", "6");
+    assertThat(selectNode().submitBatch("producer=retry").getJson().get("resume_position").asInt())
+        .isEqualTo(6);
+  }
+
+  @Test
+  void batchThatOvertakesEarlierPositionsIsRefused() {
+    String late = createLine(3, "gap", RECORD.with("3"));
+    ApiClient.Answer refusal = selectNode().submitBatch("producer=gap", late);
+    refusal.expectProblem(409, "position-gap", "not_applied");
+    assertThat(refusal.getJson().get("resume_position").asInt()).isZero();
+    selectNode().submitBatch("producer=gap&previous_position=1", late).expectStatus(409);
+
+    selectNode()
+        .submitBatch("producer=gap", createLine(1, "gap", RECORD.with("1")))
+        .expectStatus(200);
+    selectNode().submitBatch("producer=gap&previous_position=1", late).expectStatus(200);
+
+    assertThat(cluster.readHistory("gap")).containsExactly("1", "3");
+  }
+
+  @Test
+  void batchWithInvalidLineAppliesNothing() {
+    assertThat(
+            selectNode()
+                .submitBatch(
+                    "producer=atomic", createLine(1, "atomic", RECORD.with("1")), "{\"position\":2")
+                .expectProblem(400, "invalid-request", "not_applied"))
+        .startsWith("line 2: ");
+    assertThat(cluster.readHistory("atomic")).isEmpty();
+  }
+
+  @Test
+  void batchReportsFailedEventAndAppliesOthers() {
+    JsonNode result =
+        selectNode()
+            .submitBatch(
+                "producer=mixed",
+                "{\"position\":1,\"key_type\":\"script\",\"key\":\"mixed\",\"event\":7}",
+                createLine(2, "mixed", RECORD.with("2")))
+            .expectStatus(200);
+
+    assertThat(result.get("failed_count").asInt()).isEqualTo(1);
+    assertThat(result.at("/results/0/outcome").asString()).isEqualTo("failed");
+    assertThat(cluster.readHistory("mixed")).containsExactly("2");
+  }
+
+  @Test
+  void subscriptionResumesFromCursorAndFencesEarlierConsumer() {
+    String path = "/v1/outputs/notes/subscriptions/reader/";
+    String start = selectNode().post(path + "claim", "").text();
+    ApiClient waitingNode = selectNode();
+    var waiting =
+        CompletableFuture.supplyAsync(() -> waitingNode.post(path + "fetch?wait_ms=50000", start));
+    cluster.runScript("emitter", EMIT.with("1"));
+    JsonNode page = awaitResult(waiting).expectStatus(200);
+    assertThat(page.findValuesAsString("value")).containsExactly("1");
+    String stored = "{\"cursor\":" + page.get("cursor") + "}";
+    cluster.runScript("emitter", EMIT.with("2"));
+
+    assertThat(fetchValues(path, selectNode().post(path + "claim", "").text()))
+        .containsExactly("1", "2");
+    String resumed = selectNode().post(path + "claim", stored).text();
+    assertThat(fetchValues(path, resumed)).containsExactly("2");
+    selectNode().post(path + "fetch", stored).expectProblem(409, "fenced", "unknown");
+
+    selectNode().post(path + "acknowledge", resumed).expectStatus(200);
+    assertThat(fetchValues(path, selectNode().post(path + "claim", "").text()))
+        .containsExactly("2");
+    assertThat(
+            selectNode()
+                .post("/v1/outputs/notes/subscriptions/other/fetch", resumed)
+                .expectProblem(400, "invalid-request", "not_applied"))
+        .contains("not issued for");
+    selectNode().post(path + "claim", "{\"partitions\":[9]}").expectStatus(400);
+    selectNode().send("DELETE", "/v1/outputs/notes/subscriptions/reader", "").expectStatus(200);
+    assertThat(selectNode().get("/v1/cluster").getJson().findValuesAsString("subscription"))
+        .doesNotContain("reader");
+  }
+
+  @Test
+  void previewsArriveAsServerSentEvents() throws IOException {
+    var response = selectNode().openStream("/v1/outputs/notes/previews?key=watched");
+    assertThat(response.headers().firstValue("Content-Type")).contains("text/event-stream");
+    try (BufferedReader reader =
+        new BufferedReader(new InputStreamReader(response.body(), UTF_8))) {
+      var line = CompletableFuture.supplyAsync(() -> reader.lines().findFirst().orElseThrow());
+      waitUntil(
+          "a preview arrives",
+          () -> {
+            cluster.runScript("unwatched", PREVIEW.with("no"));
+            cluster.runScript("watched", PREVIEW.with("a\nb"));
+            return line.isDone();
+          });
+      assertThat(line.join())
+          .isEqualTo("data: {\"key_type\":\"script\",\"key\":\"watched\",\"value\":\"a\\nb\"}");
+    }
+  }
+
+  @Test
+  void clusterAndApplicationAreDescribed() {
+    JsonNode status = selectNode().get("/v1/cluster").expectStatus(200);
+    assertThat(status.get("serving").asBoolean()).isTrue();
+    assertThat(status.get("partitions").findValues("leader_id")).hasSize(3);
+    assertThat(selectNode().get("/v1/application").getJson().get("key_types").toString())
+        .isEqualTo("[\"mailbox\",\"script\"]");
+  }
+
+  private static List<String> fetchValues(String path, String cursor) {
+    return selectNode().post(path + "fetch", cursor).expectStatus(200).findValuesAsString("value");
+  }
+}
