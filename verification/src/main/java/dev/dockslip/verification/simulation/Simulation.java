@@ -1,6 +1,5 @@
 package dev.dockslip.verification.simulation;
 
-import dev.dockslip.engine.replication.PartitionStatus;
 import dev.dockslip.verification.simulation.application.Command;
 import dev.dockslip.verification.simulation.application.InvocationReport;
 import dev.dockslip.verification.simulation.application.KeyId;
@@ -46,12 +45,6 @@ public final class Simulation {
   private static final Duration HEALTHY_LOAD_DURATION = Duration.ofSeconds(4);
   private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(5);
 
-  /** The time in which leadership may still move back to preferred replicas that have caught up. */
-  private static final Duration MAX_ELECTION_PERIOD = Duration.ofSeconds(10);
-
-  /** The time after an election in which the timer grace period may still apply. */
-  private static final Duration SETTLING_DURATION = Duration.ofSeconds(2);
-
   /** Long enough for every timer that is not distant to be more than 5 s late. */
   private static final Duration QUIET_DURATION =
       Duration.ofMillis(ScriptGenerator.MAX_NEAR_DELAY_MILLIS + 5_200);
@@ -63,8 +56,7 @@ public final class Simulation {
   private final SimulatedCluster cluster;
   private final Workload workload;
   private final FaultInjector faults;
-  private long termSum;
-  private long lastUnhealthyNanos;
+  private final HealthMonitor health;
 
   private Simulation(Simulator simulator) {
     this.simulator = simulator;
@@ -81,6 +73,7 @@ public final class Simulation {
             configuration.cluster(),
             application.createApplication(configuration.servicePolicy()),
             services);
+    health = new HealthMonitor(cluster);
     workload =
         new Workload(
             new WorkloadContext(cluster, application, scripts, keys, history),
@@ -121,7 +114,7 @@ public final class Simulation {
                 history,
                 scripts,
                 configuration.servicePolicy().idempotencyWindow(),
-                lastUnhealthyNanos + SETTLING_DURATION.toNanos(),
+                health.getHealthySinceNanos(),
                 simulator.getNowNanos())));
     return violations;
   }
@@ -142,45 +135,29 @@ public final class Simulation {
     return violations;
   }
 
-  /** Returns what was still unfinished at a timeout, or null. */
+  /** Returns a lack of progress, or null. */
   private @Nullable String recoverAndDrain() {
-    if (!pollUntil(this::isClusterReady, RECOVERY_TIMEOUT)) {
+    if (!pollUntil(health::isClusterReady, RECOVERY_TIMEOUT)) {
       return "the cluster is not ready " + RECOVERY_TIMEOUT + " after the last fault";
     }
-    long readyNanos = simulator.getNowNanos();
     pollUntil(() -> false, HEALTHY_LOAD_DURATION);
     workload.stopLoad();
     if (!pollUntil(() -> workload.findUnfinishedWork(QUIET_DURATION) == null, DRAIN_TIMEOUT)) {
       return workload.findUnfinishedWork(QUIET_DURATION) + ", " + DRAIN_TIMEOUT + " after the load";
     }
-    if (lastUnhealthyNanos - readyNanos > MAX_ELECTION_PERIOD.toNanos()) {
-      return "the healthy cluster held an election at " + Simulator.formatTime(lastUnhealthyNanos);
-    }
-    return null;
+    return health.findNeedlessElection();
   }
 
-  /** Runs until {@code condition} holds, and notes the last election on the way. */
+  /** Runs until {@code condition} holds, and samples the health on the way. */
   private boolean pollUntil(BooleanSupplier condition, Duration timeout) {
     for (long count = timeout.dividedBy(POLL_INTERVAL); count > 0; count--) {
       simulator.runFor(POLL_INTERVAL);
-      long newTermSum =
-          cluster.getNodes().stream()
-              .flatMap(node -> node.getStatus().stream())
-              .mapToLong(PartitionStatus::term)
-              .sum();
-      if (newTermSum != termSum || !isClusterReady()) {
-        termSum = newTermSum;
-        lastUnhealthyNanos = simulator.getNowNanos();
-      }
+      health.takeSample();
       if (condition.getAsBoolean()) {
         return true;
       }
     }
     return false;
-  }
-
-  private boolean isClusterReady() {
-    return cluster.getNodes().stream().allMatch(SimulatedNode::isReady);
   }
 
   private String describeNodes() {

@@ -1,0 +1,93 @@
+package dev.dockslip.verification.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.engine.replication.PartitionStatus;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.verification.simulation.kernel.SimulatedCluster;
+import dev.dockslip.verification.simulation.kernel.SimulatedNode;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Watches the healed cluster: when it was last unsettled, and whether its leaders stay. */
+final class HealthMonitor {
+  /** The time after the cluster is first ready in which elections may follow from the faults. */
+  private static final Duration ELECTION_PERIOD = Duration.ofSeconds(10);
+
+  /** The time after an election in which the timer grace period may still apply. */
+  private static final Duration SETTLING_DURATION = Duration.ofSeconds(2);
+
+  /** A partition's highest term, and the node that leads in it, or 0. */
+  private record Leadership(long term, int leaderId) {}
+
+  private final SimulatedCluster cluster;
+  private Map<Integer, Leadership> leaderships = Map.of();
+  private Map<Integer, Leadership> settledLeaderships = Map.of();
+  private long electionPeriodEndNanos = Long.MAX_VALUE;
+  private long lastUnsettledNanos;
+
+  HealthMonitor(SimulatedCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  void takeSample() {
+    long nowNanos = cluster.getSimulator().getNowNanos();
+    Map<Integer, Leadership> current = readLeaderships();
+    boolean isReady = isClusterReady();
+    if (!isReady || !current.equals(leaderships)) {
+      lastUnsettledNanos = nowNanos;
+    }
+    if (isReady) {
+      electionPeriodEndNanos =
+          Math.min(electionPeriodEndNanos, nowNanos + ELECTION_PERIOD.toNanos());
+    }
+    leaderships = current;
+    if (nowNanos <= electionPeriodEndNanos) {
+      settledLeaderships = current;
+    }
+  }
+
+  boolean isClusterReady() {
+    return cluster.getNodes().stream().allMatch(SimulatedNode::isReady);
+  }
+
+  long getHealthySinceNanos() {
+    return lastUnsettledNanos + SETTLING_DURATION.toNanos();
+  }
+
+  /**
+   * Describes an election after the election period, or returns null. One handover to the preferred
+   * replica is allowed, because it waits until that replica keeps up with the load.
+   */
+  @Nullable String findNeedlessElection() {
+    for (Placement.Partition partition : cluster.getPlacement().partitions()) {
+      Leadership settled = requireNonNull(settledLeaderships.get(partition.id()));
+      Leadership last = requireNonNull(leaderships.get(partition.id()));
+      int preferredId = partition.replicas().getFirst();
+      if (last.term() != settled.term()
+          && (settled.leaderId() == preferredId
+              || !last.equals(new Leadership(settled.term() + 1, preferredId)))) {
+        return "healthy partition %d went from %s to %s".formatted(partition.id(), settled, last);
+      }
+    }
+    return null;
+  }
+
+  private Map<Integer, Leadership> readLeaderships() {
+    Map<Integer, Leadership> result = new HashMap<>();
+    for (SimulatedNode node : cluster.getNodes()) {
+      for (PartitionStatus status : node.getStatus()) {
+        result.merge(
+            status.partition(),
+            new Leadership(status.term(), status.leaderId() == node.getId() ? node.getId() : 0),
+            BinaryOperator.maxBy(
+                Comparator.comparingLong(Leadership::term).thenComparingInt(Leadership::leaderId)));
+      }
+    }
+    return result;
+  }
+}
