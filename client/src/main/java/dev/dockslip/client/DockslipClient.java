@@ -165,6 +165,10 @@ public final class DockslipClient implements AutoCloseable {
     return new StateReader(router);
   }
 
+  public JournalReader getJournalReader() {
+    return new JournalReader(router);
+  }
+
   public Admin getAdmin() {
     return new Admin(router);
   }

@@ -77,8 +77,9 @@ final class CallReplay {
   private Error abortAsDivergent(String difference) {
     CallRequest request = journal.get(callCount).request();
     return guard.abortWithPause(
-        "the handler is nondeterministic or has changed: the journal has call '%s' to service '%s' with id %s, but %s"
-            .formatted(request.name(), request.service(), request.callId(), difference),
+        InvocationContext.DIVERGENCE_PREFIX
+            + "the journal has call '%s' to service '%s' with id %s, but %s"
+                .formatted(request.name(), request.service(), request.callId(), difference),
         null);
   }
 }

@@ -28,6 +28,9 @@ import org.slf4j.LoggerFactory;
 
 /** The {@link Context} of one run. It changes only its private {@link KeyData} and effects. */
 public final class InvocationContext implements Context {
+  /** Starts the error of a run whose calls differ from the journaled ones. */
+  public static final String DIVERGENCE_PREFIX = "the handler is nondeterministic or has changed: ";
+
   /** An allowance for the ids and lengths that are stored with an emit, message or call. */
   private static final int EFFECT_OVERHEAD_BYTES = 128;
 

@@ -32,7 +32,7 @@ public final class KeyData {
   private static final int MAX_INLINE_TIMER_PAYLOAD_BYTES = 64;
 
   /** The kinds of {@link Table#KEY_DATA} rows. The ordinal is stored. */
-  private enum Kind {
+  enum Kind {
     LARGE_VALUE,
     MAP_ENTRY,
     TIMER_BY_NAME,
@@ -80,6 +80,17 @@ public final class KeyData {
     writer.writeList(
         values,
         (value, target) -> target.writeString(value.name()).writeNullableBytes(value.bytes()));
+  }
+
+  public byte[] encodeInlinePart() {
+    ByteWriter writer = new ByteWriter();
+    writeTo(writer);
+    return writer.toByteArray();
+  }
+
+  /** Returns false if all data is in the inline part. */
+  public boolean hasOwnRows() {
+    return hasOwnRows;
   }
 
   public RowTransaction getRows() {
@@ -312,7 +323,7 @@ public final class KeyData {
         .toByteArray();
   }
 
-  private static String decodeSuffix(byte[] rowKey, int offset) {
+  static String decodeSuffix(byte[] rowKey, int offset) {
     return new String(rowKey, offset, rowKey.length - offset, UTF_8);
   }
 }

@@ -1,5 +1,6 @@
 package dev.dockslip.engine.invocation;
 
+import dev.dockslip.engine.journal.RowChange;
 import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.storage.state.RowReader;
 import java.util.ArrayList;
@@ -115,6 +116,14 @@ public final class RowTransaction implements RowWriter {
             change.ifPresentOrElse(value -> target.put(key, value), () -> target.delete(key)));
   }
 
+  /** Returns the changes in the order of {@link #applyTo}. */
+  public List<RowChange> listChanges() {
+    List<RowChange> list = new ArrayList<>();
+    deletedPrefixes.forEach(prefix -> list.add(new RowChange(prefix, null, true)));
+    changes.forEach((key, change) -> list.add(new RowChange(key, change.orElse(null), false)));
+    return list;
+  }
+
   private void setChange(byte[] key, Optional<byte[]> change) {
     Optional<byte[]> previous = changes.put(key, change);
     byteCount += measureChange(key, change) - (previous == null ? 0 : measureChange(key, previous));
@@ -128,7 +137,7 @@ public final class RowTransaction implements RowWriter {
     return deletedPrefixes.stream().anyMatch(prefix -> startsWith(key, prefix));
   }
 
-  private static boolean startsWith(byte[] key, byte[] prefix) {
+  public static boolean startsWith(byte[] key, byte[] prefix) {
     return key.length >= prefix.length
         && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length);
   }

@@ -49,6 +49,12 @@ public final class EntryFormat {
     return Arrays.copyOf(buffer, header.getSize() + compressedLength);
   }
 
+  /** Returns a cursor before the first operation. It is valid until this format is used again. */
+  public EntryCursor openCursor(byte[] command) {
+    int length = decompress(command);
+    return new EntryCursor(buffer, length);
+  }
+
   /** Applies the row changes of {@code command} to {@code rows}. */
   public void apply(byte[] command, RowCache rows) {
     int length = decompress(command);

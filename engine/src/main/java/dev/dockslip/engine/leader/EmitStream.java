@@ -131,7 +131,7 @@ final class EmitStream {
         blockStart = findBlockStart(blockStart);
         block = journal.getExisting(createBlockKey(blockStart));
       }
-      ByteReader reader = new ByteReader(block, 0, block.length - Integer.BYTES);
+      ByteReader reader = readBlock(block);
       for (long skipped = blockStart; skipped <= sequence; skipped++) {
         Emit.readFrom(reader);
       }
@@ -207,6 +207,11 @@ final class EmitStream {
           return blockStart[0] + getEmitCount(block) <= sequence;
         });
     return blockStart[0];
+  }
+
+  /** Returns a reader of the emits in the row {@code block}. */
+  static ByteReader readBlock(byte[] block) {
+    return new ByteReader(block, 0, block.length - Integer.BYTES);
   }
 
   private static int getEmitCount(byte[] block) {

@@ -61,6 +61,10 @@ final class IdempotencyTable implements InputOutcomes {
     return event.producerId().startsWith(PRODUCER_PREFIX);
   }
 
+  static String getIdempotencyKey(Trigger.Event event) {
+    return event.producerId().substring(PRODUCER_PREFIX.length());
+  }
+
   /** Returns the event to run, or null if it is a duplicate, which is answered from its row. */
   Trigger.@Nullable Event admitEvent(Caller caller, KeyId keyId, Request.SubmitEvent request) {
 

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -104,7 +105,7 @@ final class InvocationRecorder {
 
   /** Consumes the input of {@code invocation} with a failure record, and saves {@code row}. */
   void recordFailure(KeyRow row, Invocation invocation, Execution.Source source, String error) {
-    beginRecord(row, invocation, source, error);
+    beginRecord(row, invocation, source, error, /* reply= */ null);
     if (invocation.trigger() instanceof Trigger.Timer timer && !invocation.redriven()) {
       row.data.removeTimer(timer.name());
     }
@@ -120,7 +121,7 @@ final class InvocationRecorder {
       row = keys.load(run.keyId);
       row.data = run.row.data;
     }
-    beginRecord(row, invocation, run.source, "");
+    beginRecord(row, invocation, run.source, "", effects.reply);
     for (Effects.OutputValue emit : effects.emits) {
       streams
           .getOutput(emit.output())
@@ -206,12 +207,20 @@ final class InvocationRecorder {
     return row;
   }
 
+  /**
+   * Writes the description that {@link RecordParser} reads. The reply is its optional last field.
+   */
   private void beginRecord(
-      KeyRow row, Invocation invocation, Execution.Source source, String error) {
-    journal.beginRecord(
+      KeyRow row,
+      Invocation invocation,
+      Execution.Source source,
+      String error,
+      byte @Nullable [] reply) {
+    ByteWriter description =
         invocation
             .writeTo(row.id.writeTo(scratch.clear()).writeVarint(row.lastRecordIndex))
-            .writeString(error));
+            .writeString(error);
+    journal.beginRecord(reply == null ? description : description.writeBytes(reply));
     row.lastRecordIndex = journal.estimateOpenIndex();
     if (source == Execution.Source.INBOX) {
       keys.removeInboxHead(row);

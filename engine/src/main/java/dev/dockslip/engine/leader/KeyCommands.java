@@ -86,7 +86,7 @@ final class KeyCommands {
         row,
         invocation,
         Execution.Source.OPEN_INVOCATION,
-        "skipped by an operator" + (row.error.isEmpty() ? "" : ": " + row.error));
+        StoredRecord.SKIP_PREFIX + (row.error.isEmpty() ? "" : ": " + row.error));
   }
 
   private void redriveDeadLetter(KeyRow row, long invocationId) {

@@ -63,6 +63,10 @@ final class KeyQueries {
     return new Response.MapEntries(entries, data.hasMapEntriesAfter(request.mapName(), entries));
   }
 
+  LogScan createJournalScan(KeyId keyId, Request.ReadJournal request) {
+    return new JournalScan(keyId, request, keys.load(keyId).lastRecordIndex);
+  }
+
   Response.Failures listFailures(Request.ListFailures request) {
     byte[] prefix = (request.deadLetters() ? Table.DEAD_LETTER : Table.PAUSED_KEY).getPrefix();
     List<byte[]> rowKeys = new ArrayList<>();

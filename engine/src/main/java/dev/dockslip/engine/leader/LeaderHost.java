@@ -22,6 +22,9 @@ public interface LeaderHost extends CallOwner {
   /** Returns the size of the prepared responses that have not reached their connections. */
   long getUnsentResponseBytes();
 
+  /** Runs {@code scan} outside the partition, and sends its answer to {@code caller}. */
+  void scanLog(Caller caller, LogScan scan);
+
   /** Sends a request to another node, or to this one. It may be lost. */
   void sendToNode(int nodeId, Frame frame);
 

@@ -66,10 +66,18 @@ final class Producer {
 
   /** Returns whether {@code id} is an outbox, which needs no outcomes. */
   static boolean isOutbox(String id) {
+    return isOutboxId(id);
+  }
+
+  static boolean isOutboxId(String id) {
     return id.startsWith(OUTBOX_PREFIX);
   }
 
   String getName() {
+    return getName(id);
+  }
+
+  static String getName(String id) {
     return id.substring(CLIENT_PREFIX.length());
   }
 

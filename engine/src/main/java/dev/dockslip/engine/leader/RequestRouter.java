@@ -59,6 +59,10 @@ final class RequestRouter {
             context.respondAfterCommit(caller, queries.readKey(getKeyId(read), read.valueName()));
         case Request.ReadMapEntries read ->
             context.respondAfterCommit(caller, queries.readMapEntries(getKeyId(read), read));
+        case Request.ReadJournal read ->
+            scanLog(caller, queries.createJournalScan(getKeyId(read), read));
+        case Request.ListRecentKeys list ->
+            scanLog(caller, new RecentKeyScan(list.limit(), context.journal().estimateOpenIndex()));
         case Request.ListFailures list ->
             context.respondAfterCommit(caller, queries.listFailures(list));
         case Request.ControlKey control ->
@@ -83,6 +87,10 @@ final class RequestRouter {
   private void runCommand(Caller caller, Runnable command) {
     command.run();
     context.respondAfterCommit(caller, new Response.Done());
+  }
+
+  private void scanLog(Caller caller, LogScan scan) {
+    context.journal().afterCommit(() -> context.host().scanLog(caller, scan));
   }
 
   private KeyId getKeyId(Request.ToKey request) {

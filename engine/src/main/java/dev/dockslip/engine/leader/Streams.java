@@ -40,7 +40,7 @@ final class Streams {
         .journal()
         .scan(prefix, prefix, (key, _) -> storedNames.add(Table.readFields(key).readString()));
     for (String name : storedNames) {
-      if (name.startsWith(OUTBOX_PREFIX)) {
+      if (isOutbox(name)) {
         getOutbox(Integer.parseInt(name.substring(OUTBOX_PREFIX.length()))).sendMessages();
       } else {
         // An output that the application has dropped stays readable until it is drained.
@@ -48,6 +48,10 @@ final class Streams {
             name, _ -> new EmitStream(name, List.of(), context.journal(), changedStreams::add));
       }
     }
+  }
+
+  static boolean isOutbox(String streamName) {
+    return streamName.startsWith(OUTBOX_PREFIX);
   }
 
   EmitStream getOutput(String name) {

@@ -7,6 +7,7 @@ import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.leader.Caller;
 import dev.dockslip.engine.leader.Leader;
 import dev.dockslip.engine.leader.LeaderHost;
+import dev.dockslip.engine.leader.LogScan;
 import dev.dockslip.engine.replication.ClockBounds;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.FrameCodec;
@@ -75,6 +76,11 @@ final class Leadership implements LeaderHost, RowReader {
   @Override
   public long getUnsentResponseBytes() {
     return unsentResponseBytes.get();
+  }
+
+  @Override
+  public void scanLog(Caller caller, LogScan scan) {
+    engine.runOnLoop(() -> partition.getLogScanner().startScan(caller, scan));
   }
 
   @Override

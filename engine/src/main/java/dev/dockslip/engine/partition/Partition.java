@@ -32,6 +32,7 @@ public final class Partition implements ReplicaListener {
   private final Replica replica;
   private final NodeServices services;
   private final PartitionEngine engine;
+  private final LogScanner logScanner;
   private @Nullable PartitionStore store;
   private boolean isElected;
   private boolean isServing;
@@ -43,6 +44,7 @@ public final class Partition implements ReplicaListener {
     this.id = id;
     this.replica = replica;
     this.services = services;
+    logScanner = new LogScanner(replica, services.environment());
     engine = new PartitionEngine(this, services);
   }
 
@@ -143,6 +145,10 @@ public final class Partition implements ReplicaListener {
 
   int getId() {
     return id;
+  }
+
+  LogScanner getLogScanner() {
+    return logScanner;
   }
 
   Replica getReplica() {

@@ -123,6 +123,11 @@ class LeaderTest {
     }
 
     @Override
+    public void scanLog(Caller caller, LogScan scan) {
+      throw new UnsupportedOperationException("this host keeps no log");
+    }
+
+    @Override
     public void sendToNode(int nodeId, Frame frame) {}
 
     @Override

@@ -6,6 +6,7 @@ import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.MalformedDataException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,8 @@ public final class FrameCodec {
       new MessageFormat<?>[TAG_COUNT];
 
   static {
-    Stream.concat(RequestFormats.ALL.stream(), ResponseFormats.ALL.stream())
+    Stream.of(RequestFormats.ALL, ResponseFormats.ALL, JournalFormats.ALL)
+        .flatMap(List::stream)
         .forEach(FrameCodec::registerFormat);
   }
 

@@ -104,6 +104,19 @@ public sealed interface Request extends Message {
       implements ToKey {}
 
   /**
+   * Reads up to {@code limit} of a key's records, newest first. Answered by {@link
+   * Response.JournalPage}, or by {@link Response.ReplayPage} if {@code forReplay} is set.
+   *
+   * @param pageToken empty, or the previous page's {@code nextPageToken}
+   */
+  record ReadJournal(
+      int partition, String keyType, String key, byte[] pageToken, int limit, boolean forReplay)
+      implements ToKey {}
+
+  /** Lists up to {@code limit} keys with recent records. Answered by {@link Response.Keys}. */
+  record ListRecentKeys(int partition, int limit) implements ToPartition {}
+
+  /**
    * An operator's command. Answered by {@link Response.Done}, or by {@code CONFLICT} if the target
    * is gone, which includes a retry of a command that took effect.
    *

@@ -195,7 +195,7 @@ final class RequestFormats {
 
   private RequestFormats() {}
 
-  private static ByteWriter writeKey(Request.ToKey request, ByteWriter writer) {
+  static ByteWriter writeKey(Request.ToKey request, ByteWriter writer) {
     return writer
         .writeVarint(request.partition())
         .writeString(request.keyType())

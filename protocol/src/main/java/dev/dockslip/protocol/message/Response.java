@@ -93,6 +93,25 @@ public sealed interface Response extends Message {
   /** Map entries in key order. {@code hasMore} tells whether the limit or the size cut the list. */
   record MapEntries(List<NamedValue> entries, boolean hasMore) implements Response {}
 
+  /**
+   * Records of one key, newest first.
+   *
+   * @param nextPageToken empty on the last page
+   * @param truncated on the last page, whether the key had older records that are no longer
+   *     retained
+   */
+  record JournalPage(List<JournalRecord> records, byte[] nextPageToken, boolean truncated)
+      implements Response {}
+
+  /** Like {@link JournalPage}, with records in the engine's own encoding. */
+  record ReplayPage(List<byte[]> records, byte[] nextPageToken) implements Response {}
+
+  /** Keys, the most recently invoked first. */
+  record Keys(List<KeyName> keys) implements Response {}
+
+  /** A key and its type. */
+  record KeyName(String keyType, String key) {}
+
   /** A page of paused keys or dead letters. {@code nextPageToken} is empty on the last one. */
   record Failures(List<FailedInvocation> failures, byte[] nextPageToken) implements Response {}
 

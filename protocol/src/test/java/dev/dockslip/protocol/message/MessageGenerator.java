@@ -42,6 +42,10 @@ final class MessageGenerator {
     if (rawType.isRecord()) {
       return createRecord(rawType);
     }
+    if (rawType.isSealed()) {
+      Class<?>[] subclasses = rawType.getPermittedSubclasses();
+      return createValue(subclasses[random.nextInt(subclasses.length)]);
+    }
     if (rawType.isEnum()) {
       return rawType.getEnumConstants()[random.nextInt(rawType.getEnumConstants().length)];
     }

@@ -22,6 +22,7 @@ import picocli.CommandLine.ScopeType;
       ClusterCommand.class,
       StatusCommand.class,
       KeyCommands.class,
+      ReplayCommand.class,
       DeadLetterCommands.class,
       SubscriptionCommands.class,
       NodeCommands.Server.class,

@@ -19,6 +19,8 @@ import picocli.CommandLine.Parameters;
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       KeyStateCommand.class,
+      KeyTimersCommand.class,
+      KeyJournalCommand.class,
       KeyCommands.ListPaused.class,
       KeyCommands.Pause.class,
       KeyCommands.Retry.class,

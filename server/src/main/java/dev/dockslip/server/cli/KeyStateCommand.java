@@ -2,14 +2,13 @@ package dev.dockslip.server.cli;
 
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.server.journal.PayloadJson;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
-import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /** Prints a linearizable read of one key. */
@@ -28,7 +27,9 @@ final class KeyStateCommand extends SingleKeyCommand {
   void execute(DockslipClient client) {
     Response.KeyState state = client.getStateReader().readKey(keyType, key).join();
     Map<String, JsonNode> values = new LinkedHashMap<>();
-    state.values().forEach(value -> values.put(value.name(), convertToJson(value.value())));
+    state
+        .values()
+        .forEach(value -> values.put(value.name(), PayloadJson.convertToJson(value.value())));
     Map<String, String> timers = new LinkedHashMap<>();
     state
         .timers()
@@ -59,16 +60,5 @@ final class KeyStateCommand extends SingleKeyCommand {
             state.openCallIds(),
             state.error()),
         lines);
-  }
-
-  /** Returns a JSON value as it is, and that of any other codec as {@code {"base64": ...}}. */
-  private static JsonNode convertToJson(byte[] value) {
-    try {
-      return OutputFormat.JSON.readValue(value, JsonNode.class);
-    } catch (JacksonException _) {
-      return OutputFormat.JSON
-          .createObjectNode()
-          .put("base64", Base64.getEncoder().encodeToString(value));
-    }
   }
 }

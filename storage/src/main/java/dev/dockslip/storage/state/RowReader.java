@@ -4,6 +4,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads rows. Returned arrays may be kept but not modified. */
 public interface RowReader {
+  /** Has no rows. */
+  RowReader EMPTY =
+      new RowReader() {
+        @Override
+        public byte @Nullable [] get(byte[] key) {
+          return null;
+        }
+
+        @Override
+        public void scan(byte[] prefix, byte[] startKey, RowVisitor visitor) {}
+      };
+
   /** Returns the value of the row with {@code key}, or null if there is none. */
   byte @Nullable [] get(byte[] key);
 

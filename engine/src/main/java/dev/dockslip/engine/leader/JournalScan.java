@@ -1,0 +1,122 @@
+package dev.dockslip.engine.leader;
+
+import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.message.ErrorCode;
+import dev.dockslip.protocol.message.JournalRecord;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import dev.dockslip.raft.Entry;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one page of a key's journal, by following the chain of its records backward.
+ *
+ * <p>A page token is the estimated index of an entry, and how many of the key's newest records in
+ * that entry earlier pages have returned.
+ */
+final class JournalScan implements LogScan {
+  private static final int MAX_RECORD_COUNT = 1000;
+  private static final int MAX_PAGE_BYTES = 4 << 20;
+
+  /** An entry follows its estimated index by the membership entries that were then uncommitted. */
+  private static final int MAX_ESTIMATE_ERROR = 64;
+
+  private final KeyId keyId;
+  private final RecordParser parser;
+  private final int limit;
+  private final boolean isForReplay;
+  private final List<StoredRecord> records = new ArrayList<>();
+  private final List<byte[]> encodedRecords = new ArrayList<>();
+  private long pageBytes;
+  private long estimatedIndex;
+  private int skipCount;
+  private long nextIndex;
+
+  /** {@code lastRecordIndex} is that of the key's main row. */
+  JournalScan(KeyId keyId, Request.ReadJournal request, long lastRecordIndex) {
+    this.keyId = keyId;
+    parser = new RecordParser(keyId);
+    limit = Math.clamp(request.limit(), 1, MAX_RECORD_COUNT);
+    isForReplay = request.forReplay();
+    estimatedIndex = lastRecordIndex;
+    if (request.pageToken().length > 0) {
+      readPageToken(request.pageToken());
+    }
+    nextIndex = estimatedIndex;
+  }
+
+  @Override
+  public long getNextIndex() {
+    return nextIndex;
+  }
+
+  @Override
+  public @Nullable Response visitEntry(@Nullable Entry entry) {
+    if (entry == null) {
+      return createPage(null, /* isTruncated= */ estimatedIndex != 0);
+    }
+    List<StoredRecord> found =
+        entry.type() == Entry.Type.COMMAND
+            ? parser.parseRecords(entry.payload(), estimatedIndex)
+            : List.of();
+    if (found.size() <= skipCount) {
+      return found.isEmpty() && ++nextIndex - estimatedIndex <= MAX_ESTIMATE_ERROR
+          ? null
+          : createTokenException().toFailure();
+    }
+    for (StoredRecord record : found.reversed().subList(skipCount, found.size())) {
+      if (records.size() == limit || pageBytes >= MAX_PAGE_BYTES) {
+        return createPage(record, /* isTruncated= */ false);
+      }
+      records.add(record);
+      encodedRecords.add(record.encode());
+      pageBytes += encodedRecords.getLast().length;
+      skipCount++;
+      if (record.previousIndex() == 0) {
+        return createPage(null, /* isTruncated= */ false);
+      }
+    }
+    estimatedIndex = records.getLast().previousIndex();
+    nextIndex = estimatedIndex;
+    skipCount = 0;
+    return null;
+  }
+
+  /** {@code nextRecord} starts the next page, and has the state that this page starts from. */
+  private Response createPage(@Nullable StoredRecord nextRecord, boolean isTruncated) {
+    byte[] token =
+        nextRecord == null
+            ? new byte[0]
+            : new ByteWriter().writeLong(estimatedIndex).writeInt(skipCount).toByteArray();
+    if (isForReplay) {
+      return new Response.ReplayPage(encodedRecords, token);
+    }
+    List<JournalRecord> described = new ArrayList<>();
+    for (int index = 0; index < records.size(); index++) {
+      StoredRecord previous = index + 1 < records.size() ? records.get(index + 1) : nextRecord;
+      described.add(records.get(index).describe(keyId, previous));
+    }
+    return new Response.JournalPage(described, token, isTruncated);
+  }
+
+  private void readPageToken(byte[] token) {
+    if (token.length != Long.BYTES + Integer.BYTES) {
+      throw createTokenException();
+    }
+    ByteReader reader = new ByteReader(token);
+    estimatedIndex = reader.readLong();
+    skipCount = reader.readInt();
+    if (estimatedIndex <= 0 || skipCount < 0) {
+      throw createTokenException();
+    }
+  }
+
+  private RequestException createTokenException() {
+    return new RequestException(
+        ErrorCode.INVALID_REQUEST, "the page token is not from the journal of key " + keyId);
+  }
+}

@@ -1,0 +1,17 @@
+package dev.dockslip.engine.leader;
+
+import dev.dockslip.protocol.message.Response;
+import dev.dockslip.raft.Entry;
+import org.jspecify.annotations.Nullable;
+
+/** A read that visits committed log entries, one at a time. It never touches a leader's state. */
+public interface LogScan {
+  /** Returns the index of the entry to visit next. */
+  long getNextIndex();
+
+  /**
+   * Visits that entry, or null if it is no longer retained. Returns the answer, or null if the scan
+   * continues.
+   */
+  @Nullable Response visitEntry(@Nullable Entry entry);
+}

@@ -1,0 +1,114 @@
+package dev.dockslip.engine.replay;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.dockslip.protocol.message.JournalRecord;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The parts of a record that a replay compares, in that order. */
+public enum Aspect {
+  /** Whether the handler returned or failed. */
+  OUTCOME,
+  CALLS,
+  STATE,
+  TIMERS,
+  EMITS,
+  MESSAGES,
+  REPLY;
+
+  /** Returns one line per element of this part of {@code record}. Equal lines mean equal bytes. */
+  public List<String> describeElements(JournalRecord record) {
+    Stream<String> lines =
+        switch (this) {
+          case OUTCOME ->
+              record.error().isEmpty() ? Stream.empty() : Stream.of("failed: " + record.error());
+          case CALLS -> record.calls().stream().map(Aspect::describeCall);
+          case STATE -> record.stateChanges().stream().map(Aspect::describeStateChange);
+          case TIMERS -> record.timerChanges().stream().map(Aspect::describeTimerChange);
+          case EMITS ->
+              record.emits().stream()
+                  .map(emit -> "emit to " + emit.output() + formatSuffix(emit.payload()));
+          case MESSAGES ->
+              record.messages().stream()
+                  .map(
+                      message ->
+                          "send to "
+                              + message.keyType()
+                              + "/"
+                              + message.key()
+                              + formatSuffix(message.payload()));
+          case REPLY ->
+              Stream.ofNullable(record.reply()).map(reply -> "reply" + formatSuffix(reply));
+        };
+    return lines.toList();
+  }
+
+  /** Describes the input of an invocation. */
+  public static String describeTrigger(JournalRecord.Trigger trigger) {
+    String source =
+        switch (trigger) {
+          case JournalRecord.Event event ->
+              event.source() == JournalRecord.EventSource.MESSAGE ? "message" : "event";
+          case JournalRecord.Timer timer -> "timer " + timer.name();
+          case JournalRecord.CallResult result ->
+              "%s of call %s (%s)"
+                  .formatted(
+                      describeResult(result.refusalStatus()), result.name(), result.callId());
+        };
+    return source + formatSuffix(trigger.payload());
+  }
+
+  public static String describeStateChange(JournalRecord.StateChange change) {
+    String entry = change.name() + "[" + change.entryKey() + "]";
+    String action =
+        switch (change.operation()) {
+          case SET_VALUE -> "set " + change.name();
+          case CLEAR_VALUE -> "clear " + change.name();
+          case PUT_ENTRY -> "put " + entry;
+          case REMOVE_ENTRY -> "remove " + entry;
+          case CLEAR_MAP -> "clear map " + change.name();
+          case DELETE_KEY -> "delete key";
+        };
+    return action + formatSuffix(change.value());
+  }
+
+  static String describeRequest(String callId, String name, String service, byte[] request) {
+    return "call %s to %s (%s)%s".formatted(name, service, callId, formatSuffix(request));
+  }
+
+  private static String describeCall(JournalRecord.Call call) {
+    String request = describeRequest(call.callId(), call.name(), call.service(), call.request());
+    return call.result() == null
+        ? "asynchronous " + request
+        : request + " -> " + describeResult(call.refusalStatus()) + formatSuffix(call.result());
+  }
+
+  private static String describeResult(int refusalStatus) {
+    return refusalStatus == 0 ? "result" : "refusal " + refusalStatus;
+  }
+
+  private static String describeTimerChange(JournalRecord.TimerChange change) {
+    return change.cancelled()
+        ? "cancel timer " + change.name()
+        : "set timer %s to %s%s"
+            .formatted(
+                change.name(),
+                Instant.ofEpochMilli(change.dueTimeMillis()),
+                formatSuffix(change.payload()));
+  }
+
+  private static String formatSuffix(byte @Nullable [] payload) {
+    if (payload == null || payload.length == 0) {
+      return "";
+    }
+    String text = new String(payload, UTF_8);
+    return Arrays.equals(text.getBytes(UTF_8), payload)
+        ? ": " + text
+        : " in base64: " + Base64.getEncoder().encodeToString(payload);
+  }
+}

@@ -1,0 +1,167 @@
+package dev.dockslip.engine.replay;
+
+import dev.dockslip.api.Application;
+import dev.dockslip.engine.invocation.CallRequest;
+import dev.dockslip.engine.invocation.Effects;
+import dev.dockslip.engine.invocation.InvocationContext;
+import dev.dockslip.engine.invocation.InvocationEnvironment;
+import dev.dockslip.engine.invocation.KeyData;
+import dev.dockslip.engine.invocation.RunResult;
+import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.engine.journal.RowChange;
+import dev.dockslip.engine.journal.Table;
+import dev.dockslip.engine.leader.StoredRecord;
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.message.JournalRecord;
+import dev.dockslip.protocol.message.Response;
+import java.time.Instant;
+import java.util.Iterator;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs an application's handler over the records of one key. Each run starts from the recorded
+ * state and gets the recorded time, ids and call results. Its effects are compared and dropped.
+ */
+public final class KeyReplay {
+  private static final String NO_ELEMENT = "(nothing)";
+
+  private static final InvocationEnvironment.PreviewSink NO_WATCHERS =
+      new InvocationEnvironment.PreviewSink() {
+        @Override
+        public boolean isWatched(String output) {
+          return false;
+        }
+
+        @Override
+        public void publishPreview(Response.Preview preview) {}
+      };
+
+  private final InvocationEnvironment environment;
+  private final KeyId keyId;
+  private final KnownRows rows = new KnownRows();
+  private @Nullable StoredRecord previous;
+  private int matchedCount;
+  private int unknownStateCount;
+  private int skippedCount;
+
+  private KeyReplay(InvocationEnvironment environment, KeyId keyId) {
+    this.environment = environment;
+    this.keyId = keyId;
+  }
+
+  /** Replays the consecutive {@code records} of {@link Response.ReplayPage}s, newest first. */
+  public static ReplayResult replayRecords(
+      UUID clusterId, Application application, Response.KeyName key, List<byte[]> records) {
+    KeyReplay replay =
+        new KeyReplay(
+            new InvocationEnvironment(clusterId, application, NO_WATCHERS),
+            new KeyId(key.keyType(), key.key()));
+    ReplayResult.Difference difference = null;
+    for (int index = records.size() - 1; index >= 0 && difference == null; index--) {
+      StoredRecord record = StoredRecord.decode(records.get(index));
+      difference = replay.checkRecord(record);
+      record.rowChanges().forEach(replay.rows::applyChange);
+      replay.previous = record;
+    }
+    return new ReplayResult(
+        replay.matchedCount, replay.unknownStateCount, replay.skippedCount, difference);
+  }
+
+  private ReplayResult.@Nullable Difference checkRecord(StoredRecord record) {
+    if (previous == null && record.previousIndex() != 0) {
+      unknownStateCount++;
+      return null;
+    }
+    KeyData data =
+        previous == null
+            ? new KeyData(keyId, rows)
+            : new KeyData(keyId, rows, new ByteReader(previous.inlineData()));
+    if (!data.hasOwnRows()) {
+      rows.applyChange(
+          new RowChange(Table.KEY_DATA.startKey(keyId).toByteArray(), null, /* isPrefix= */ true));
+    }
+    if (record.isSkipped()) {
+      skippedCount++;
+      return null;
+    }
+    long unknownReadCount = rows.getUnknownReadCount();
+    RunResult result =
+        new InvocationContext(environment, keyId, record.invocation(), data).runHandler();
+    if (rows.getUnknownReadCount() > unknownReadCount) {
+      unknownStateCount++;
+      return null;
+    }
+    ReplayResult.Difference difference = compareRun(record, result, data);
+    matchedCount += difference == null ? 1 : 0;
+    return difference;
+  }
+
+  private ReplayResult.@Nullable Difference compareRun(
+      StoredRecord record, RunResult result, KeyData data) {
+    JournalRecord recorded = record.describe(keyId, previous);
+    String recordedOutcome = record.error().isEmpty() ? "returned" : "failed: " + record.error();
+    return switch (result) {
+      case RunResult.Suspended(CallRequest call) ->
+          createDifference(
+              recorded,
+              Aspect.CALLS,
+              NO_ELEMENT,
+              Aspect.describeRequest(call.callId(), call.name(), call.service(), call.body()));
+      case RunResult.Failed failure
+          when failure.recovery() != RunResult.Recovery.PAUSE && !record.error().isEmpty() ->
+          null;
+      case RunResult.Failed failure
+          when failure.error().startsWith(InvocationContext.DIVERGENCE_PREFIX) ->
+          createDifference(
+              recorded,
+              Aspect.CALLS,
+              String.join("; ", Aspect.CALLS.describeElements(recorded)),
+              failure.error());
+      case RunResult.Failed failure ->
+          createDifference(recorded, Aspect.OUTCOME, recordedOutcome, "failed: " + failure.error());
+      case RunResult.Succeeded _ when !record.error().isEmpty() ->
+          createDifference(recorded, Aspect.OUTCOME, recordedOutcome, "returned");
+      case RunResult.Succeeded(Effects effects) ->
+          compareRecords(recorded, createRecord(record, data, effects).describe(keyId, previous));
+    };
+  }
+
+  private static StoredRecord createRecord(StoredRecord original, KeyData data, Effects effects) {
+    return new StoredRecord(
+        original.previousIndex(),
+        original.invocation(),
+        "",
+        data.encodeInlinePart(),
+        data.getRows().listChanges(),
+        effects);
+  }
+
+  private static ReplayResult.@Nullable Difference compareRecords(
+      JournalRecord recorded, JournalRecord replayed) {
+    for (Aspect aspect : Aspect.values()) {
+      Iterator<String> recordedLines = aspect.describeElements(recorded).iterator();
+      Iterator<String> replayedLines = aspect.describeElements(replayed).iterator();
+      while (recordedLines.hasNext() || replayedLines.hasNext()) {
+        String recordedLine = recordedLines.hasNext() ? recordedLines.next() : NO_ELEMENT;
+        String replayedLine = replayedLines.hasNext() ? replayedLines.next() : NO_ELEMENT;
+        if (!recordedLine.equals(replayedLine)) {
+          return createDifference(recorded, aspect, recordedLine, replayedLine);
+        }
+      }
+    }
+    return null;
+  }
+
+  private static ReplayResult.Difference createDifference(
+      JournalRecord record, Aspect aspect, String recorded, String replayed) {
+    return new ReplayResult.Difference(
+        record.invocationId(),
+        Instant.ofEpochMilli(record.timeMillis()),
+        Aspect.describeTrigger(record.trigger()),
+        aspect,
+        recorded,
+        replayed);
+  }
+}
