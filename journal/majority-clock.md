@@ -18,7 +18,7 @@ A node pings each peer every 100 ms. The pong carries the peer's wall clock, rea
 
 - Successive intervals are intersected, so a round trip that queued behind entries does not loosen the estimate. Intervals widen by 0.1% of their age to cover drift.
 - An interval that is disjoint from the current one means a jump, and replaces it.
-- An interval expires 500 ms after its last pong.
+- An interval expires 500 ms after its last pong. For the upper bound it counts for 10 s, unless any clock jumps meanwhile.
 
 With a majority of *m* replicas, `earliest` is the *m*-th highest lower end and `latest` the *m*-th lowest upper end. Any *m* clocks include a right one if a majority is right, so the true time lies between the two, up to that clock's own error. Timers are armed from `latest` and fired by `earliest`.
 
@@ -31,5 +31,8 @@ With a majority of *m* replicas, `earliest` is the *m*-th highest lower end and 
 
 Pings belong to the node pair and not to a group, so a new leader already has samples and receives bounds together with its election.
 
+## A short stall made timers five minutes late
+At first, both bounds used the 500 ms expiry. In `bin/chaos clock` on a busy machine, one clock was five minutes ahead and all nodes were up, but pongs were delayed for about a second. The upper bound became the wrong clock, and 265 timers that were set in that second kept a due time five minutes too late. A low lower bound delays timers only while it lasts, but a high upper bound is stored. So expired intervals now count for the upper bound.
+
 ## Limits
-Two clocks of three that are wrong in the same direction are believed. A sample outlives a correction of its clock by up to 500 ms, so "a majority is right" has to hold over that window.
+Two clocks of three that are wrong in the same direction are believed. A sample outlives a correction of its clock by up to 500 ms, so "a majority is right" has to hold over that window. A clock that stops together with its node's monotonic clock, as in some suspended virtual machines, is believed by that node while the expired interval of a peer that is down agrees with it.

@@ -7,7 +7,8 @@ import org.junit.jupiter.api.Test;
 
 final class ClockEstimatorTest {
   private static final List<Integer> REPLICAS = List.of(1, 2, 3);
-  private static final long MINUTE = 60_000_000_000L;
+  private static final long SECOND = 1_000_000_000L;
+  private static final long MINUTE = 60 * SECOND;
 
   private final ClockEstimator estimator = new ClockEstimator();
 
@@ -31,6 +32,25 @@ final class ClockEstimatorTest {
   }
 
   @Test
+  void stalledPeerStillOutvotesClockThatIsAhead() {
+    addExactSamples(0, 0, MINUTE, 0);
+    addExactSamples(2 * SECOND, 0, MINUTE);
+    assertThat(estimator.estimateBounds(REPLICAS, 2 * SECOND))
+        .isEqualTo(new ClockBounds(0, 2_000_000));
+    addExactSamples(11 * SECOND, 0, MINUTE);
+    assertThat(estimator.estimateBounds(REPLICAS, 11 * SECOND))
+        .isEqualTo(new ClockBounds(0, MINUTE));
+  }
+
+  @Test
+  void expiredSampleDoesNotConfirmClockThatJumpedLater() {
+    addExactSamples(0, 0, 0, -MINUTE);
+    addExactSamples(2 * SECOND, 0, -MINUTE);
+    assertThat(estimator.estimateBounds(REPLICAS, 2 * SECOND))
+        .isEqualTo(new ClockBounds(-MINUTE, 0));
+  }
+
+  @Test
   void keepsTighterSampleUnlessClockJumps() {
     estimator.addSample(1, 0, 5, 10);
     estimator.addSample(1, 100, 300, 500);
@@ -38,5 +58,12 @@ final class ClockEstimatorTest {
     estimator.addSample(1, 600, MINUTE, 900);
     assertThat(estimator.estimateBounds(List.of(1), 900))
         .isEqualTo(new ClockBounds(MINUTE - 900, MINUTE - 600));
+  }
+
+  /** Samples the clocks of nodes 1, 2 and so on, which have {@code offsets}. */
+  private void addExactSamples(long now, long... offsets) {
+    for (int index = 0; index < offsets.length; index++) {
+      estimator.addSample(index + 1, now, now + offsets[index], now);
+    }
   }
 }
