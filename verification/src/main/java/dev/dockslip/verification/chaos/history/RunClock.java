@@ -6,18 +6,23 @@ import java.time.temporal.ChronoUnit;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 
 /** Monotonic microseconds since the epoch. They follow the wall clock unless that is stepped. */
 public final class RunClock {
-  @SuppressWarnings("TimeInStaticInitializer") // Any moment serves as the origin.
-  private static final long ORIGIN_US = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+  private static final int CALIBRATION_SAMPLE_COUNT = 100;
 
-  private static final long ORIGIN_NANOS = System.nanoTime();
+  /** A delay between the two readings of a sample only lowers it, so the highest is the best. */
+  private static final long OFFSET_NANOS =
+      LongStream.generate(RunClock::sampleOffsetNanos)
+          .limit(CALIBRATION_SAMPLE_COUNT)
+          .max()
+          .orElseThrow();
 
   private RunClock() {}
 
   public static long getTimeUs() {
-    return ORIGIN_US + (System.nanoTime() - ORIGIN_NANOS) / 1000;
+    return (System.nanoTime() + OFFSET_NANOS) / 1000;
   }
 
   /** Returns the time at which {@code delay} will have passed. */
@@ -45,5 +50,11 @@ public final class RunClock {
       sleepFor(Duration.ofMillis(50));
     }
     return true;
+  }
+
+  private static long sampleOffsetNanos() {
+    Instant wallTime = Instant.now();
+    long nanoTime = System.nanoTime();
+    return ChronoUnit.NANOS.between(Instant.EPOCH, wallTime) - nanoTime;
   }
 }

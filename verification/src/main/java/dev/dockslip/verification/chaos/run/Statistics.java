@@ -12,6 +12,7 @@ import dev.dockslip.verification.chaos.load.Workload;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -19,12 +20,16 @@ import java.util.stream.Stream;
 public final class Statistics {
   private final HistoryIndex index;
   private final History history;
-  private final Placement placement;
+  private final int[] partitionsByKey;
 
   Statistics(HistoryIndex index, Placement placement) {
     this.index = index;
-    this.placement = placement;
     history = index.getHistory();
+    int maxKey = history.inputs().stream().mapToInt(input -> input.event().key()).max().orElse(0);
+    partitionsByKey =
+        IntStream.rangeClosed(0, maxKey)
+            .map(key -> placement.findPartition(Integer.toString(key)).id())
+            .toArray();
   }
 
   public History getHistory() {
@@ -135,7 +140,7 @@ public final class Statistics {
   }
 
   private int findPartition(Input input) {
-    return placement.findPartition(Integer.toString(input.event().key())).id();
+    return partitionsByKey[input.event().key()];
   }
 
   /** Rounds up to whole milliseconds. Without samples, the result exceeds every limit. */

@@ -37,7 +37,7 @@ final class Overload {
   /** The log's retention, all partitions' quotas, and room for compaction. */
   private static final long MAX_DISK_MEBIBYTES = 2048;
 
-  /** The heap limit, and as much again for native memory. */
+  /** The default heap of 3 GiB, and 1 GiB of native memory. */
   private static final long MAX_RESIDENT_MEBIBYTES = 4096;
 
   private final ScenarioContext context;

@@ -91,9 +91,9 @@ public enum Scenario {
     if (this == OVERLOAD) {
       nodeSettings.putAll(Overload.createNodeSettings(settings));
     }
-    // A node exits when its heap is exhausted, which fails the run.
+    // A node exits when its heap, which has a fixed size, is exhausted. That fails the run.
     List<String> jvmOptions =
-        settings.chooseBySize(List.of("-Xmx2g"), List.of("-Xmx512m", "-XX:TieredStopAtLevel=1"));
+        settings.chooseBySize(List.of(), List.of("-Xmx512m", "-XX:TieredStopAtLevel=1"));
     return new FaultyCluster.Settings(
         basePort, this == PARTITION || this == RANDOM, jvmOptions, nodeSettings);
   }
