@@ -1,7 +1,13 @@
 package dev.dockslip.benchmarks;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.benchmarks.http.BatchSubmitter;
+import dev.dockslip.benchmarks.http.SingleEventSubmitter;
+import dev.dockslip.benchmarks.load.EventSubmitter;
 import dev.dockslip.benchmarks.load.LoadGenerator;
 import dev.dockslip.benchmarks.load.Measurement;
+import dev.dockslip.benchmarks.load.ProducerSubmitter;
 import dev.dockslip.benchmarks.load.Rate;
 import dev.dockslip.benchmarks.verify.EmitChecker;
 import dev.dockslip.benchmarks.verify.ExpectedResults;
@@ -120,6 +126,7 @@ final class Bench {
       try (LoadGenerator generator =
           new LoadGenerator(
               addresses,
+              senderIndex -> createSubmitter(addresses, cluster, senderIndex),
               workload,
               emitChecker,
               violations,
@@ -144,6 +151,19 @@ final class Bench {
           client.getStateReader(),
           violations);
     }
+  }
+
+  private EventSubmitter createSubmitter(
+      List<String> addresses, @Nullable LocalCluster cluster, int senderIndex) {
+    List<URI> httpUrls =
+        cluster == null
+            ? requireNonNull(options.remote).httpUrls
+            : cluster.getNodes().stream().map(LocalNode::getHttpUrl).toList();
+    return switch (options.clientInterface) {
+      case JAVA -> new ProducerSubmitter(addresses, senderIndex);
+      case HTTP -> new SingleEventSubmitter(httpUrls);
+      case NDJSON -> new BatchSubmitter(httpUrls, senderIndex);
+    };
   }
 
   private Result measureRate(LoadGenerator generator, Rate rate, @Nullable LocalCluster cluster)

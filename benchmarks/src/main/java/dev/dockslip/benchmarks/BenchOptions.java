@@ -4,6 +4,7 @@ import dev.dockslip.benchmarks.load.Rate;
 import dev.dockslip.benchmarks.workload.Distribution;
 import dev.dockslip.benchmarks.workload.Workload;
 import java.net.InetAddress;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +21,9 @@ import picocli.CommandLine.TypeConversionException;
 final class BenchOptions {
   /** How events reach the cluster. */
   enum ClientInterface {
-    JAVA
+    JAVA,
+    HTTP,
+    NDJSON
   }
 
   /** A cluster that already runs the workload's application. */
@@ -33,6 +36,13 @@ final class BenchOptions {
         description =
             "Client addresses of an empty cluster that runs dev.dockslip.benchmarks.workload.WorkloadApplication.")
     List<String> addresses = List.of();
+
+    @Option(
+        names = "--http-urls",
+        split = ",",
+        paramLabel = "URL",
+        description = "The nodes' HTTP URLs, for --interface http or ndjson.")
+    List<URI> httpUrls = List.of();
 
     @Option(
         names = "--service-port",
@@ -91,7 +101,10 @@ final class BenchOptions {
   @Option(names = "--seed", description = "The seed of the events (default: a new one).")
   long seed = new SplittableRandom().nextInt(Integer.MAX_VALUE);
 
-  @Option(names = "--interface", description = "How events are submitted: java.")
+  @Option(
+      names = "--interface",
+      description =
+          "How events are submitted: java (the default), http for a request each, or ndjson for batches.")
   ClientInterface clientInterface = ClientInterface.JAVA;
 
   @Option(
@@ -170,6 +183,11 @@ final class BenchOptions {
         fixedRateSum * (warmUpSeconds + durationSeconds) + keyCount,
         1,
         Integer.MAX_VALUE);
+    if (remote != null
+        && remote.httpUrls.isEmpty()
+        && (clientInterface == ClientInterface.HTTP || clientInterface == ClientInterface.NDJSON)) {
+      throw new IllegalArgumentException("--addresses needs --http-urls for this --interface");
+    }
     boolean hasLocalOption =
         serverCores != null
             || partitionCount != null

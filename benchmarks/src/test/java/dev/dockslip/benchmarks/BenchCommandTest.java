@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 class BenchCommandTest {
@@ -64,6 +66,15 @@ class BenchCommandTest {
       assertThat(report.get("violations").get(0).asString()).contains("was never executed");
       assertThat(runBench(arguments).errorOutput()).contains("needs an empty cluster");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"http", "ndjson"})
+  void httpInterfacesKeepOrderOfEachKey(String clientInterface) {
+    CommandRun run = runBench("--rate=max", "--interface=" + clientInterface);
+
+    assertThat(run.exitStatus()).as(run.toString()).isZero();
+    assertThat(run.parseJsonLines().getLast().get("verified").asBoolean()).isTrue();
   }
 
   @Test

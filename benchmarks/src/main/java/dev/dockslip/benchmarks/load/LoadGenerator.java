@@ -16,6 +16,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,7 @@ public final class LoadGenerator implements AutoCloseable {
   /** Connects. {@code maxRateInFlightCount} events are kept in flight at {@link Rate#MAX}. */
   public LoadGenerator(
       List<String> addresses,
+      IntFunction<EventSubmitter> submitterFactory,
       Workload workload,
       EmitChecker emitChecker,
       Violations violations,
@@ -52,13 +54,22 @@ public final class LoadGenerator implements AutoCloseable {
     this.emitChecker = emitChecker;
     this.violations = violations;
     this.maxRateInFlightCount = maxRateInFlightCount;
+    consumerClient = DockslipClient.connect(addresses);
     senders =
         IntStream.range(0, senderCount)
-            .mapToObj(index -> new Sender(addresses, workload, violations, index, senderCount))
+            .mapToObj(
+                index ->
+                    new Sender(
+                        submitterFactory.apply(index),
+                        consumerClient.getPlacement(),
+                        workload,
+                        violations,
+                        index,
+                        senderCount))
             .toList();
     senderThreads = createThreads("bench-sender-", senderCount);
     consumerThreads = createThreads("bench-consumer-", CONSUMER_THREAD_COUNT);
-    consumerClient = DockslipClient.connect(addresses);
+
     consumer =
         consumerClient.subscribe(
             WorkloadApplication.PROGRESS,

@@ -2,47 +2,42 @@ package dev.dockslip.benchmarks.load;
 
 import dev.dockslip.benchmarks.verify.Violations;
 import dev.dockslip.benchmarks.workload.Workload;
-import dev.dockslip.benchmarks.workload.WorkloadApplication;
-import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.Outcome;
-import dev.dockslip.client.Producer;
-import dev.dockslip.client.ProducerSettings;
-import dev.dockslip.client.Submission;
+import dev.dockslip.protocol.Placement;
 import java.util.BitSet;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Submits the events of a share of the partitions, through a client of its own. Every sender walks
- * through all sequence numbers and skips the others' keys, so each key's events stay in order.
+ * Submits the events of a share of the partitions, through a submitter of its own. Every sender
+ * walks through all sequence numbers and skips the others' keys, so each key's events stay in
+ * order.
  */
 final class Sender implements AutoCloseable {
   private static final long IDLE_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
 
   private final Workload workload;
   private final Violations violations;
-  private final DockslipClient client;
-  private final Producer producer;
+  private final EventSubmitter submitter;
   private final BitSet ownKeyIndexes = new BitSet();
 
   /** Each key's unacknowledged events that make a call. Events behind them are not call-free. */
   private final AtomicIntegerArray openCallCounts;
 
   Sender(
-      List<String> addresses,
+      EventSubmitter submitter,
+      Placement placement,
       Workload workload,
       Violations violations,
       int senderIndex,
       int senderCount) {
     this.workload = workload;
     this.violations = violations;
-    client = DockslipClient.connect(addresses);
-    producer = client.openProducer(ProducerSettings.named("bench-" + senderIndex));
+    this.submitter = submitter;
     openCallCounts = new AtomicIntegerArray(workload.getKeyCount());
     for (int keyIndex = 0; keyIndex < workload.getKeyCount(); keyIndex++) {
-      int partition = client.getPlacement().findPartition(Workload.formatKey(keyIndex)).id();
+      int partition = placement.findPartition(Workload.formatKey(keyIndex)).id();
       ownKeyIndexes.set(keyIndex, partition % senderCount == senderIndex);
     }
   }
@@ -75,8 +70,8 @@ final class Sender implements AutoCloseable {
     String key = Workload.formatKey(keyIndex);
     byte[] event = workload.encodeEvent(sequence, key, System.currentTimeMillis());
     var _ =
-        producer
-            .submit(Submission.ofBytes(WorkloadApplication.SHIPMENTS.name(), key, event))
+        submitter
+            .submitEvent(sequence, key, event)
             .thenAccept(
                 outcome -> {
                   if (makesCall) {
@@ -93,6 +88,6 @@ final class Sender implements AutoCloseable {
 
   @Override
   public void close() {
-    client.close();
+    submitter.close();
   }
 }
