@@ -45,6 +45,7 @@ public final class Node {
   private final ReplicationHost replication;
   private final CallScheduler callScheduler;
   private final Previews previews;
+  private final DiskSpaceReports diskSpace;
   private final Map<Integer, Partition> partitions = new LinkedHashMap<>();
   private final Map<Connection, ClientSession> sessions = new LinkedHashMap<>();
   private boolean isClosed;
@@ -81,6 +82,7 @@ public final class Node {
             environment.serviceTransport(),
             environment.random());
     previews = new Previews(environment.eventLoop());
+    diskSpace = new DiskSpaceReports(nodeId, environment, replication::sendToNode);
     List<Integer> localIds =
         placement.partitions().stream()
             .filter(partition -> partition.replicas().contains(nodeId))
@@ -162,8 +164,9 @@ public final class Node {
       return;
     }
     long nowNanos = environment.eventLoop().getNanoTime();
-    boolean isDiskSpaceLow = environment.isDiskSpaceLow().getAsBoolean();
-    partitions.values().forEach(partition -> partition.tick(nowNanos, isDiskSpaceLow));
+    diskSpace.tick(nowNanos, placement);
+    partitions.forEach(
+        (id, partition) -> partition.tick(nowNanos, diskSpace.findLimitingNodeIds(placement, id)));
     callScheduler.tick();
     environment.eventLoop().schedule(TICK_NANOS, this::tick);
   }
@@ -209,6 +212,8 @@ public final class Node {
     if (frame.message() instanceof Request.Produce batch) {
       routeRequest(
           new Caller(new PeerSession(replication, peerId), frame.requestId()), batch, bytes.length);
+    } else if (frame.message() instanceof Response.DiskSpaceLow) {
+      diskSpace.onReport(peerId);
     } else if (frame.message() instanceof Response response) {
       OutboxRoute route = OutboxRoute.fromRequestId(frame.requestId());
       Partition source = partitions.get(route.sourcePartition());

@@ -3,6 +3,7 @@ package dev.dockslip.engine;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.engine.invocation.InvocationEnvironment;
+import dev.dockslip.engine.invocation.StackReserve;
 import dev.dockslip.protocol.Limits;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Frame;
@@ -76,6 +77,7 @@ final class Previews implements InvocationEnvironment.PreviewSink {
     if (queuedBytes.get() >= MAX_QUEUED_BYTES) {
       return;
     }
+    StackReserve.checkAvailable();
     byte[] frame = FrameCodec.encode(new Frame(Frame.NOTIFICATION_ID, preview));
     queuedBytes.addAndGet(frame.length);
     eventLoop.execute(

@@ -7,6 +7,9 @@ import static dev.dockslip.server.ScriptedApplication.SCRIPTS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.dockslip.api.Application;
+import dev.dockslip.api.KeyedHandler;
+import dev.dockslip.api.StoredMap;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.DockslipException;
 import dev.dockslip.client.Outcome;
@@ -27,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -153,6 +157,43 @@ class DockslipServerTest {
       waitUntil(
           "the key is paused",
           () -> awaitResult(client.getStateReader().readKey("script", "key")).paused());
+    }
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void stackOverflowInAStateReadLeavesTheStoreUsableAndClosable() throws IOException {
+    DockslipServer.bootstrap(parseSettings());
+    KeyedHandler<Step[]> handler =
+        (context, _) -> {
+          StoredMap<String> entries = context.state(ScriptedApplication.ENTRIES);
+          entries.put("entry", "value");
+          for (int count = 0; count < 4; count++) {
+            Runnable read =
+                count % 2 == 0 ? () -> entries.get("absent") : () -> entries.getEntries("", 1);
+            read.run();
+            runAtStackLimit(read);
+          }
+          context.reply(List.of(entries.getEntries("", 10).toString()));
+        };
+    Application application = Application.builder().addKeyType(SCRIPTS, handler).build();
+
+    try (DockslipServer _ = DockslipServer.start(parseSettings(), application);
+        DockslipClient client = DockslipClient.connect(List.of(clientAddress))) {
+      assertThat(
+              ScriptedCluster.awaitReply(
+                  submitStep(client, ProducerSettings.anonymous(), Action.INCREMENT.toStep())))
+          .containsExactly("[entry=value]");
+    }
+  }
+
+  /** Fills the stack, and then tries {@code action} one frame higher each time until it fits. */
+  @SuppressWarnings("InfiniteRecursion")
+  private static void runAtStackLimit(Runnable action) {
+    try {
+      runAtStackLimit(action);
+    } catch (StackOverflowError _) {
+      action.run();
     }
   }
 

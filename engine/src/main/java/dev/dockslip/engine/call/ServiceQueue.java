@@ -27,6 +27,9 @@ final class ServiceQueue {
   private static final long SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** A call that keeps failing joins the backlog, so that it does not delay other keys' calls. */
+  private static final int MAX_LIVE_ATTEMPT_COUNT = 3;
+
   /** While both kinds of calls wait, the backlog gets one turn in this many. */
   private static final int BACKLOG_TURN_INTERVAL = 4;
 
@@ -96,7 +99,8 @@ final class ServiceQueue {
   }
 
   private void enqueueCall(PendingCall call) {
-    (call.isBacklog ? backlogCalls : liveCalls).add(call);
+    (call.isBacklog || call.attemptCount >= MAX_LIVE_ATTEMPT_COUNT ? backlogCalls : liveCalls)
+        .add(call);
   }
 
   private void startAttempts() {

@@ -213,11 +213,12 @@ final class InputAdmission {
                   context.settings().maxBacklogBytes(),
                   streams.describeLargestLag()));
     }
-    if (context.host().isDiskSpaceLow()) {
+    List<Integer> lowDiskNodeIds = context.host().getLowDiskNodeIds();
+    if (!lowDiskNodeIds.isEmpty()) {
       throw new RequestException(
           ErrorCode.OVERLOADED,
-          "the leader of partition %d is low on disk space; %s"
-              .formatted(context.partition(), streams.describeLargestLag()));
+          "partition %d is low on disk space on nodes %s; %s"
+              .formatted(context.partition(), lowDiskNodeIds, streams.describeLargestLag()));
     }
   }
 }

@@ -5,6 +5,7 @@ import dev.dockslip.engine.call.PendingCall;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.storage.state.RowReader;
+import java.util.List;
 
 /** What a {@link Leader} needs from its partition and node. */
 public interface LeaderHost extends CallOwner {
@@ -39,5 +40,6 @@ public interface LeaderHost extends CallOwner {
 
   long getNanoTime();
 
-  boolean isDiskSpaceLow();
+  /** Returns the nodes whose lack of disk space forbids new input, normally none. */
+  List<Integer> getLowDiskNodeIds();
 }

@@ -3,6 +3,7 @@ package dev.dockslip.engine.partition;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.engine.call.PendingCall;
+import dev.dockslip.engine.invocation.StackReserve;
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.leader.Caller;
 import dev.dockslip.engine.leader.Leader;
@@ -14,6 +15,7 @@ import dev.dockslip.protocol.message.FrameCodec;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.storage.state.RowReader;
 import dev.dockslip.storage.state.RowVisitor;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -115,8 +117,8 @@ final class Leadership implements LeaderHost, RowReader {
   }
 
   @Override
-  public boolean isDiskSpaceLow() {
-    return partition.isDiskSpaceLow();
+  public List<Integer> getLowDiskNodeIds() {
+    return partition.getLowDiskNodeIds();
   }
 
   @Override
@@ -150,6 +152,7 @@ final class Leadership implements LeaderHost, RowReader {
 
   /** A failed read stops the node here, because the handler that asked for it might catch it. */
   private <T> T readRows(Supplier<T> read) {
+    StackReserve.checkAvailable();
     synchronized (engine) {
       if (!isLeading) {
         throw new IllegalStateException(

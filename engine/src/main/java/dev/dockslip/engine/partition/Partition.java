@@ -38,7 +38,7 @@ public final class Partition implements ReplicaListener {
   private boolean isServing;
   private long deferredBytes;
   private volatile @Nullable ClockBounds clockBounds;
-  private volatile boolean isDiskSpaceLow;
+  private volatile List<Integer> lowDiskNodeIds = List.of();
 
   public Partition(int id, Replica replica, NodeServices services) {
     this.id = id;
@@ -79,8 +79,8 @@ public final class Partition implements ReplicaListener {
   }
 
   /** Wakes the engine if it has deferred entries, timers or timeouts to attend to. */
-  public void tick(long nowNanos, boolean isDiskSpaceLow) {
-    this.isDiskSpaceLow = isDiskSpaceLow;
+  public void tick(long nowNanos, List<Integer> lowDiskNodeIds) {
+    this.lowDiskNodeIds = lowDiskNodeIds;
     if (deferredBytes > 0 || (isElected && engine.isRoundDue(nowNanos))) {
       wakeEngine();
     }
@@ -161,8 +161,8 @@ public final class Partition implements ReplicaListener {
   }
 
   /** Thread-safe. */
-  boolean isDiskSpaceLow() {
-    return isDiskSpaceLow;
+  List<Integer> getLowDiskNodeIds() {
+    return lowDiskNodeIds;
   }
 
   /** Runs {@code action} unless a snapshot has replaced the store that it is about. */

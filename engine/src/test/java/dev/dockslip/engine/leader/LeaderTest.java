@@ -147,8 +147,8 @@ class LeaderTest {
     }
 
     @Override
-    public boolean isDiskSpaceLow() {
-      return false;
+    public List<Integer> getLowDiskNodeIds() {
+      return List.of();
     }
 
     @Override

@@ -148,6 +148,9 @@ public sealed interface Response extends Message {
   /** A block of consecutive {@link Emit}s, starting after the requested sequence. May be empty. */
   record Emits(byte[] block) implements Response {}
 
+  /** A node's repeated notice to its peers that its free disk space is below the reserve. */
+  record DiskSpaceLow() implements Response {}
+
   /** A notification for {@link Request.WatchPreviews}. */
   record Preview(String output, String keyType, String key, byte[] payload) implements Response {}
 }

@@ -13,6 +13,11 @@ final class ResponseFormats {
           new MessageFormat<>(
               128, Response.Done.class, (response, writer) -> {}, reader -> new Response.Done()),
           new MessageFormat<>(
+              190,
+              Response.DiskSpaceLow.class,
+              (response, writer) -> {},
+              reader -> new Response.DiskSpaceLow()),
+          new MessageFormat<>(
               129,
               Response.Failure.class,
               (response, writer) ->

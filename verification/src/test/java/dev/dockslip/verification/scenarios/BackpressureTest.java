@@ -96,6 +96,24 @@ class BackpressureTest extends SimulatedScenario {
   }
 
   @Test
+  void inputIsRefusedWhileEveryMajorityHasAReplicaThatIsLowOnDiskSpace() {
+    startCluster();
+    List<SimulatedNode> followers = findFollowers();
+    followers.getFirst().setDiskSpaceLow(true);
+    runFor(Duration.ofSeconds(1));
+    processEvent("key", "first");
+
+    followers.getLast().setDiskSpaceLow(true);
+    runFor(Duration.ofSeconds(1));
+    connectToLeader()
+        .assertRefused(SINGLE_EVENT, ErrorCode.OVERLOADED, "low on disk space on nodes [2, 3]");
+
+    followers.getFirst().setDiskSpaceLow(false);
+    processEvent("key", "second");
+    assertEmits("key", "first", "second");
+  }
+
+  @Test
   void inboxOfAPausedKeyGrowsUpToTheQuotaWithoutDelayingOtherKeys() {
     limitBacklog(QUOTA_BYTES);
     startCluster();

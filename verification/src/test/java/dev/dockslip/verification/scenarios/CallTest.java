@@ -248,6 +248,27 @@ class CallTest extends SimulatedScenario {
   }
 
   @Test
+  void callsThatAlwaysFailDoNotHoldBackTheCallsOfOtherKeys() {
+    services.responder =
+        attempt ->
+            attempt.request().equals("poison")
+                ? RecordingServices.UNAVAILABLE
+                : RecordingServices.answerWithIndex(attempt);
+    startCluster();
+    createNames("key", 300)
+        .forEach(
+            key -> {
+              var _ = submitEvent(key, "poison");
+            });
+    runFor(Duration.ofMinutes(1));
+    Instant startTime = getTrueTime();
+
+    processEvent("other", "hold");
+
+    assertThat(Duration.between(startTime, getTrueTime())).isLessThan(Duration.ofMillis(200));
+  }
+
+  @Test
   void endlessIdempotencyWindowAndBackoffDoNotOverflow() {
     Duration forever = ChronoUnit.FOREVER.getDuration();
     paymentPolicy = ServicePolicy.DEFAULT.withIdempotencyWindow(forever);

@@ -112,7 +112,7 @@ class DeduplicationTest extends SimulatedScenario {
     setClockOffsets(Duration.ofHours(23));
     runFor(Duration.ofSeconds(65));
     connectToLeader().exchangeRequest(createBatch("ephemeral", 1, 0, 1), Response.Produced.class);
-    setClockOffsets(Duration.ofHours(48));
+    setClockOffsets(Duration.ofDays(2));
     runFor(Duration.ofSeconds(65));
 
     connectToLeader()
@@ -192,12 +192,12 @@ class DeduplicationTest extends SimulatedScenario {
     startCluster();
     submitOnce("id", "event");
 
-    setClockOffsets(Duration.ofHours(24));
+    setClockOffsets(Duration.ofDays(1));
     failOver();
     submitOnce("id", "event");
     assertThat(readCount("key")).isEqualTo(1);
 
-    setClockOffsets(Duration.ofHours(48));
+    setClockOffsets(Duration.ofDays(2));
     submitOnce("id", "event");
     assertThat(readCount("key")).isEqualTo(2);
   }

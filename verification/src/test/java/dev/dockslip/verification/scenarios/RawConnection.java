@@ -22,7 +22,7 @@ import java.util.Map;
 
 /** A connection to one node, for requests that the client library would not send. */
 final class RawConnection implements ConnectionListener {
-  private static final Duration TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   private final Simulator simulator;
   private final Connection connection;

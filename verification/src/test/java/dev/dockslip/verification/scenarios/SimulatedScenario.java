@@ -54,7 +54,7 @@ abstract class SimulatedScenario {
   static final String CONSUMER_HOST = "consumer";
 
   private static final long SEED = 1;
-  private static final Duration TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final URI UNUSED_URI = URI.create("http://127.0.0.1/simulated");
 
   final Simulator simulator = new Simulator(SEED, null);
