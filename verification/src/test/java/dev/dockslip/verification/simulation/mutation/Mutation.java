@@ -28,7 +28,7 @@ enum Mutation {
   DAMAGED_DISK_VOTES(
       Rewrite.replaceResult("raft.HardState.recovering", "GETFIELD recovering", 0), "NoFatalError"),
   IDEMPOTENCY_KEY_FORGOTTEN_AT_MIDNIGHT(
-      Rewrite.addToResult("engine.leader.IdempotencyTable.expireEntries", "getTime", 86_400_000),
+      Rewrite.addToResult("engine.leader.IdempotencyTable.expireEntries", "getToday", 1),
       "InputsExactlyOnce"),
   CHECKPOINT_REQUEST_IGNORED(
       Rewrite.skip("engine.partition.PartitionEngine.requestCheckpoint", "requestCheckpoint"),
