@@ -35,10 +35,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One run of the benchmark: starts the cluster, measures each rate, and verifies the results. */
 final class Bench {
+  private static final int DOWNTIME_SECONDS = 5;
+
   private record Result(Measurement measurement, @Nullable ServerFootprint footprint) {}
 
   private final BenchOptions options;
@@ -50,7 +54,8 @@ final class Bench {
   Bench(BenchOptions options, PrintWriter progress) {
     this.options = options;
     this.progress = progress;
-    workload = new Workload(options.distribution, options.keyCount, options.seed);
+    workload =
+        new Workload(options.distribution, options.keyCount, options.seed, options.variation);
   }
 
   List<BenchReport> run() throws IOException, InterruptedException {
@@ -90,7 +95,7 @@ final class Bench {
         options.remote == null
             ? new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)
             : new InetSocketAddress(options.remote.serviceHost, options.remote.servicePort);
-    Behavior behavior = Behavior.HEALTHY.withLatencyMs(Workload.SERVICE_LATENCY_MS);
+    Behavior behavior = Behavior.HEALTHY.withLatencyMs(options.variation.getServiceLatencyMs());
     return MockProcess.start(
         address,
         directory.getServiceLogDirectory(),
@@ -134,9 +139,11 @@ final class Bench {
               options.inFlightCount)) {
         progress.printf("Preloading %,d keys%n", workload.getKeyCount());
         generator.preloadKeys();
+        CompletableFuture<Void> restart = scheduleRestart(cluster);
         for (Rate rate : options.rates) {
           results.add(measureRate(generator, rate, cluster));
         }
+        restart.join();
         sentCount = generator.getSentCount();
       } catch (IllegalStateException failure) {
         // A lost acknowledgement or emit shows as a stall, and a crashed node as a failed reading.
@@ -172,7 +179,9 @@ final class Bench {
         "Rate %s: %d s of warm-up, then %d s%n",
         rate, options.warmUpSeconds, options.durationSeconds);
     List<ProcessHandle> serverProcesses =
-        cluster == null ? List.of() : cluster.getNodes().stream().map(Bench::findProcess).toList();
+        cluster == null || options.killSeconds != null
+            ? List.of()
+            : cluster.getNodes().stream().map(Bench::findProcess).toList();
     Measurement measurement =
         generator.measureRate(
             rate,
@@ -180,6 +189,25 @@ final class Bench {
             Duration.ofSeconds(options.durationSeconds),
             serverProcesses);
     return new Result(measurement, cluster == null ? null : ServerFootprint.measure(cluster));
+  }
+
+  private CompletableFuture<Void> scheduleRestart(@Nullable LocalCluster cluster) {
+    if (cluster == null || options.killSeconds == null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    LocalNode node = cluster.getNodes().getFirst();
+    return CompletableFuture.runAsync(
+            node::kill, CompletableFuture.delayedExecutor(options.killSeconds, TimeUnit.SECONDS))
+        .thenRunAsync(
+            () -> {
+              long startNanos = System.nanoTime();
+              node.start();
+              cluster.awaitReady(LocalCluster.START_TIMEOUT);
+              progress.printf(
+                  "Restarted node %d: ready after %d ms%n",
+                  node.getId(), TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+            },
+            CompletableFuture.delayedExecutor(DOWNTIME_SECONDS, TimeUnit.SECONDS));
   }
 
   private static ProcessHandle findProcess(LocalNode node) {

@@ -2,6 +2,7 @@ package dev.dockslip.benchmarks;
 
 import dev.dockslip.benchmarks.load.Rate;
 import dev.dockslip.benchmarks.workload.Distribution;
+import dev.dockslip.benchmarks.workload.Variation;
 import dev.dockslip.benchmarks.workload.Workload;
 import java.net.InetAddress;
 import java.net.URI;
@@ -164,6 +165,15 @@ final class BenchOptions {
           "Holds the run's temporary directory, so its disk is the one measured (default: ${DEFAULT-VALUE}).")
   Path dataDirectory = Path.of(System.getProperty("dockslip.home", "."), "target");
 
+  @Option(
+      names = "--kill-at",
+      paramLabel = "SECONDS",
+      description =
+          "Kills a node this long after the preload, and restarts it 5 s later. Prints the time until it is ready. CPU is then not measured.")
+  @Nullable Integer killSeconds;
+
+  @CommandLine.Mixin Variation variation = new Variation();
+
   @Option(names = "--json", description = "Prints one JSON object per rate instead of the table.")
   boolean printsJson;
 
@@ -172,6 +182,7 @@ final class BenchOptions {
 
   /** Throws {@link IllegalArgumentException}, naming the option, if the values are invalid. */
   void validate() {
+    variation.validate();
     checkRange("--duration", durationSeconds, 1, 86_400);
     checkRange("--warm-up", warmUpSeconds, 0, 86_400);
     checkRange("--keys", keyCount, Workload.HUB_KEY_COUNT + 1, Workload.MAX_KEY_COUNT);
@@ -192,11 +203,12 @@ final class BenchOptions {
         serverCores != null
             || partitionCount != null
             || basePort != null
+            || killSeconds != null
             || !serverJvmOptions.isEmpty()
             || !serverSettings.isEmpty();
     if (remote != null && hasLocalOption) {
       throw new IllegalArgumentException(
-          "--addresses excludes --partitions, --base-port and the --server options");
+          "--addresses excludes --partitions, --base-port, --kill-at and the --server options");
     }
   }
 

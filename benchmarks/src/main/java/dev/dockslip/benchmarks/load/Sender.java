@@ -62,7 +62,7 @@ final class Sender implements AutoCloseable {
   }
 
   private void sendEvent(Phase phase, int sequence, int keyIndex) {
-    boolean makesCall = Workload.requiresCall(keyIndex, workload.formatEventId(sequence));
+    boolean makesCall = workload.makesCall(sequence, keyIndex, workload.formatEventId(sequence));
     if (makesCall) {
       openCallCounts.incrementAndGet(keyIndex);
     }

@@ -21,7 +21,7 @@ public final class ExpectedResults {
       String eventId = workload.formatEventId(sequence);
       eventCounts[keyIndex]++;
       checksums[keyIndex] = Workload.updateChecksum(checksums[keyIndex], eventId);
-      if (Workload.requiresCall(keyIndex, eventId)) {
+      if (workload.makesCall(sequence, keyIndex, eventId)) {
         callSequences.set(sequence);
       }
     }

@@ -12,27 +12,26 @@ public enum Distribution {
   /** One key gets every event. */
   HUB;
 
-  private static final double HUB_SHARE = 1.0 / 30;
   private static final double ZIPF_EXPONENT = 0.7;
 
   /** Returns the relative weight of each key. */
-  double[] computeWeights(int keyCount) {
+  double[] computeWeights(int keyCount, double hubShare) {
     return switch (this) {
       case HUB -> new double[] {1};
       case UNIFORM -> IntStream.range(0, keyCount).mapToDouble(_ -> 1).toArray();
-      case SKEWED -> computeSkewedWeights(keyCount);
+      case SKEWED -> computeSkewedWeights(keyCount, hubShare);
     };
   }
 
-  private static double[] computeSkewedWeights(int keyCount) {
+  private static double[] computeSkewedWeights(int keyCount, double hubShare) {
     int hubCount = Workload.HUB_KEY_COUNT;
     double[] weights = new double[keyCount];
     for (int index = hubCount; index < keyCount; index++) {
       weights[index] = Math.pow(index - hubCount + 1, -ZIPF_EXPONENT);
     }
-    double totalWeight = Arrays.stream(weights).sum() / (1 - 2 * HUB_SHARE);
-    weights[0] = totalWeight * HUB_SHARE;
-    Arrays.fill(weights, 1, hubCount, totalWeight * HUB_SHARE / (hubCount - 1));
+    double totalWeight = Arrays.stream(weights).sum() / (1 - 2 * hubShare);
+    weights[0] = totalWeight * hubShare;
+    Arrays.fill(weights, 1, hubCount, totalWeight * hubShare / (hubCount - 1));
     return weights;
   }
 }

@@ -24,9 +24,16 @@ public final class Workload {
   private final long streamOffset;
   private final String eventIdPrefix;
   private final AliasTable keys;
+  private final Variation variation;
 
   /** Creates a workload. {@link Distribution#HUB} has one key, whatever {@code keyCount} is. */
   public Workload(Distribution distribution, int keyCount, long seed) {
+    this(distribution, keyCount, seed, new Variation());
+  }
+
+  /** Creates a workload that departs from the standard one. */
+  public Workload(Distribution distribution, int keyCount, long seed, Variation variation) {
+    this.variation = variation;
     if (keyCount <= HUB_KEY_COUNT || keyCount > MAX_KEY_COUNT) {
       throw new IllegalArgumentException(
           "key count %d must be between %d and %d"
@@ -34,7 +41,7 @@ public final class Workload {
     }
     streamOffset = mixBits(seed);
     eventIdPrefix = "%08x-".formatted((int) streamOffset);
-    keys = new AliasTable(distribution.computeWeights(keyCount));
+    keys = new AliasTable(distribution.computeWeights(keyCount, variation.hubShare));
   }
 
   public int getKeyCount() {
@@ -84,6 +91,7 @@ public final class Workload {
       json.append("\",\"dock_id\":\"DOCK-").append(random.nextInt(100));
       json.append("\",\"pallet_count\":").append(random.nextInt(1, 27));
     }
+    variation.appendFields(json, sequence < keys.size(), random);
     json.append(",\"recorded_at\":").append(recordedAt).append('}');
     return json.toString().getBytes(UTF_8);
   }
@@ -102,9 +110,15 @@ public final class Workload {
     return checksum * 31 + eventId.hashCode();
   }
 
-  public static boolean requiresCall(int keyIndex, String eventId) {
+  /** Returns whether the event with {@code sequence} calls the service. */
+  public boolean makesCall(int sequence, int keyIndex, String eventId) {
+    return requiresCall(keyIndex, eventId, variation.alwaysCalls && sequence >= keys.size());
+  }
+
+  /** The handler's rule: one event in 100 or each that asks for it, and never on a hub. */
+  public static boolean requiresCall(int keyIndex, String eventId, boolean needsHold) {
     return keyIndex >= HUB_KEY_COUNT
-        && Math.floorMod(mixBits(eventId.hashCode()), EVENTS_PER_CALL) == 0;
+        && (needsHold || Math.floorMod(mixBits(eventId.hashCode()), EVENTS_PER_CALL) == 0);
   }
 
   private long getRandomBits(int sequence) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.dockslip.api.Application;
 import dev.dockslip.api.ApplicationProvider;
 import dev.dockslip.api.KeyType;
+import dev.dockslip.api.MapState;
 import dev.dockslip.api.Output;
 import dev.dockslip.api.Service;
 import dev.dockslip.api.ValueState;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class WorkloadApplication implements ApplicationProvider {
   public static final KeyType<Event> SHIPMENTS = KeyType.of("shipment", Event.class);
   public static final ValueState<State> STATE = ValueState.of("shipment", State.class);
+  public static final MapState<Long> PALLET_SCANS = MapState.of("pallet-scans", Long.class);
   public static final Output<Progress> PROGRESS = Output.of("progress", Progress.class);
   public static final Service<CallRequest, Services.Confirmation> PAYMENTS =
       Service.of("payments", CallRequest.class, Services.Confirmation.class);
@@ -45,6 +47,13 @@ public final class WorkloadApplication implements ApplicationProvider {
     public @Nullable String facilityId;
     public @Nullable String dockId;
     public int palletCount;
+
+    // The fields of a Variation.
+    public int milestoneCount;
+    public boolean needsHold;
+    public @Nullable String palletId;
+    public @Nullable String notes;
+
     public long recordedAt;
   }
 

@@ -7,6 +7,7 @@ import static dev.dockslip.benchmarks.workload.WorkloadApplication.STATE;
 import dev.dockslip.api.Context;
 import dev.dockslip.api.FiredTimer;
 import dev.dockslip.api.KeyedHandler;
+import dev.dockslip.api.StoredMap;
 import dev.dockslip.api.StoredValue;
 import dev.dockslip.api.TerminalException;
 import dev.dockslip.benchmarks.workload.WorkloadApplication.CallRequest;
@@ -51,9 +52,18 @@ final class WorkloadHandler implements KeyedHandler<Event> {
       }
       default -> throw new TerminalException("unknown event type '" + event.type + "'");
     }
-    if (Workload.requiresCall(Workload.parseKeyIndex(key), event.eventId)) {
+    if (Workload.requiresCall(Workload.parseKeyIndex(key), event.eventId, event.needsHold)) {
       state.callResult =
           context.call("place-hold", PAYMENTS, new CallRequest(key, event.eventId)).id();
+    }
+    for (int milestone = 1; milestone <= event.milestoneCount; milestone++) {
+      context
+          .timers()
+          .set("milestone-" + milestone, CHECK_IN_INTERVAL.multipliedBy(milestone + 1L));
+    }
+    if (event.palletId != null) {
+      StoredMap<Long> scans = context.state(WorkloadApplication.PALLET_SCANS);
+      scans.put(event.palletId, scans.get(event.palletId).orElse(0L) + 1);
     }
     stored.set(state);
     context.emit(PROGRESS, new Progress(key, event.eventId, state.eventCount, state.checksum));

@@ -142,7 +142,7 @@ class VerificationTest {
       State state = states.computeIfAbsent(keyIndex, _ -> new State());
       state.eventCount++;
       state.checksum = state.checksum * 31 + eventId.hashCode();
-      if (Workload.requiresCall(keyIndex, eventId)) {
+      if (workload.makesCall(sequence, keyIndex, eventId)) {
         state.callResult = executeCall(key, eventId);
       }
       emits.add(new Progress(key, eventId, state.eventCount, state.checksum));

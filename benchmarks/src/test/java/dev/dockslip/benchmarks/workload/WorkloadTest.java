@@ -45,10 +45,10 @@ class WorkloadTest {
       byte[] json = workload.encodeEvent(sequence, Workload.formatKey(42), 1_800_000_000_000L);
       WorkloadApplication.Event event = WorkloadApplication.SHIPMENTS.eventCodec().decode(json);
       assertThat(workload.parseSequence(event.eventId)).isEqualTo(sequence);
-      assertThat(Workload.requiresCall(9, event.eventId)).isFalse();
+      assertThat(Workload.requiresCall(9, event.eventId, false)).isFalse();
       countsByType.merge(event.type, 1, Integer::sum);
       byteCount += json.length;
-      callCount += Workload.requiresCall(10, event.eventId) ? 1 : 0;
+      callCount += Workload.requiresCall(10, event.eventId, false) ? 1 : 0;
     }
     assertThat(countsByType.get("gps_ping")).isCloseTo(eventCount * 90 / 100, withinPercentage(1));
     assertThat(countsByType.get("carrier_message"))

@@ -1,0 +1,81 @@
+package dev.dockslip.benchmarks.workload;
+
+import dev.dockslip.protocol.Limits;
+import java.util.random.RandomGenerator;
+import picocli.CommandLine.Option;
+
+/**
+ * Departures from the standard workload. They travel as fields of the events, so the cluster needs
+ * no settings for them.
+ */
+public final class Variation {
+  @Option(
+      names = "--timers-per-key",
+      paramLabel = "N",
+      description = "Timers that the preload sets on each key (default: ${DEFAULT-VALUE}).")
+  int timerCount = 1;
+
+  @Option(
+      names = "--always-call",
+      description =
+          "Every event after the preload calls the service, except on hub keys, and the service answers at once.")
+  boolean alwaysCalls;
+
+  @Option(
+      names = "--padding",
+      paramLabel = "BYTES",
+      description = "Random letters added to each event after the preload.")
+  int paddingBytes;
+
+  @Option(
+      names = "--map-entries",
+      paramLabel = "N",
+      description = "Every event also increments one of N map entries of its key.")
+  int mapEntryCount;
+
+  @Option(
+      names = "--hub-share",
+      paramLabel = "FRACTION",
+      description =
+          "The share of the first hub key in skewed, and of the other nine together (default: 1/30).")
+  double hubShare = 1.0 / 30;
+
+  /** Throws {@link IllegalArgumentException} if a value is out of range. */
+  public void validate() {
+    if (timerCount < 1
+        || mapEntryCount < 0
+        || paddingBytes < 0
+        || paddingBytes > Limits.MAX_PAYLOAD_BYTES / 2
+        || !(hubShare > 0 && hubShare < 0.5)) {
+      throw new IllegalArgumentException(
+          "expected --timers-per-key of at least 1, --map-entries of at least 0, --padding from 0 to "
+              + Limits.MAX_PAYLOAD_BYTES / 2
+              + " and --hub-share between 0 and 0.5");
+    }
+  }
+
+  public int getServiceLatencyMs() {
+    return alwaysCalls ? 0 : Workload.SERVICE_LATENCY_MS;
+  }
+
+  /** Appends this variation's fields to an event's JSON. */
+  void appendFields(StringBuilder json, boolean isPreload, RandomGenerator random) {
+    if (isPreload) {
+      if (timerCount > 1) {
+        json.append(",\"milestone_count\":").append(timerCount - 1);
+      }
+      return;
+    }
+    if (alwaysCalls) {
+      json.append(",\"needs_hold\":true");
+    }
+    if (mapEntryCount > 0) {
+      json.append(",\"pallet_id\":\"PAL-").append(random.nextInt(mapEntryCount)).append('"');
+    }
+    if (paddingBytes > 0) {
+      json.append(",\"notes\":\"");
+      random.ints(paddingBytes, 'a', 'z' + 1).forEach(json::appendCodePoint);
+      json.append('"');
+    }
+  }
+}
