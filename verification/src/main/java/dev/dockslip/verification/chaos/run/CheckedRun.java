@@ -92,13 +92,9 @@ public final class CheckedRun implements AutoCloseable {
             recorder,
             progress)) {
       placement = workload.getClient().getPlacement();
-      try {
-        action.accept(workload);
-        LOGGER.info("Stopping the load, and waiting for its effects");
-        workload.finishRun();
-      } catch (IllegalStateException | CompletionException | DockslipException exception) {
-        progress.report("the run ended early, so effects may be missing", exception);
-      }
+      runStep(() -> action.accept(workload), "the scenario ended early", progress);
+ LOGGER.info("Stopping the load, and waiting for its effects");
+ runStep(workload::finishRun, "the history is incomplete, which other checkers report too", progress);
     }
     LOGGER.info("Checking the history");
     recorder.recordCallAttempts(getServiceLogDirectory());
@@ -115,7 +111,11 @@ public final class CheckedRun implements AutoCloseable {
     services.close();
   }
 
-  private void addStandardFigures() {
+  private static void runStep(Runnable step, String consequence, Violations.Reporter progress) {
+ try { step.run(); } catch (IllegalStateException | CompletionException | DockslipException exception) { progress.report(consequence, exception); }
+ }
+
+ private void addStandardFigures() {
     measurements.addFigure(
         "acknowledged_count", statistics -> statistics.countAcknowledged(Interval.ALL));
     measurements.addFigure(

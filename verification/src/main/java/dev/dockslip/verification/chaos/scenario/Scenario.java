@@ -1,5 +1,6 @@
 package dev.dockslip.verification.chaos.scenario;
 
+import dev.dockslip.server.cluster.JavaCommand;
 import dev.dockslip.verification.chaos.fault.FaultyCluster;
 import dev.dockslip.verification.chaos.run.CheckedRun;
 import dev.dockslip.verification.chaos.run.Report;
@@ -93,7 +94,7 @@ public enum Scenario {
     }
     // A node exits when its heap, which has a fixed size, is exhausted. That fails the run.
     List<String> jvmOptions =
-        settings.chooseBySize(List.of(), List.of("-Xmx512m", "-XX:TieredStopAtLevel=1"));
+        settings.chooseBySize(JavaCommand.readNodeOptions(), List.of("-Xmx512m", "-XX:TieredStopAtLevel=1"));
     return new FaultyCluster.Settings(
         basePort, this == PARTITION || this == RANDOM, jvmOptions, nodeSettings);
   }
