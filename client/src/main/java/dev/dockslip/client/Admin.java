@@ -115,6 +115,11 @@ public final class Admin {
         partition -> sendCommand(new Request.DeleteSubscription(partition, output, subscription)));
   }
 
+  /** Lets every partition make calls again after a forced recovery. */
+  public CompletableFuture<Void> enableCalls() {
+    return callAllPartitions(partition -> sendCommand(new Request.EnableCalls(partition)));
+  }
+
   /** Completes once the leader of every partition has answered, or fails after {@code timeout}. */
   public CompletableFuture<Void> waitUntilServing(Duration timeout) {
     Ranges.checkRange("timeout", timeout, Duration.ZERO, PartitionCall.NO_TIMEOUT);

@@ -173,6 +173,11 @@ public final class DockslipClient implements AutoCloseable {
     return new Admin(router);
   }
 
+  /** Returns the status of the nodes, and the commands that drain and remove them. */
+  public ClusterAdmin getClusterAdmin() {
+    return new ClusterAdmin(router);
+  }
+
   /**
    * Ends all connections at once. Close producers and consumers first: pending inputs complete as
    * unknown or not applied, and unacknowledged emits will be delivered again.

@@ -48,7 +48,12 @@ public final class DockslipException extends RuntimeException {
 
   /** Describes a {@code response} that ends {@code request} without success. */
   static DockslipException fromResponse(Request.ToPartition request, Response response) {
-    String subject = request.getClass().getSimpleName() + " on partition " + request.partition();
+    return fromResponse(
+        request.getClass().getSimpleName() + " on partition " + request.partition(), response);
+  }
+
+  /** Describes a {@code response} that ends the operation {@code subject} without success. */
+  static DockslipException fromResponse(String subject, Response response) {
     if (!(response instanceof Response.Failure failure)) {
       return new DockslipException(
           Reason.PROTOCOL_ERROR,

@@ -99,6 +99,10 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
     }
   }
 
+  String getAddress() {
+    return address;
+  }
+
   /** Returns whether the handshake has succeeded on the current connection. */
   boolean isReady() {
     return ready;

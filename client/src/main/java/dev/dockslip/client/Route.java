@@ -31,9 +31,9 @@ final class Route {
     void onRouteReset();
   }
 
-  private final Placement.Partition partition;
   private final Map<Integer, NodeLink> linksByNodeId;
   private final Set<Observer> observers = new LinkedHashSet<>();
+  private Placement.Partition partition;
   private long term;
   private int leaderId = NO_LEADER;
   private @Nullable NodeLink leaderLink;
@@ -53,6 +53,10 @@ final class Route {
   /** Returns the node that requests go to. Inside a response's callback, that is its sender. */
   int getLeaderId() {
     return leaderId;
+  }
+
+  void setPartition(Placement.Partition newPartition) {
+    partition = newPartition;
   }
 
   boolean isConnected() {

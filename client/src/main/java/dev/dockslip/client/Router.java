@@ -18,6 +18,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +40,7 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
 
   private final ClientLoop loop;
   private final ClientSettings settings;
-  private final Placement placement;
+  private final Network network;
   private final Map<Integer, NodeLink> linksByNodeId = new LinkedHashMap<>();
   private final Map<Integer, Route> routesByPartition = new LinkedHashMap<>();
   private final List<NodeObserver> observers = new CopyOnWriteArrayList<>();
@@ -47,17 +48,21 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
   /** Those of every node seen so far, because nodes differ during a deployment. Thread-safe. */
   private final Set<String> keyTypes = ConcurrentHashMap.newKeySet();
 
+  private volatile Placement placement;
   private long tickCount;
+
+  /** The newest placement version that a node has announced, and that node. */
+  private long announcedVersion;
+
+  private @Nullable NodeLink announcingLink;
 
   Router(ClientLoop loop, Network network, ClientSettings settings, Response.Metadata metadata) {
     this.loop = loop;
     this.settings = settings;
+    this.network = network;
     placement = metadata.placement();
     keyTypes.addAll(metadata.keyTypes());
-    for (Placement.Member member : placement.members()) {
-      linksByNodeId.put(
-          member.id(), new NodeLink(loop, network, member.clientAddress(), settings, this));
-    }
+
     for (Placement.Partition partition : placement.partitions()) {
       routesByPartition.put(partition.id(), new Route(partition, linksByNodeId));
     }
@@ -65,7 +70,7 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
 
   void start() {
     loop.addActivity(this);
-    linksByNodeId.values().forEach(NodeLink::start);
+    updateLinks();
   }
 
   ClientLoop getLoop() {
@@ -91,6 +96,18 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
 
   List<NodeLink> getReadyLinks() {
     return linksByNodeId.values().stream().filter(NodeLink::isReady).toList();
+  }
+
+  Set<Integer> getLinkedNodeIds() {
+    return new TreeSet<>(linksByNodeId.keySet());
+  }
+
+  /** Sends {@code request} once, or not at all if the node is not connected. */
+  void sendIfReady(int nodeId, Request request, Consumer<Response> callback) {
+    NodeLink link = linksByNodeId.get(nodeId);
+    if (link != null && link.isReady()) {
+      link.send(request, callback);
+    }
   }
 
   void addObserver(NodeObserver observer) {
@@ -151,6 +168,11 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
   @Override
   public void onMetadata(NodeLink link, Response.Metadata metadata, boolean handshake) {
     keyTypes.addAll(metadata.keyTypes());
+    if (metadata.placement().version() > placement.version()) {
+      placement = metadata.placement();
+      updateLinks();
+      placement.partitions().forEach(partition -> getRoute(partition.id()).setPartition(partition));
+    }
     if (handshake) {
       observers.forEach(observer -> observer.onLinkReady(link));
     }
@@ -164,6 +186,11 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
   public void onNotification(NodeLink link, Response notification) {
     if (notification instanceof Response.Leader leader) {
       getRoute(leader.partition()).handleNotification(link, leader);
+    } else if (notification instanceof Response.PlacementChanged change) {
+      if (change.version() > announcedVersion) {
+        announcedVersion = change.version();
+        announcingLink = link;
+      }
     } else {
       observers.forEach(observer -> observer.onNotification(notification));
     }
@@ -178,11 +205,40 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
   public void onTick(long nowNanos) {
     if (++tickCount % POLL_INTERVAL_TICKS == 0) {
       getRoutes().forEach(Route::pollReplicas);
+      pollPlacement();
     }
   }
 
   @Override
   public void onClientClose(DockslipException cause) {
     loop.removeActivity(this);
+  }
+
+  /** Keeps one link to the current address of each member. */
+  private void updateLinks() {
+    for (Placement.Member member : placement.members()) {
+      boolean isMember = member.state() != Placement.MemberState.REMOVED;
+      NodeLink link = linksByNodeId.get(member.id());
+      if (link != null && !(isMember && link.getAddress().equals(member.clientAddress()))) {
+        link.stop();
+        linksByNodeId.remove(member.id());
+      }
+      if (isMember && !linksByNodeId.containsKey(member.id())) {
+        NodeLink newLink = new NodeLink(loop, network, member.clientAddress(), settings, this);
+        linksByNodeId.put(member.id(), newLink);
+        newLink.start();
+      }
+    }
+  }
+
+  /** Every node announces a new placement, but one of them is asked for it. */
+  private void pollPlacement() {
+    if (announcedVersion > placement.version()) {
+      if (announcingLink != null && announcingLink.isResponsive()) {
+        announcingLink.requestMetadata();
+      } else {
+        getReadyLinks().forEach(NodeLink::requestMetadata);
+      }
+    }
   }
 }

@@ -168,7 +168,12 @@ final class ScriptedCluster implements Network {
     private Response.Metadata getMetadata() {
       return new Response.Metadata(
           id,
-          new Placement(clusterId, placement.members(), placement.partitions()),
+          new Placement(
+              clusterId,
+              placement.version(),
+              placement.members(),
+              placement.partitions(),
+              placement.controlGroup()),
           leaders,
           List.of(KEY_TYPE.name()),
           List.of(OUTPUT.name()));

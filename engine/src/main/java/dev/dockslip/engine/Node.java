@@ -1,14 +1,23 @@
 package dev.dockslip.engine;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.api.Application;
 import dev.dockslip.engine.call.CallScheduler;
+import dev.dockslip.engine.control.ClusterSettings;
+import dev.dockslip.engine.control.ControlPlane;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.engine.leader.Caller;
 import dev.dockslip.engine.leader.Leader;
 import dev.dockslip.engine.leader.OutboxRoute;
 import dev.dockslip.engine.leader.Session;
+import dev.dockslip.engine.partition.LoadSampler;
 import dev.dockslip.engine.partition.NodeServices;
 import dev.dockslip.engine.partition.Partition;
+import dev.dockslip.engine.replication.GroupProgress;
+import dev.dockslip.engine.replication.HostListener;
+import dev.dockslip.engine.replication.Replica;
+import dev.dockslip.engine.replication.ReplicaListener;
 import dev.dockslip.engine.replication.ReplicationHost;
 import dev.dockslip.engine.replication.SerialExecutor;
 import dev.dockslip.protocol.MalformedDataException;
@@ -23,6 +32,7 @@ import dev.dockslip.protocol.transport.ConnectionListener;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,31 +49,46 @@ public final class Node {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final int nodeId;
-  private final Placement placement;
+  private final Placement configuredPlacement;
+  private final NodeSettings settings;
   private final Application application;
   private final NodeEnvironment environment;
   private final ReplicationHost replication;
+  private final ControlPlane controlPlane;
   private final CallScheduler callScheduler;
   private final Previews previews;
   private final DiskSpaceReports diskSpace;
+  private final Executor checkpointExecutor;
   private final Map<Integer, Partition> partitions = new LinkedHashMap<>();
   private final Map<Connection, ClientSession> sessions = new LinkedHashMap<>();
   private boolean isClosed;
 
+  /** The current placement, with the addresses of this node's configuration. */
+  private volatile Placement placement;
+
+  /**
+   * Creates a node that continues from the placement in its log, or else fetches one.
+   *
+   * @param configuredPlacement the founding placement or, for a node that joins later, an empty
+   *     one; its members include this node
+   */
   public Node(
       int nodeId,
-      Placement placement,
+      Placement configuredPlacement,
       Application application,
       NodeSettings settings,
+      ClusterSettings clusterSettings,
       NodeEnvironment environment) {
     this.nodeId = nodeId;
-    this.placement = placement;
+    this.configuredPlacement = configuredPlacement;
+    this.settings = settings;
     this.application = application;
     this.environment = environment;
     replication =
         new ReplicationHost(
             nodeId,
-            placement,
+            configuredPlacement,
+            clusterSettings.seeds(),
             new ReplicationHost.Environment(
                 environment.eventLoop(),
                 environment.network(),
@@ -72,43 +97,26 @@ public final class Node {
                 environment.logStore(),
                 environment.stateStore(),
                 environment.backgroundExecutor(),
-                environment.fatalErrorHandler()));
-    replication.setNodeMessageHandler(this::handlePeerMessage);
+                environment.fatalErrorHandler()),
+            new ReplicationListener());
+    placement = replication.getPlacement();
+    controlPlane =
+        new ControlPlane(
+            requireNonNull(configuredPlacement.findMember(nodeId)),
+            clusterSettings,
+            environment,
+            replication,
+            this::listLedGroups);
     callScheduler =
         new CallScheduler(
             application,
-            placement.members().size(),
             environment.eventLoop(),
             environment.serviceTransport(),
             environment.random());
     previews = new Previews(environment.eventLoop());
     diskSpace = new DiskSpaceReports(nodeId, environment, replication::sendToNode);
-    List<Integer> localIds =
-        placement.partitions().stream()
-            .filter(partition -> partition.replicas().contains(nodeId))
-            .map(Placement.Partition::id)
-            .toList();
-    NodeServices services =
-        new NodeServices(
-            nodeId,
-            placement,
-            settings,
-            Math.ceilDiv(settings.maxDirtyBytes(), Math.max(1, localIds.size())),
-            environment,
-            new SerialExecutor(environment.backgroundExecutor(), environment.fatalErrorHandler()),
-            new InvocationEnvironment(placement.clusterId(), application, previews),
-            callScheduler,
-            replication::sendToNode,
-            this::notifyClients);
-    for (int id : localIds) {
-      replication.addPartition(
-          id,
-          replica -> {
-            Partition partition = new Partition(id, replica, services);
-            partitions.put(id, partition);
-            return partition;
-          });
-    }
+    checkpointExecutor =
+        new SerialExecutor(environment.backgroundExecutor(), environment.fatalErrorHandler());
   }
 
   /** Starts replication and recovery. */
@@ -141,9 +149,15 @@ public final class Node {
     return replication.getPeerListener();
   }
 
-  /** Returns whether every local replica votes and has a leader that serves. */
+  /**
+   * Returns whether every local replica votes and has a leader that serves, unless it is moving.
+   */
   public boolean isReady() {
-    return !replication.isRecovering() && partitions.values().stream().allMatch(Partition::isReady);
+    return replication.isCaughtUp()
+        && partitions.entrySet().stream()
+            .allMatch(
+                entry ->
+                    entry.getValue().isReady() || placement.getGroup(entry.getKey()).isMoving());
   }
 
   /** Returns the replication layer, for its status and for leadership transfers. */
@@ -168,10 +182,15 @@ public final class Node {
     partitions.forEach(
         (id, partition) -> partition.tick(nowNanos, diskSpace.findLimitingNodeIds(placement, id)));
     callScheduler.tick();
+    controlPlane.tick(nowNanos);
     environment.eventLoop().schedule(TICK_NANOS, this::tick);
   }
 
   private void handleClientFrame(Connection connection, byte[] bytes) {
+    if (placement.version() == 0) {
+      connection.close();
+      return;
+    }
     ClientSession session = sessions.computeIfAbsent(connection, ClientSession::new);
     if (!session.isOpen()) {
       return;
@@ -187,6 +206,9 @@ public final class Node {
         case Request.ToPartition partitionRequest ->
             routeRequest(caller, partitionRequest, bytes.length);
         case Request.Ping _ -> caller.respond(new Response.Done());
+        case Request.GetNodeStatus _ -> caller.respond(controlPlane.getStatus());
+        case Request.SetMemberState command ->
+            controlPlane.setMemberState(command, caller::respond);
         case Request.GetMetadata _ -> caller.respond(getMetadata());
         case Request.WatchPreviews watch ->
             caller.respond(
@@ -206,7 +228,7 @@ public final class Node {
     }
   }
 
-  /** Handles a batch of messages between keys, or the answer to one. */
+  /** Handles a batch of messages between keys, a report to the control group, or their answers. */
   private void handlePeerMessage(int peerId, byte[] bytes) {
     Frame frame = FrameCodec.decode(bytes);
     if (frame.message() instanceof Request.Produce batch) {
@@ -214,6 +236,10 @@ public final class Node {
           new Caller(new PeerSession(replication, peerId), frame.requestId()), batch, bytes.length);
     } else if (frame.message() instanceof Response.DiskSpaceLow) {
       diskSpace.onReport(peerId);
+    } else if (frame.message() instanceof Response.NodeStatus report) {
+      controlPlane.handleReport(peerId, report);
+    } else if (frame.message() instanceof Response.Leader hint) {
+      controlPlane.handleControllerHint(hint);
     } else if (frame.message() instanceof Response response) {
       OutboxRoute route = OutboxRoute.fromRequestId(frame.requestId());
       Partition source = partitions.get(route.sourcePartition());
@@ -247,9 +273,82 @@ public final class Node {
         List.copyOf(application.outputs().keySet()));
   }
 
+  private List<Response.GroupStatus> listLedGroups() {
+    return replication.listLedGroups().stream().map(this::createGroupStatus).toList();
+  }
+
+  private Response.GroupStatus createGroupStatus(GroupProgress progress) {
+    Partition partition = partitions.get(progress.group());
+    LoadSampler.Load load = partition == null ? LoadSampler.Load.NONE : partition.getLoad();
+    return new Response.GroupStatus(
+        progress.group(),
+        progress.term(),
+        progress.generation(),
+        progress.settled(),
+        progress.inSyncReplicas(),
+        progress.maxLagEntries(),
+        load.runsPerSecond(),
+        load.hotKeys(),
+        partition != null && partition.areCallsSuspended());
+  }
+
+  private NodeServices createServices() {
+    // A node that is still being filled will end up with about the average number of replicas.
+    int replicaCount = placement.partitions().size() * placement.getGroup(0).getTarget().size();
+    long eligibleCount = placement.members().stream().filter(Placement.Member::isEligible).count();
+    long partitionCount =
+        Math.max(
+            placement.partitions().stream()
+                .filter(partition -> partition.replicas().contains(nodeId))
+                .count(),
+            replicaCount / Math.max(1, eligibleCount));
+    return new NodeServices(
+        nodeId,
+        () -> placement,
+        settings,
+        Math.ceilDiv(settings.maxDirtyBytes(), partitionCount),
+        environment,
+        checkpointExecutor,
+        new InvocationEnvironment(placement.clusterId(), application, previews),
+        callScheduler,
+        replication::sendToNode,
+        this::announceLeader);
+  }
+
+  private void announceLeader(Response.Leader leader) {
+    long servingCount = partitions.values().stream().filter(Partition::isServing).count();
+    callScheduler.setRateShare((double) servingCount / placement.partitions().size());
+    notifyClients(leader);
+  }
+
   private void notifyClients(Response notification) {
     byte[] frame = FrameCodec.encode(new Frame(Frame.NOTIFICATION_ID, notification));
     sessions.values().forEach(session -> session.sendFrame(frame));
+  }
+
+  private final class ReplicationListener implements HostListener {
+    @Override
+    public ReplicaListener createStateMachine(int group, Replica replica) {
+      if (group == Placement.CONTROL_GROUP_ID) {
+        return controlPlane.createStateMachine(replica);
+      }
+      Partition partition = new Partition(group, replica, createServices());
+      partitions.put(group, partition);
+      return partition;
+    }
+
+    @Override
+    public void onPlacementChanged(Placement newPlacement) {
+      controlPlane.onPlacementChanged(newPlacement);
+      placement = newPlacement.withAddressesOf(configuredPlacement);
+      partitions.keySet().removeIf(id -> !placement.getGroup(id).replicas().contains(nodeId));
+      notifyClients(new Response.PlacementChanged(placement.version()));
+    }
+
+    @Override
+    public void onNodeMessage(int senderId, byte[] message) {
+      handlePeerMessage(senderId, message);
+    }
   }
 
   private record PeerSession(ReplicationHost replication, int peerId) implements Session {

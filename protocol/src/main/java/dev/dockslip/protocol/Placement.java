@@ -4,31 +4,141 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The nodes of a cluster, and the hash range and replicas of each partition.
+ * The nodes of a cluster, and the hash range and replicas of each partition. The control group
+ * commits each new version.
  *
  * @param clusterId a random identity, chosen when the cluster is created
- * @param partitions ordered by {@code firstHash}, starting at 0
+ * @param version 1 for the founding placement, and 0 on a node that has not received one yet
+ * @param members ordered by id
+ * @param partitions ordered by {@code firstHash}, starting at 0; the id of each is its index
+ * @param controlGroup the Raft group that holds the placement; it has no keys
  */
-public record Placement(UUID clusterId, List<Member> members, List<Partition> partitions) {
+public record Placement(
+    UUID clusterId,
+    long version,
+    List<Member> members,
+    List<Partition> partitions,
+    Partition controlGroup) {
+  /** The id of {@link #controlGroup}, which is above that of any partition. */
+  public static final int CONTROL_GROUP_ID = 65_535;
+
+  private static final int MIN_CONTROL_GROUP_SIZE = 3;
   private static final Hasher64 HASHER = Hashing.xxh3_64();
 
-  /** One node. Ids start at 1, and addresses have the form {@code host:port}. */
-  public record Member(int id, String peerAddress, String clientAddress) {}
+  /** What an operator has decided about a node. The ordinal is stored. */
+  public enum MemberState {
+    ACTIVE,
+    /** The node's replicas are moved to other nodes. */
+    DRAINING,
+    /** The node has left the cluster. Its id is not used again. */
+    REMOVED
+  }
+
+  /**
+   * One node. Ids start at 1, and addresses have the form {@code host:port}.
+   *
+   * @param zone the failure domain, or empty
+   * @param dead whether the node has been silent for so long that its replicas are replaced
+   */
+  public record Member(
+      int id,
+      String peerAddress,
+      String clientAddress,
+      String zone,
+      MemberState state,
+      boolean dead) {
+    public Member(int id, String peerAddress, String clientAddress, String zone) {
+      this(id, peerAddress, clientAddress, zone, MemberState.ACTIVE, false);
+    }
+
+    public Member(int id, String peerAddress, String clientAddress) {
+      this(id, peerAddress, clientAddress, "");
+    }
+
+    /** Returns whether replicas may be placed on this node. */
+    public boolean isEligible() {
+      return state == MemberState.ACTIVE && !dead;
+    }
+
+    public Member withState(MemberState newState, boolean isDead) {
+      return new Member(id, peerAddress, clientAddress, zone, newState, isDead);
+    }
+  }
 
   /**
    * The keys whose hash is at least {@code firstHash} and below that of the next partition.
    *
-   * @param replicas node ids, with the preferred leader first
+   * @param replicas the ids of the nodes that hold a replica, with the preferred leader first
+   * @param joining those of {@code replicas} that an unfinished move adds
+   * @param leaving those of {@code replicas} that an unfinished move removes
+   * @param generation the number of moves that have been started
+   * @param founders the voters before the first entry of the log
    */
-  public record Partition(int id, long firstHash, List<Integer> replicas) {}
+  public record Partition(
+      int id,
+      long firstHash,
+      List<Integer> replicas,
+      List<Integer> joining,
+      List<Integer> leaving,
+      int generation,
+      List<Integer> founders) {
+    /** Creates a partition that has never moved. */
+    public Partition(int id, long firstHash, List<Integer> replicas) {
+      this(id, firstHash, replicas, List.of(), List.of(), 0, replicas);
+    }
 
-  /** Creates equal hash ranges with ids from 0, replicated on consecutive members. */
+    /** Returns the replicas that remain after the current move, with the preferred leader first. */
+    public List<Integer> getTarget() {
+      return replicas.stream().filter(nodeId -> !leaving.contains(nodeId)).toList();
+    }
+
+    public boolean isMoving() {
+      return !joining.isEmpty() || !leaving.isEmpty();
+    }
+
+    /** Starts a move to {@code target}, which supersedes an unfinished one. */
+    public Partition startMove(List<Integer> target) {
+      List<Integer> all = Stream.concat(target.stream(), replicas.stream()).distinct().toList();
+      return new Partition(
+          id,
+          firstHash,
+          all,
+          all.stream()
+              .filter(nodeId -> joining.contains(nodeId) || !replicas.contains(nodeId))
+              .toList(),
+          all.stream().filter(nodeId -> !target.contains(nodeId)).toList(),
+          generation + 1,
+          founders);
+    }
+
+    public Partition finishMove() {
+      return new Partition(id, firstHash, getTarget(), List.of(), List.of(), generation, founders);
+    }
+
+    public Partition withPreferredLeader(int nodeId) {
+      List<Integer> reordered =
+          Stream.concat(Stream.of(nodeId), replicas.stream()).distinct().toList();
+      return new Partition(id, firstHash, reordered, joining, leaving, generation, founders);
+    }
+  }
+
+  /**
+   * Creates a founding placement of equal hash ranges. The members, taken from the zones in turn,
+   * form disjoint copysets of {@code replicaCount} nodes; the last one also takes the remainder.
+   */
   public static Placement createUniform(
       UUID clusterId, List<Member> members, int partitionCount, int replicaCount) {
     if (partitionCount < 1 || replicaCount < 1 || replicaCount > members.size()) {
@@ -36,16 +146,34 @@ public record Placement(UUID clusterId, List<Member> members, List<Partition> pa
           "cannot place %d partitions with %d replicas on %d nodes"
               .formatted(partitionCount, replicaCount, members.size()));
     }
+    List<Integer> nodeIds = interleaveZones(members);
+    int lastCopysetStart = (nodeIds.size() / replicaCount - 1) * replicaCount;
     List<Partition> partitions = new ArrayList<>();
     for (int id = 0; id < partitionCount; id++) {
-      List<Integer> replicas = new ArrayList<>();
-      for (int rank = 0; rank < replicaCount; rank++) {
-        replicas.add(members.get((id + rank) % members.size()).id());
-      }
+      int leaderIndex = id % nodeIds.size();
+      int start = Math.min(leaderIndex - leaderIndex % replicaCount, lastCopysetStart);
+      int end = start == lastCopysetStart ? nodeIds.size() : start + replicaCount;
+      List<Integer> copyset = new ArrayList<>(nodeIds.subList(start, end));
+      Collections.rotate(copyset, start - leaderIndex);
       partitions.add(
-          new Partition(id, Long.MAX_VALUE / partitionCount * id, List.copyOf(replicas)));
+          new Partition(
+              id,
+              Long.MAX_VALUE / partitionCount * id,
+              List.copyOf(copyset.subList(0, replicaCount))));
     }
-    return new Placement(clusterId, List.copyOf(members), List.copyOf(partitions));
+    int controlGroupSize = Math.min(Math.max(replicaCount, MIN_CONTROL_GROUP_SIZE), nodeIds.size());
+    return new Placement(
+        clusterId,
+        1,
+        List.copyOf(members),
+        List.copyOf(partitions),
+        new Partition(CONTROL_GROUP_ID, 0, List.copyOf(nodeIds.subList(0, controlGroupSize))));
+  }
+
+  /** Creates version 0, which has no partitions. */
+  public static Placement createEmpty(UUID clusterId, List<Member> members) {
+    return new Placement(
+        clusterId, 0, members, List.of(), new Partition(CONTROL_GROUP_ID, 0, List.of()));
   }
 
   /**
@@ -69,11 +197,58 @@ public record Placement(UUID clusterId, List<Member> members, List<Partition> pa
 
   /** Returns the partition with {@code id}, or null if there is none. */
   public @Nullable Partition findPartitionById(int id) {
-    return partitions.stream().filter(partition -> partition.id() == id).findAny().orElse(null);
+    return id >= 0 && id < partitions.size() ? partitions.get(id) : null;
+  }
+
+  /** Returns the partition or the control group with {@code id}, which must exist. */
+  public Partition getGroup(int id) {
+    return id == CONTROL_GROUP_ID ? controlGroup : partitions.get(id);
+  }
+
+  /** Returns all Raft groups: the partitions, and then the control group. */
+  public List<Partition> listGroups() {
+    return Stream.concat(partitions.stream(), Stream.of(controlGroup)).toList();
+  }
+
+  /** Returns the groups that have a replica on {@code nodeId}. */
+  public List<Partition> listGroups(int nodeId) {
+    return listGroups().stream().filter(group -> group.replicas().contains(nodeId)).toList();
   }
 
   /** Returns the member with {@code id}, or null if there is none. */
   public @Nullable Member findMember(int id) {
     return members.stream().filter(member -> member.id() == id).findAny().orElse(null);
+  }
+
+  /** Returns this placement with the addresses that {@code other} has for the same members. */
+  public Placement withAddressesOf(Placement other) {
+    Map<Integer, Member> overrides = new HashMap<>();
+    other.members.forEach(member -> overrides.put(member.id(), member));
+    List<Member> updated = new ArrayList<>();
+    for (Member member : members) {
+      Member source = overrides.getOrDefault(member.id(), member);
+      updated.add(
+          new Member(
+              member.id(),
+              source.peerAddress(),
+              source.clientAddress(),
+              member.zone(),
+              member.state(),
+              member.dead()));
+    }
+    return new Placement(clusterId, version, List.copyOf(updated), partitions, controlGroup);
+  }
+
+  private static List<Integer> interleaveZones(List<Member> members) {
+    Map<String, Queue<Integer>> idsByZone = new LinkedHashMap<>();
+    members.forEach(
+        member ->
+            idsByZone.computeIfAbsent(member.zone(), zone -> new ArrayDeque<>()).add(member.id()));
+    List<Integer> nodeIds = new ArrayList<>();
+    while (!idsByZone.isEmpty()) {
+      idsByZone.values().forEach(ids -> nodeIds.add(ids.remove()));
+      idsByZone.values().removeIf(Queue::isEmpty);
+    }
+    return nodeIds;
   }
 }

@@ -34,11 +34,13 @@ class PlacementTest {
     Placement placement =
         new Placement(
             new UUID(1, 2),
+            1,
             MEMBERS,
             List.of(
                 new Placement.Partition(0, 0, List.of(1)),
                 new Placement.Partition(1, hash, List.of(1)),
-                new Placement.Partition(2, hash + 1, List.of(1))));
+                new Placement.Partition(2, hash + 1, List.of(1))),
+            new Placement.Partition(Placement.CONTROL_GROUP_ID, 0, List.of(1)));
 
     assertThat(placement.findPartition("").id()).isEqualTo(1);
   }

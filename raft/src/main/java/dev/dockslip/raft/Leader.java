@@ -113,6 +113,17 @@ final class Leader implements Role {
     }
   }
 
+  /** Returns the voters that respond and keep up, starting with this leader. */
+  List<Integer> listInSyncVoters() {
+    List<Integer> ids = new ArrayList<>(List.of(context.nodeId));
+    for (Replicator replicator : replicators) {
+      if (isVoter(replicator) && replicator.isInSync()) {
+        ids.add(replicator.followerId);
+      }
+    }
+    return ids;
+  }
+
   boolean hasLease() {
     return getQuorumValue(Timeouts.LEASE, Replicator::getRemainingLease) > 0;
   }

@@ -9,9 +9,15 @@ import java.util.stream.Stream;
  * The node ids of a group. Learners receive the log but count toward no quorum.
  *
  * @param voters not empty
+ * @param generation identifies the target of {@link RaftNode#reconfigure} that led here
  */
-public record Membership(List<Integer> voters, List<Integer> learners) {
+public record Membership(List<Integer> voters, List<Integer> learners, int generation) {
   private static final int FORMAT_VERSION = 1;
+  private static final int HEADER_VALUE_COUNT = 3;
+
+  public Membership(List<Integer> voters, List<Integer> learners) {
+    this(voters, learners, 0);
+  }
 
   public Membership {
     voters = List.copyOf(voters);
@@ -29,25 +35,26 @@ public record Membership(List<Integer> voters, List<Integer> learners) {
   public static Membership decode(byte[] payload) {
     int[] values = new int[payload.length / Integer.BYTES];
     ByteBuffer.wrap(payload).asIntBuffer().get(values);
-    if (values.length < 2
+    if (values.length < HEADER_VALUE_COUNT
         || values[0] != FORMAT_VERSION
         || values[1] < 0
-        || values[1] > values.length - 2) {
+        || values[1] > values.length - HEADER_VALUE_COUNT) {
       throw new IllegalArgumentException(
           "payload of %d bytes is not a membership of version %d"
               .formatted(payload.length, FORMAT_VERSION));
     }
-    List<Integer> ids = Arrays.stream(values).skip(2).boxed().toList();
-    return new Membership(ids.subList(0, values[1]), ids.subList(values[1], ids.size()));
+    List<Integer> ids = Arrays.stream(values).skip(HEADER_VALUE_COUNT).boxed().toList();
+    return new Membership(ids.subList(0, values[1]), ids.subList(values[1], ids.size()), values[2]);
   }
 
   /**
-   * Encodes the format version, the voter count, the voters and the learners as 32-bit integers.
+   * Encodes the format version, the voter count, the generation, the voters and the learners as
+   * 32-bit integers.
    */
   public byte[] encode() {
     List<Integer> members = getMembers();
-    ByteBuffer payload = ByteBuffer.allocate((2 + members.size()) * Integer.BYTES);
-    payload.putInt(FORMAT_VERSION).putInt(voters.size());
+    ByteBuffer payload = ByteBuffer.allocate((HEADER_VALUE_COUNT + members.size()) * Integer.BYTES);
+    payload.putInt(FORMAT_VERSION).putInt(voters.size()).putInt(generation);
     members.forEach(payload::putInt);
     return payload.array();
   }

@@ -11,13 +11,14 @@ final class RaftContext {
   private record DeferredMessage(long position, int nodeId, Message message) {}
 
   final int nodeId;
-  final int preferredLeaderId;
+
   final RaftStorage storage;
   final RaftTransport transport;
   final RaftLog log;
   final ElectionTimer timer;
 
   private final ArrayDeque<DeferredMessage> deferredMessages = new ArrayDeque<>();
+  int preferredLeaderId;
   private HardState hardState;
   private long hardStatePosition;
   private long durablePosition;

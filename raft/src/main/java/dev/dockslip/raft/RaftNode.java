@@ -10,6 +10,7 @@ import dev.dockslip.raft.Message.TimeoutNow;
 import dev.dockslip.raft.Message.VoteKind;
 import dev.dockslip.raft.Message.VoteRequest;
 import dev.dockslip.raft.Message.VoteResponse;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -146,6 +147,31 @@ public final class RaftNode {
    */
   public boolean changeMembership(Membership membership) {
     return context.getRole() instanceof Leader leader && leader.changeMembership(membership);
+  }
+
+  /**
+   * If this replica leads, takes the next step toward the voters {@code target}. The host calls
+   * this after every tick. A {@code generation} below that of the membership is outdated, and is
+   * ignored.
+   */
+  public void reconfigure(List<Integer> target, int generation) {
+    if (context.getRole() instanceof Leader leader) {
+      new Reconfiguration(context, leader).takeStep(target, generation);
+    }
+  }
+
+  /** Sets the node that should lead whenever it can. */
+  public void setPreferredLeader(int nodeId) {
+    context.preferredLeaderId = nodeId;
+  }
+
+  /** Returns the voters that respond and keep up, with this one first, or none unless it leads. */
+  public List<Integer> listInSyncVoters() {
+    return context.getRole() instanceof Leader leader ? leader.listInSyncVoters() : List.of();
+  }
+
+  public boolean isMembershipCommitted() {
+    return context.log.isMembershipCommitted();
   }
 
   /**

@@ -24,7 +24,7 @@ public interface RaftStorage {
   /** Returns the term of {@code index}, which lies between the base and last index, inclusive. */
   long getTerm(long index);
 
-  /** Returns the membership that holds at the base index. */
+  /** Returns the membership that holds unless the log retains a {@code MEMBERSHIP} entry. */
   Membership getBaseMembership();
 
   /** Returns the retained entries of type {@code MEMBERSHIP}, in index order. */

@@ -49,7 +49,7 @@ final class Recovery {
       completedRoundCount = 0;
       startRound();
     }
-    if (completedRoundCount < ROUND_COUNT && pendingIds.isEmpty()) {
+    if (completedRoundCount < ROUND_COUNT && (pendingIds.isEmpty() || isQuorumSufficient())) {
       completedRoundCount =
           recoveringVoterCount < membership.getQuorumSize() ? completedRoundCount + 1 : 0;
       startRound();
@@ -71,6 +71,20 @@ final class Recovery {
         requiredLastId = response.last();
       }
     }
+  }
+
+  /**
+   * Returns whether a quorum of intact voters has responded, and that suffices. It does for a
+   * non-voter among an odd number of voters, so that a learner can replace a dead voter. If its
+   * promotion had committed, that quorum would reveal it. Until then, every quorum that includes
+   * this replica contains a quorum of the other voters, so nothing depends on what it has
+   * forgotten.
+   */
+  private boolean isQuorumSufficient() {
+    int voterCount = membership.voters().size();
+    return !membership.isVoter(context.nodeId)
+        && voterCount % 2 == 1
+        && voterCount - pendingIds.size() - recoveringVoterCount >= membership.getQuorumSize();
   }
 
   private boolean isCaughtUp() {

@@ -55,9 +55,8 @@ final class Replicator {
 
   void tick() {
     sendHeartbeat();
-    long time = context.timer.getRunningTime();
-    if (health != Health.HEALTHY || isProbing || time - catchUpTime > Timeouts.MAX_FOLLOWER_LAG) {
-      notReadyTime = time;
+    if (!isReady()) {
+      notReadyTime = context.timer.getRunningTime();
     }
   }
 
@@ -142,12 +141,28 @@ final class Replicator {
     return context.timer.getRunningTime() - notReadyTime;
   }
 
+  /** Returns whether the follower responds, is healthy and keeps up with the log. */
+  boolean isInSync() {
+    return getRemainingLease() > 0 && isReady();
+  }
+
+  /** Returns whether the follower has been in sync for so long that it has no backlog. */
+  boolean isCaughtUp() {
+    return isInSync() && getReadyDuration() > Timeouts.MAX_FOLLOWER_LAG;
+  }
+
   /** Returns whether the follower responds, can campaign and has been sent the whole log. */
   boolean canTakeOver() {
     return getRemainingLease() > 0
         && health.compareTo(Health.STALLED) < 0
         && !isProbing
         && nextIndex > context.log.getLastIndex();
+  }
+
+  private boolean isReady() {
+    return health == Health.HEALTHY
+        && !isProbing
+        && context.timer.getRunningTime() - catchUpTime <= Timeouts.MAX_FOLLOWER_LAG;
   }
 
   private boolean canSendEntries() {

@@ -1,5 +1,6 @@
 package dev.dockslip.server;
 
+import dev.dockslip.engine.replication.ForcedRecovery;
 import dev.dockslip.engine.replication.ReplicationHost;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
@@ -15,8 +16,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -38,6 +42,11 @@ final class DataDirectory {
 
   /** Writes the log of a founding member. */
   void bootstrap() throws IOException {
+    if (configuration.placement().version() == 0) {
+      throw new ConfigurationException(
+          "cannot bootstrap node %d: with setting cluster.seeds, it joins a running cluster; start it instead"
+              .formatted(configuration.nodeId()));
+    }
     if (Files.exists(path.resolve("log")) || Files.exists(path.resolve("state"))) {
       throw new ConfigurationException(
           "cannot bootstrap node %d: %s already holds a node's data"
@@ -58,6 +67,23 @@ final class DataDirectory {
           }
           ReplicationHost.trustStore(log, configuration.nodeId(), configuration.placement());
         });
+  }
+
+  ForcedRecovery.Result forceRecover(Set<Integer> lostIds) throws IOException {
+    if (!Files.exists(path.resolve("log"))) {
+      throw new ConfigurationException("cannot recover from %s: it holds no log".formatted(path));
+    }
+    List<ForcedRecovery.Result> results = new ArrayList<>();
+    updateLog(
+        log -> {
+          checkOrRecordPlacement(log);
+          try (RocksDbStateStore stateStore =
+              RocksDbStateStore.open(path.resolve("state"), configuration.stateSettings())) {
+            results.add(
+                ForcedRecovery.recoverGroups(log, stateStore, configuration.nodeId(), lostIds));
+          }
+        });
+    return results.getFirst();
   }
 
   /** Opens the log, applies {@code update} durably and closes it, all on the calling thread. */
@@ -104,8 +130,8 @@ final class DataDirectory {
   }
 
   /**
-   * Refuses a configuration that would assign the stored keys or votes differently. Addresses may
-   * change. A log without a placement, which is new or was lost, records the configured one.
+   * Refuses a configuration of another node, or one whose founding settings were edited, which
+   * would have no effect. Addresses may change. A log that is new or was lost records the settings.
    */
   void checkOrRecordPlacement(LogStore log) {
     List<String> configured = describePlacement();
@@ -124,7 +150,7 @@ final class DataDirectory {
               .formatted(path, version, PLACEMENT_FORMAT_VERSION));
     }
     for (String setting : configured) {
-      String storedSetting = reader.readString();
+      String storedSetting = reader.hasRemaining() ? reader.readString() : setting;
       if (!storedSetting.equals(setting)) {
         throw new ConfigurationException(
             "the configuration has %s, but %s was created with %s"
@@ -135,12 +161,18 @@ final class DataDirectory {
 
   private List<String> describePlacement() {
     Placement placement = configuration.placement();
-    return List.of(
-        "cluster.id = " + placement.clusterId(),
-        "node.id = " + configuration.nodeId(),
-        "member ids " + placement.members().stream().map(Placement.Member::id).toList(),
-        "cluster.partitions = " + placement.partitions().size(),
-        "cluster.replicas = " + placement.partitions().getFirst().replicas().size());
+    List<String> settings =
+        new ArrayList<>(
+            List.of(
+                "cluster.id = " + placement.clusterId(), "node.id = " + configuration.nodeId()));
+    if (placement.version() > 0) {
+      Collections.addAll(
+          settings,
+          "member ids " + placement.members().stream().map(Placement.Member::id).toList(),
+          "cluster.partitions = " + placement.partitions().size(),
+          "cluster.replicas = " + placement.partitions().getFirst().replicas().size());
+    }
+    return settings;
   }
 
   /** Returns whether the free space is below the configured minimum. Blocks on the file system. */

@@ -5,6 +5,8 @@ import dev.dockslip.client.netty.NettyEventLoop;
 import dev.dockslip.client.netty.NettyNetwork;
 import dev.dockslip.engine.Node;
 import dev.dockslip.engine.NodeEnvironment;
+import dev.dockslip.engine.replication.ForcedRecovery;
+import dev.dockslip.engine.replication.ReplicationHost;
 import dev.dockslip.server.api.HttpApi;
 import dev.dockslip.server.calls.ThreadedServiceTransport;
 import dev.dockslip.server.config.ConfigurationException;
@@ -23,6 +25,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -54,6 +57,11 @@ public final class DockslipServer implements AutoCloseable {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(DockslipServer.class);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
+
+  /** The time in which a successor collects its votes, and clients learn of it. */
+  private static final Duration HANDOVER_POLL_INTERVAL = Duration.ofMillis(100);
+
   private static final Duration DISK_SPACE_INTERVAL = Duration.ofSeconds(1);
   private static final Duration READINESS_INTERVAL = Duration.ofMillis(100);
 
@@ -99,6 +107,15 @@ public final class DockslipServer implements AutoCloseable {
   }
 
   /**
+   * Restarts, from the replicas of a stopped node, the partitions whose majority is among {@code
+   * lostIds}. What only those nodes held is lost, and they must never start with their old data.
+   */
+  public static ForcedRecovery.Result forceRecover(
+      ServerConfiguration configuration, Set<Integer> lostIds) throws IOException {
+    return new DataDirectory(configuration).forceRecover(lostIds);
+  }
+
+  /**
    * Starts a node, and returns once it listens. With an empty or damaged data directory, the node
    * copies its partitions from the other replicas before it votes.
    *
@@ -122,7 +139,9 @@ public final class DockslipServer implements AutoCloseable {
     return !isClosing && readyUntilNanos - System.nanoTime() > 0;
   }
 
-  /** Stops the node. Whatever it has acknowledged is already durable. */
+  /**
+   * Hands over what the node leads, and stops it. Whatever it has acknowledged is already durable.
+   */
   @Override
   public synchronized void close() {
     isClosing = true;
@@ -150,11 +169,13 @@ public final class DockslipServer implements AutoCloseable {
                     configuration.placement(),
                     application,
                     configuration.nodeSettings(),
+                    configuration.clusterSettings(),
                     environment));
     closeActions.push(() -> runOnEventLoop(node::close));
     runOnEventLoop(node::start);
     closeActions.push(network.listen(addresses.peer(), callOnEventLoop(node::getPeerListener)));
     closeActions.push(network.listen(addresses.client(), callOnEventLoop(node::getClientListener)));
+    closeActions.push(() -> handOverLeadership(node.getReplication()));
     eventLoop.execute(() -> sampleReadiness(node));
     httpApi.connect(addresses.client());
     LOGGER.info(
@@ -211,7 +232,7 @@ public final class DockslipServer implements AutoCloseable {
         () -> {
           if (log.getCondition() != LogStore.Condition.INTACT) {
             LOGGER.warn(
-                "The log in {} is {}, so this node recovers from its peers before it votes. A new cluster needs 'dockslip bootstrap' on an empty directory first",
+                "The log in {} is {}, so this node copies its partitions from its peers before it votes. A new cluster needs 'dockslip bootstrap' on an empty directory first",
                 configuration.dataDirectory(),
                 log.getCondition());
           }
@@ -259,6 +280,16 @@ public final class DockslipServer implements AutoCloseable {
           isDiskSpaceLow = isLow;
           eventLoop.schedule(DISK_SPACE_INTERVAL.toNanos(), () -> sampleDiskSpace(executor));
         });
+  }
+
+  private void handOverLeadership(ReplicationHost replication) throws InterruptedException {
+    runOnEventLoop(replication::startHandover);
+    long deadlineNanos = System.nanoTime() + HANDOVER_TIMEOUT.toNanos();
+    boolean isComplete = false;
+    while (!isComplete && System.nanoTime() - deadlineNanos < 0) {
+      isComplete = callOnEventLoop(replication::isHandoverComplete);
+      Thread.sleep(HANDOVER_POLL_INTERVAL);
+    }
   }
 
   private void sampleReadiness(Node node) {

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.dockslip.api.Application;
 import dev.dockslip.api.KeyedHandler;
 import dev.dockslip.api.StoredMap;
+import dev.dockslip.client.ClientSettings;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.DockslipException;
 import dev.dockslip.client.Outcome;
@@ -73,11 +74,10 @@ class DockslipServerTest {
 
   @Test
   void emptyDirectoryDoesNotFoundCluster() throws IOException {
-    try (DockslipServer _ = startServer();
-        DockslipClient client = DockslipClient.connect(List.of(clientAddress))) {
-      assertThatThrownBy(
-              () -> awaitResult(client.getAdmin().waitUntilServing(Duration.ofSeconds(3))))
-          .hasCauseInstanceOf(DockslipException.class);
+    try (DockslipServer _ = startServer()) {
+      ClientSettings settings = ClientSettings.DEFAULTS.withRequestTimeout(Duration.ofSeconds(3));
+      assertThatThrownBy(() -> DockslipClient.connect(List.of(clientAddress), settings))
+          .isInstanceOf(DockslipException.class);
       assertThat(requestStatus("GET", "/health/ready")).isEqualTo(503);
       assertThat(requestStatus("DELETE", "/health/ready")).isEqualTo(405);
       assertThat(requestStatus("GET", "/other")).isEqualTo(404);

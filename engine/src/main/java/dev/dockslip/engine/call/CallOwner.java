@@ -10,6 +10,9 @@ public interface CallOwner {
   /** Returns whether no other leader can have been elected yet. */
   boolean hasLease();
 
+  /** Returns whether calls wait for an operator, after a forced recovery. */
+  boolean areCallsSuspended();
+
   /** Returns the partition's bounds on the time. */
   ClockBounds getClockBounds();
 }

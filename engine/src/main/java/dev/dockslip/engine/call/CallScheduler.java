@@ -13,10 +13,8 @@ import java.util.random.RandomGenerator;
 public final class CallScheduler {
   private final Map<String, ServiceQueue> queues = new LinkedHashMap<>();
 
-  /** Gives this node an equal share, among {@code nodeCount}, of each service's rate limit. */
   public CallScheduler(
       Application application,
-      int nodeCount,
       EventLoop eventLoop,
       ServiceTransport transport,
       RandomGenerator random) {
@@ -28,7 +26,7 @@ public final class CallScheduler {
                     name,
                     new ServiceQueue(
                         service,
-                        new ServiceLimiter(service.policy(), nodeCount, eventLoop.getNanoTime()),
+                        new ServiceLimiter(service.policy(), eventLoop.getNanoTime()),
                         eventLoop,
                         transport,
                         random)));
@@ -37,6 +35,11 @@ public final class CallScheduler {
   /** Starts the attempts of {@code call}, whose service the application must have. */
   public void submitCall(PendingCall call) {
     requireNonNull(queues.get(call.request.service())).submitCall(call);
+  }
+
+  /** Sets this node's fraction of each service's rate limit. The nodes' fractions add up to 1. */
+  public void setRateShare(double share) {
+    queues.values().forEach(queue -> queue.setRateShare(share));
   }
 
   /** Handles timeouts, ended backoffs and refilled rate limits. */

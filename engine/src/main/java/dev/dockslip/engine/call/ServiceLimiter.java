@@ -14,27 +14,33 @@ final class ServiceLimiter {
   private static final double BURST_SECONDS = 0.02;
 
   private final int maxConcurrency;
-  private final double tokensPerNano;
-  private final double maxTokens;
+  private final double clusterRatePerSecond;
+  private double tokensPerNano;
+  private double maxTokens;
   private int concurrencyLimit;
   private double tokens;
   private long refillNanos;
   private long nextProbeNanos;
 
-  ServiceLimiter(ServicePolicy policy, int nodeCount, long nowNanos) {
-    double ratePerSecond = Math.min(policy.maxRatePerSecond(), 1e12) / nodeCount;
+  ServiceLimiter(ServicePolicy policy, long nowNanos) {
+    clusterRatePerSecond = Math.min(policy.maxRatePerSecond(), 1e12);
     maxConcurrency = policy.maxConcurrency();
     concurrencyLimit = maxConcurrency;
-    tokensPerNano = ratePerSecond / 1e9;
-    maxTokens = 1 + ratePerSecond * BURST_SECONDS;
+
+    maxTokens = 1 + clusterRatePerSecond * BURST_SECONDS;
     tokens = maxTokens;
     refillNanos = nowNanos;
     nextProbeNanos = nowNanos;
   }
 
+  void setRateShare(double share, long nowNanos) {
+    refillTokens(nowNanos);
+    tokensPerNano = clusterRatePerSecond * share / 1e9;
+    maxTokens = 1 + clusterRatePerSecond * share * BURST_SECONDS;
+  }
+
   boolean isAttemptAllowed(int inFlightCount, long nowNanos) {
-    tokens = Math.min(maxTokens, tokens + (nowNanos - refillNanos) * tokensPerNano);
-    refillNanos = nowNanos;
+    refillTokens(nowNanos);
     return tokens >= 1 && inFlightCount < concurrencyLimit && nowNanos - nextProbeNanos >= 0;
   }
 
@@ -52,5 +58,10 @@ final class ServiceLimiter {
     } else {
       nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
     }
+  }
+
+  private void refillTokens(long nowNanos) {
+    tokens = Math.min(maxTokens, tokens + (nowNanos - refillNanos) * tokensPerNano);
+    refillNanos = nowNanos;
   }
 }

@@ -79,6 +79,10 @@ final class ServiceQueue {
     startAttempts();
   }
 
+  void setRateShare(double share) {
+    limiter.setRateShare(share, eventLoop.getNanoTime());
+  }
+
   void tick() {
     long nowNanos = eventLoop.getNanoTime();
     Duration timeout = service.policy().timeout();
@@ -116,7 +120,9 @@ final class ServiceQueue {
       long latestEndTime =
           call.owner.getClockBounds().getLatestMillis(nowNanos)
               + service.policy().timeout().toMillis();
-      if (call.owner.hasLease() && latestEndTime < call.deadline) {
+      if (call.owner.hasLease()
+          && !call.owner.areCallsSuspended()
+          && latestEndTime < call.deadline) {
         startAttempt(new Attempt(call, nowNanos));
       } else {
         delayCall(call, RECHECK_DELAY_MILLIS);

@@ -11,6 +11,9 @@ public final class PartitionHeader {
   /** The version of all row formats. */
   private static final int FORMAT_VERSION = 1;
 
+  /** More than a partition runs in a month at full speed. */
+  private static final long MAX_LOST_INVOCATION_COUNT = 1L << 40;
+
   /** No {@link KeyId} has an empty key type, so this collides with no main row. */
   private static final byte[] ROW_KEY = {RowCache.POINT_ROW_TAG, 0};
 
@@ -29,6 +32,21 @@ public final class PartitionHeader {
   /** The first day since the epoch that may have {@link Table#IDEMPOTENCY_KEY} rows, or 0. */
   public long firstIdempotencyDay;
 
+  /** The forced recoveries that these rows reflect. */
+  public int recoveryCount;
+
+  /** Whether calls wait for an operator, after a forced recovery. */
+  public boolean areCallsSuspended;
+
+  /** Takes note of forced recoveries. Each may have lost invocations, whose ids must not return. */
+  public void recordRecoveries(int count) {
+    if (count > recoveryCount) {
+      lastInvocationId += (count - recoveryCount) * MAX_LOST_INVOCATION_COUNT;
+      recoveryCount = count;
+      areCallsSuspended = true;
+    }
+  }
+
   static PartitionHeader load(RowReader rows) {
     PartitionHeader header = new PartitionHeader();
     byte[] value = rows.get(ROW_KEY);
@@ -45,6 +63,8 @@ public final class PartitionHeader {
       header.backlogBytes = reader.readVarint();
       header.firstHintTime = reader.readVarint();
       header.firstIdempotencyDay = reader.readVarint();
+      header.recoveryCount = reader.readVarintAsInt();
+      header.areCallsSuspended = reader.readBoolean();
     }
     return header;
   }
@@ -60,6 +80,8 @@ public final class PartitionHeader {
             .writeVarint(backlogBytes)
             .writeVarint(firstHintTime)
             .writeVarint(firstIdempotencyDay)
+            .writeVarint(recoveryCount)
+            .writeBoolean(areCallsSuspended)
             .toByteArray());
   }
 }

@@ -7,6 +7,7 @@ import dev.dockslip.engine.journal.Table;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.message.Emit;
+import dev.dockslip.protocol.message.ErrorCode;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,9 @@ final class EmitStream {
   private static final int MAX_BLOCK_BYTES = 256 << 10;
   private static final int MAX_TRIMMED_BLOCKS_PER_ENTRY = 256;
 
+  /** Each forced recovery starts a new range of consumer epochs. */
+  private static final int EPOCH_RANGE_BITS = 32;
+
   /** A subscriber's cursor, and the epoch of the consumer that may move it. */
   record Cursor(long epoch, long sequence) {}
 
@@ -34,6 +38,10 @@ final class EmitStream {
   private final Consumer<EmitStream> changeListener;
   private final ByteWriter openBlock = new ByteWriter();
   private final Map<String, Cursor> cursors = new TreeMap<>();
+
+  /** For each subscriber that has not fetched since a forced recovery, the last surviving emit. */
+  private final Map<String, Long> resumeLimits = new TreeMap<>();
+
   private Runnable commitListener = () -> {};
   private int openEmitCount;
   private long lastSequence;
@@ -58,6 +66,9 @@ final class EmitStream {
       lastSequence = reader.readVarint();
       trimmedSequence = reader.readVarint();
       lastEpoch = reader.readVarint();
+      for (int count = reader.readVarintAsInt(); count > 0; count--) {
+        resumeLimits.put(reader.readString(), reader.readVarint());
+      }
       while (reader.hasRemaining()) {
         cursors.put(reader.readString(), new Cursor(reader.readVarint(), reader.readVarint()));
       }
@@ -65,6 +76,29 @@ final class EmitStream {
     committedSequence = lastSequence;
     declaredSubscribers.forEach(
         subscriber -> cursors.putIfAbsent(subscriber, new Cursor(0, trimmedSequence)));
+    long firstEpoch = (long) journal.getHeader().recoveryCount << EPOCH_RANGE_BITS;
+    if (lastEpoch < firstEpoch) {
+      lastEpoch = firstEpoch;
+      cursors.replaceAll((_, cursor) -> new Cursor(0, cursor.sequence()));
+      cursors.keySet().forEach(subscriber -> resumeLimits.putIfAbsent(subscriber, lastSequence));
+    }
+  }
+
+  /**
+   * Refuses a cursor that points at an emit which a forced recovery has lost. New emits reuse those
+   * sequences, so the subscriber would skip them.
+   */
+  void checkResumable(String subscriber, long afterSequence) {
+    Long limit = resumeLimits.get(subscriber);
+    if (limit != null && afterSequence > limit) {
+      throw new RequestException(
+          ErrorCode.CONFLICT,
+          "cursor %d of subscription '%s' is too new: a forced recovery lost the emits of output '%s' after sequence %d; set the stored cursor to that sequence"
+              .formatted(afterSequence, subscriber, name, limit));
+    }
+    if (resumeLimits.remove(subscriber) != null) {
+      changeListener.accept(this);
+    }
   }
 
   /** Sets what runs when more emits have committed. */
@@ -115,6 +149,7 @@ final class EmitStream {
 
   void removeCursor(String subscriber) {
     cursors.remove(subscriber);
+    resumeLimits.remove(subscriber);
     changeListener.accept(this);
   }
 
@@ -153,7 +188,9 @@ final class EmitStream {
         new ByteWriter()
             .writeVarint(lastSequence)
             .writeVarint(trimmedSequence)
-            .writeVarint(lastEpoch);
+            .writeVarint(lastEpoch)
+            .writeVarint(resumeLimits.size());
+    resumeLimits.forEach((subscriber, limit) -> value.writeString(subscriber).writeVarint(limit));
     cursors.forEach(
         (subscriber, cursor) ->
             value

@@ -60,6 +60,8 @@ public final class Leader {
       LeaderHost host,
       Journal journal) {
     this.journal = journal;
+    journal.getHeader().recordRecoveries(host.getRecoveryCount());
+    host.setCallsSuspended(journal.getHeader().areCallsSuspended);
     clock = new LeaderClock(host, journal.getHeader(), settings.timerGracePeriod());
     context = new LeaderContext(partition, placement, settings, invocations, host, journal, clock);
     timers = new TimerIndex(journal);
@@ -116,7 +118,7 @@ public final class Leader {
 
   /** Handles node {@code nodeId}'s answer to a batch of messages. */
   public void handleOutboxResponse(OutboxRoute route, int nodeId, Response response) {
-    streams.getOutbox(route.targetPartition()).onResponse(nodeId, response);
+    streams.getOutboxById(route.outboxId()).onResponse(nodeId, response);
   }
 
   /** Releases the effects of this leader's oldest uncommitted entry. */

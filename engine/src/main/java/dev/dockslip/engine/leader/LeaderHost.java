@@ -2,6 +2,7 @@ package dev.dockslip.engine.leader;
 
 import dev.dockslip.engine.call.CallOwner;
 import dev.dockslip.engine.call.PendingCall;
+import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.storage.state.RowReader;
@@ -37,6 +38,14 @@ public interface LeaderHost extends CallOwner {
 
   /** Returns the rows for handler threads, which must not race with the partition's. */
   RowReader getSynchronizedRows();
+
+  /** Returns the node's current placement. Only its replicas differ from earlier ones. */
+  Placement getPlacement();
+
+  /** Returns the number of forced recoveries that the partition has had. */
+  int getRecoveryCount();
+
+  void setCallsSuspended(boolean areSuspended);
 
   long getNanoTime();
 

@@ -3,7 +3,6 @@ package dev.dockslip.engine.leader;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.protocol.ByteReader;
-import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Emit;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Frame;
@@ -18,28 +17,39 @@ import java.util.concurrent.TimeUnit;
  * Delivers the committed messages for one partition, as a producer whose positions are the stream's
  * sequence numbers. It needs no epoch: any leader, even a stale one, sends only committed messages
  * under their fixed positions.
+ *
+ * <p>After a forced recovery, the target may have seen positions that this partition has lost. New
+ * messages therefore go to a new outbox, which is a new producer.
  */
 final class Outbox {
   static final String SUBSCRIBER = "target";
 
+  private static final int PARTITION_BITS = 16;
   private static final int MAX_BATCH_BYTES = 256 << 10;
   private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final LeaderContext context;
-  private final Placement.Partition target;
+  private final int id;
+  private final int targetPartition;
   private final EmitStream stream;
   private int targetNodeId;
   private boolean isWaiting;
   private long retryNanos;
   private boolean isTargetUnresponsive;
 
-  Outbox(LeaderContext context, int targetPartition, EmitStream stream) {
+  Outbox(LeaderContext context, int id, EmitStream stream) {
     this.context = context;
-    this.target = requireNonNull(context.placement().findPartitionById(targetPartition));
+    this.id = id;
+    this.targetPartition = id & ((1 << PARTITION_BITS) - 1);
     this.stream = stream;
-    targetNodeId = target.replicas().getFirst();
+    targetNodeId = getTargetReplicas().getFirst();
     stream.setCommitListener(this::sendMessages);
+  }
+
+  /** Returns the id of the outbox to {@code partition}, or that of the producer which it is. */
+  static int createId(int partition, int recoveryCount) {
+    return recoveryCount << PARTITION_BITS | partition;
   }
 
   void append(Emit message) {
@@ -70,12 +80,16 @@ final class Outbox {
     }
     Request batch =
         new Request.Produce(
-            target.id(), Integer.toString(context.partition()), 0, acknowledgedSequence, 0, inputs);
+            targetPartition,
+            Integer.toString(createId(context.partition(), id >>> PARTITION_BITS)),
+            0,
+            acknowledgedSequence,
+            0,
+            inputs);
     context
         .host()
         .sendToNode(
-            targetNodeId,
-            new Frame(new OutboxRoute(context.partition(), target.id()).toRequestId(), batch));
+            targetNodeId, new Frame(new OutboxRoute(context.partition(), id).toRequestId(), batch));
     isWaiting = true;
     isTargetUnresponsive = true;
     retryNanos = context.host().getNanoTime() + RESPONSE_TIMEOUT_NANOS;
@@ -95,7 +109,7 @@ final class Outbox {
     } else if (response instanceof Response.Failure failure
         && isWaiting
         && nodeId == targetNodeId) {
-      if (target.replicas().contains(failure.leaderId())) {
+      if (failure.leaderId() != 0) {
         targetNodeId = failure.leaderId();
       }
       isTargetUnresponsive = failure.code() == ErrorCode.NOT_LEADER && failure.leaderId() == 0;
@@ -106,11 +120,15 @@ final class Outbox {
   void retryIfDue(long nowNanos) {
     if (isWaiting && nowNanos - retryNanos >= 0) {
       if (isTargetUnresponsive) {
-        List<Integer> replicas = target.replicas();
+        List<Integer> replicas = getTargetReplicas();
         targetNodeId = replicas.get((replicas.indexOf(targetNodeId) + 1) % replicas.size());
       }
       isWaiting = false;
       sendMessages();
     }
+  }
+
+  private List<Integer> getTargetReplicas() {
+    return context.host().getPlacement().getGroup(targetPartition).replicas();
   }
 }

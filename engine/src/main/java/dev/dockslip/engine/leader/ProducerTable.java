@@ -82,7 +82,9 @@ final class ProducerTable implements InputOutcomes {
     if (batch.epoch() < producer.epoch) {
       throw createFencedException(producer, batch.epoch());
     }
-    if (batch.previousPosition() > producer.lastPosition) {
+    // An outbox cannot resend the acknowledged messages that a forced recovery has lost.
+    boolean isGapAllowed = session.isPeer() && journal.getHeader().recoveryCount > 0;
+    if (batch.previousPosition() > producer.lastPosition && !isGapAllowed) {
       throw new RequestException(
           ErrorCode.POSITION_GAP,
           "producer '%s' sent a batch after position %d, but partition %d has accepted only %d"

@@ -69,6 +69,7 @@ final class RequestRouter {
             runCommand(caller, () -> commands.controlKey(getKeyId(control), control));
         case Request.ResolveCall resolve ->
             runCommand(caller, () -> callResults.resolveCall(getKeyId(resolve), resolve));
+        case Request.EnableCalls _ -> runCommand(caller, this::enableCalls);
         case Request.GetPartitionStatus _ ->
             context.respondAfterCommit(caller, statusSupplier.get());
       }
@@ -82,6 +83,11 @@ final class RequestRouter {
         || request instanceof Request.ReadKey
         || request instanceof Request.ReadMapEntries
         || request instanceof Request.ListFailures;
+  }
+
+  private void enableCalls() {
+    context.journal().getHeader().areCallsSuspended = false;
+    context.journal().afterCommit(() -> context.host().setCallsSuspended(false));
   }
 
   private void runCommand(Caller caller, Runnable command) {

@@ -41,7 +41,7 @@ final class Streams {
         .scan(prefix, prefix, (key, _) -> storedNames.add(Table.readFields(key).readString()));
     for (String name : storedNames) {
       if (isOutbox(name)) {
-        getOutbox(Integer.parseInt(name.substring(OUTBOX_PREFIX.length()))).sendMessages();
+        getOutboxById(Integer.parseInt(name.substring(OUTBOX_PREFIX.length()))).sendMessages();
       } else {
         // An output that the application has dropped stays readable until it is drained.
         outputs.computeIfAbsent(
@@ -64,15 +64,21 @@ final class Streams {
     return output;
   }
 
+  /** Returns the outbox for new messages to {@code targetPartition}. */
   Outbox getOutbox(int targetPartition) {
+    return getOutboxById(
+        Outbox.createId(targetPartition, context.journal().getHeader().recoveryCount));
+  }
+
+  Outbox getOutboxById(int id) {
     return outboxes.computeIfAbsent(
-        targetPartition,
+        id,
         _ ->
             new Outbox(
                 context,
-                targetPartition,
+                id,
                 new EmitStream(
-                    OUTBOX_PREFIX + targetPartition,
+                    OUTBOX_PREFIX + id,
                     List.of(Outbox.SUBSCRIBER),
                     context.journal(),
                     changedStreams::add)));

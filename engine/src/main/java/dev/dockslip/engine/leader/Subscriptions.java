@@ -49,6 +49,7 @@ final class Subscriptions {
 
   void fetchEmits(Caller caller, Request.Fetch request) {
     EmitStream output = getClaimedOutput(request, request.epoch(), request.afterSequence());
+    output.checkResumable(request.subscription(), request.afterSequence());
     if (request.afterSequence() < output.getTrimmedSequence()) {
       throw new RequestException(
           ErrorCode.CONFLICT,

@@ -10,6 +10,8 @@ import dev.dockslip.engine.leader.Leader;
 import dev.dockslip.engine.leader.LeaderHost;
 import dev.dockslip.engine.leader.LogScan;
 import dev.dockslip.engine.replication.ClockBounds;
+import dev.dockslip.engine.replication.ForcedRecovery;
+import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.FrameCodec;
 import dev.dockslip.protocol.message.Response;
@@ -41,7 +43,7 @@ final class Leadership implements LeaderHost, RowReader {
     leader =
         new Leader(
             partition.getId(),
-            services.placement(),
+            getPlacement(),
             services.settings(),
             services.invocations(),
             this,
@@ -109,6 +111,26 @@ final class Leadership implements LeaderHost, RowReader {
   @Override
   public RowReader getSynchronizedRows() {
     return this;
+  }
+
+  @Override
+  public Placement getPlacement() {
+    return services.placementSupplier().get();
+  }
+
+  @Override
+  public int getRecoveryCount() {
+    return ForcedRecovery.countRecoveries(term);
+  }
+
+  @Override
+  public void setCallsSuspended(boolean areSuspended) {
+    partition.areCallsSuspended = areSuspended;
+  }
+
+  @Override
+  public boolean areCallsSuspended() {
+    return partition.areCallsSuspended;
   }
 
   @Override

@@ -9,18 +9,20 @@ import dev.dockslip.protocol.message.Response;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * What the partitions of a node share.
  *
+ * @param placementSupplier returns the current placement; thread-safe
  * @param maxDirtyBytes one partition's share of {@link NodeSettings#maxDirtyBytes}
  * @param serialExecutor runs background tasks one at a time
  * @param peerSender sends a message to a node; called on the event loop
- * @param clientBroadcaster notifies all clients; called on the event loop
+ * @param leaderListener told when a partition starts or stops serving; called on the event loop
  */
 public record NodeServices(
     int nodeId,
-    Placement placement,
+    Supplier<Placement> placementSupplier,
     NodeSettings settings,
     long maxDirtyBytes,
     NodeEnvironment environment,
@@ -28,4 +30,4 @@ public record NodeServices(
     InvocationEnvironment invocations,
     CallScheduler callScheduler,
     BiConsumer<Integer, byte[]> peerSender,
-    Consumer<Response> clientBroadcaster) {}
+    Consumer<Response.Leader> leaderListener) {}

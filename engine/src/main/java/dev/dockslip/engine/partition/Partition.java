@@ -28,6 +28,11 @@ public final class Partition implements ReplicaListener {
   private static final int MAX_DEFERRED_BYTES = 256 << 10;
   private static final long RETRY_AFTER_MILLIS = 10;
 
+  final LoadSampler loadSampler;
+
+  /** Set by the leader. */
+  volatile boolean areCallsSuspended;
+
   private final int id;
   private final Replica replica;
   private final NodeServices services;
@@ -45,6 +50,7 @@ public final class Partition implements ReplicaListener {
     this.replica = replica;
     this.services = services;
     logScanner = new LogScanner(replica, services.environment());
+    loadSampler = new LoadSampler(services.environment().eventLoop().getNanoTime());
     engine = new PartitionEngine(this, services);
   }
 
@@ -81,6 +87,7 @@ public final class Partition implements ReplicaListener {
   /** Wakes the engine if it has deferred entries, timers or timeouts to attend to. */
   public void tick(long nowNanos, List<Integer> lowDiskNodeIds) {
     this.lowDiskNodeIds = lowDiskNodeIds;
+    loadSampler.tick(nowNanos);
     if (deferredBytes > 0 || (isElected && engine.isRoundDue(nowNanos))) {
       wakeEngine();
     }
@@ -89,6 +96,18 @@ public final class Partition implements ReplicaListener {
   /** Returns whether a leader is known and, if it is this replica, serves requests. */
   public boolean isReady() {
     return isElected ? isServing : replica.getLeaderId() != 0;
+  }
+
+  public boolean isServing() {
+    return isServing;
+  }
+
+  public LoadSampler.Load getLoad() {
+    return loadSampler.getLoad();
+  }
+
+  public boolean areCallsSuspended() {
+    return areCallsSuspended;
   }
 
   public Response.Leader getLeader() {
@@ -126,6 +145,12 @@ public final class Partition implements ReplicaListener {
   public void onSteppedDown() {
     isElected = false;
     engine.post(engine::onSteppedDown);
+  }
+
+  @Override
+  public void onRemoved() {
+    onSteppedDown();
+    engine.post(engine::releaseRows);
   }
 
   @Override
@@ -175,7 +200,7 @@ public final class Partition implements ReplicaListener {
   /** Tells all clients that the engine has started or stopped serving. */
   void announceLeader(boolean isServing) {
     this.isServing = isServing;
-    services.clientBroadcaster().accept(getLeader());
+    services.leaderListener().accept(getLeader());
   }
 
   void refuseAsFollower(Caller caller) {

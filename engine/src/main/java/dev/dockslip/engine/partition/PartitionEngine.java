@@ -117,6 +117,7 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
     if (leadership != null && !getRows().isFull()) {
       inlineRun = leadership.getLeader().startNextRun();
       if (inlineRun != null) {
+        partition.loadSampler.countRun(inlineRun);
         return inlineRun;
       }
     }
@@ -155,10 +156,15 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
     }
   }
 
-  void replaceStore(PartitionStore store) {
+  void releaseRows() {
     if (rows != null) {
       rows.close();
+      rows = null;
     }
+  }
+
+  void replaceStore(PartitionStore store) {
+    releaseRows();
     rows = new ReplicatedRows(store, services.maxDirtyBytes(), this);
   }
 

@@ -148,7 +148,7 @@ final class ReplicatedRows {
         break;
       }
       committedEntries.remove();
-      applied = new Checkpoint(entry.index(), entry.term());
+      applied = applied.advanceTo(entry);
       if (entry.type() == Entry.Type.COMMAND && isSpeculating) {
         confirmSpeculativeEntry();
       } else if (entry.type() == Entry.Type.COMMAND) {

@@ -1,5 +1,7 @@
 package dev.dockslip.engine.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.engine.replication.PeerMessage.Hello;
 import dev.dockslip.protocol.MalformedDataException;
 import dev.dockslip.protocol.Placement;
@@ -8,12 +10,17 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What the partitions and peer links of one node share. */
 final class HostContext {
   final int nodeId;
-  final Placement placement;
+
   final ReplicationHost.Environment environment;
   final LogStore logStore;
   final HostLoop loop;
@@ -26,42 +33,100 @@ final class HostContext {
 
   private final ArrayDeque<PartitionReplica> changedReplicas = new ArrayDeque<>();
   private final ArrayDeque<OutboundLink> changedLinks = new ArrayDeque<>();
+  private final Placement configuredPlacement;
+  private final Consumer<Placement> placementChangeHandler;
+  private Set<Integer> replicationPeerIds = new TreeSet<>();
   private boolean isFlushScheduled;
 
+  /** The log position that must be durable before a link is used. */
+  long requiredPosition;
+
+  /** The newest placement that this node has seen. */
+  Placement placement;
+
+  boolean isHandingOver;
+
+  /** Creates a context that passes the previous placement to {@code placementChangeHandler}. */
   HostContext(
       int nodeId,
-      Placement placement,
+      Placement configuredPlacement,
       ReplicationHost.Environment environment,
-      PeerConnections.Acceptor acceptor) {
+      PeerConnections.Acceptor acceptor,
+      Consumer<Placement> placementChangeHandler) {
     this.nodeId = nodeId;
-    this.placement = placement;
+    this.configuredPlacement = configuredPlacement;
+    this.placementChangeHandler = placementChangeHandler;
     this.environment = environment;
     this.logStore = environment.logStore();
     this.loop = new HostLoop(environment, this::closeConnections);
     this.connections = new PeerConnections(loop, environment.network(), acceptor);
     this.metadata = new NodeMetadata(logStore);
     long startPosition = logStore.getWrittenPosition();
-    metadata.claimStore(placement.clusterId(), nodeId);
+    metadata.claimStore(configuredPlacement.clusterId(), nodeId);
+    this.placement =
+        Objects.requireNonNullElse(
+            metadata.getPlacement(),
+            Placement.createEmpty(configuredPlacement.clusterId(), List.of()));
     this.bootHistory = new BootHistory(metadata, environment.random().nextLong(), startPosition);
   }
 
+  /** Adopts and stores {@code offered} if it is newer than the current placement. */
+  void offerPlacement(Placement offered) {
+    if (!offered.clusterId().equals(placement.clusterId())) {
+      throw new MalformedDataException(
+          "placement is of cluster %s, expected %s"
+              .formatted(offered.clusterId(), placement.clusterId()));
+    }
+    if (offered.version() > placement.version()) {
+      Placement previous = placement;
+      placement = offered;
+      metadata.putPlacement(offered);
+      placementChangeHandler.accept(previous);
+      scheduleFlush();
+    }
+  }
+
+  /** Derives the replication peers from the placement, and returns those that no longer are. */
+  Set<Integer> updateReplicationPeers() {
+    Set<Integer> formerPeerIds = replicationPeerIds;
+    replicationPeerIds = new TreeSet<>();
+    placement.listGroups(nodeId).forEach(group -> replicationPeerIds.addAll(group.replicas()));
+    replicationPeerIds.remove(nodeId);
+    replicationPeerIds.forEach(this::getOutboundLink);
+    outboundLinks.values().forEach(OutboundLink::onPlacementChanged);
+    formerPeerIds.removeAll(replicationPeerIds);
+    return formerPeerIds;
+  }
+
+  /** Returns whether the placement has a group with replicas on this node and on {@code peerId}. */
+  boolean isReplicationPeer(int peerId) {
+    return replicationPeerIds.contains(peerId);
+  }
+
+  /** Returns a member's address. One in this node's configuration overrides the placement's. */
+  String getPeerAddress(int peerId) {
+    Placement.Member configured = configuredPlacement.findMember(peerId);
+    return requireNonNull(configured != null ? configured : placement.findMember(peerId))
+        .peerAddress();
+  }
+
+  /** Returns the link to a member. It connects when it is first needed. */
   OutboundLink getOutboundLink(int peerId) {
     OutboundLink link = outboundLinks.get(peerId);
     if (link == null) {
-      throw new IllegalArgumentException("node " + peerId + " is not a peer of node " + nodeId);
+      link = new OutboundLink(this, peerId);
+      outboundLinks.put(peerId, link);
     }
     return link;
   }
 
-  /** Returns the replica that a message from {@code senderId} addresses. */
-  PartitionReplica getSharedReplica(int partition, int senderId) {
+  /**
+   * Returns the replica that a message from {@code senderId} addresses, or null if the two nodes do
+   * not share {@code partition}. That happens while one of them has an outdated placement.
+   */
+  @Nullable PartitionReplica findSharedReplica(int partition, int senderId) {
     PartitionReplica replica = replicas.get(partition);
-    if (replica == null || !replica.isReplicatedOn(senderId)) {
-      throw new MalformedDataException(
-          "nodes %d and %d do not both replicate partition %d"
-              .formatted(senderId, nodeId, partition));
-    }
-    return replica;
+    return replica != null && replica.isReplicatedOn(senderId) ? replica : null;
   }
 
   List<PartitionReplica> getSharedReplicas(int peerId) {
@@ -69,7 +134,12 @@ final class HostContext {
   }
 
   Hello createHello(int peerId) {
-    return new Hello(placement.clusterId(), nodeId, peerId, bootHistory.getCurrentBoot().bootId());
+    return new Hello(
+        placement.clusterId(),
+        nodeId,
+        peerId,
+        bootHistory.getCurrentBoot().bootId(),
+        placement.version());
   }
 
   /** Returns an executor for blocking work. An exception of a task stops the node. */

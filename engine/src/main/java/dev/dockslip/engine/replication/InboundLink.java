@@ -3,7 +3,9 @@ package dev.dockslip.engine.replication;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.engine.replication.PeerMessage.Application;
+import dev.dockslip.engine.replication.PeerMessage.Hello;
 import dev.dockslip.engine.replication.PeerMessage.Ping;
+import dev.dockslip.engine.replication.PeerMessage.PlacementUpdate;
 import dev.dockslip.engine.replication.PeerMessage.Pong;
 import dev.dockslip.engine.replication.PeerMessage.Progress;
 import dev.dockslip.engine.replication.PeerMessage.Raft;
@@ -12,35 +14,46 @@ import dev.dockslip.protocol.transport.Connection;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Receives one peer's messages, and remembers how far that peer's disk has come. */
+/**
+ * Receives one peer's messages, and remembers how far that peer's disk has come. It remembers that
+ * only while the two share a group: any other node is not told of the peer's recoveries, and would
+ * later take its memory for evidence of a rollback.
+ */
 final class InboundLink implements PeerConnections.Handler {
   private final HostContext host;
   private final int peerId;
-  private final OutboundLink outboundLink;
   private final Consumer<byte[]> applicationHandler;
   private @Nullable Connection connection;
   private DiskPosition peerPosition;
   private DiskPosition savedPeerPosition;
 
+  /** The newest version that the peer has, or has been sent on this connection. */
+  private long peerPlacementVersion;
+
   InboundLink(HostContext host, int peerId, Consumer<byte[]> applicationHandler) {
     this.host = host;
     this.peerId = peerId;
-    this.outboundLink = host.getOutboundLink(peerId);
     this.applicationHandler = applicationHandler;
     this.peerPosition = host.metadata.getPeerPosition(peerId);
     this.savedPeerPosition = peerPosition;
   }
 
   /** Replaces the previous connection, so that none of its messages can follow newer ones. */
-  void attach(Connection newConnection, long peerBootId) {
+  void attach(Connection newConnection, Hello hello) {
     if (connection != null) {
       host.connections.close(connection);
     }
     connection = newConnection;
-    newConnection.send(
-        PeerMessage.encodeFrame(
-            new Welcome(host.bootHistory.getCurrentBoot().bootId(), peerPosition)));
-    outboundLink.onPeerConnected(peerBootId);
+    peerPlacementVersion = 0;
+    // The peer judges the remembered position by the groups that the two share.
+    sendPlacementIfNewer(hello.placementVersion());
+    sendReply(
+        new Welcome(
+            host.bootHistory.getCurrentBoot().bootId(), host.placement.version(), peerPosition));
+    OutboundLink outboundLink = host.outboundLinks.get(peerId);
+    if (outboundLink != null) {
+      outboundLink.onPeerConnected(hello.bootId());
+    }
   }
 
   void savePeerPosition() {
@@ -51,19 +64,31 @@ final class InboundLink implements PeerConnections.Handler {
     }
   }
 
+  void forgetPeerPosition() {
+    peerPosition = DiskPosition.UNKNOWN;
+    savePeerPosition();
+  }
+
   @Override
   public void handleMessage(PeerMessage message) {
-    outboundLink.resumeBlockedReplicas();
+    OutboundLink outboundLink = host.outboundLinks.get(peerId);
+    if (outboundLink != null) {
+      outboundLink.resumeBlockedReplicas();
+    }
     switch (message) {
       case Progress progress -> handleProgress(progress.position());
-      case Raft raft ->
-          host.getSharedReplica(raft.partition(), peerId).handleMessage(peerId, raft.message());
+      case Raft raft -> {
+        PartitionReplica replica = host.findSharedReplica(raft.partition(), peerId);
+        if (replica != null) {
+          replica.handleMessage(peerId, raft.message());
+        }
+      }
       case Application application -> applicationHandler.accept(application.payload());
-      case Ping ping ->
-          requireNonNull(connection)
-              .send(
-                  PeerMessage.encodeFrame(
-                      new Pong(ping.timestamp(), host.environment.wallClockNanos().getAsLong())));
+      case PlacementUpdate update -> host.offerPlacement(update.placement());
+      case Ping ping -> {
+        sendReply(new Pong(ping.timestamp(), host.environment.wallClockNanos().getAsLong()));
+        sendPlacementIfNewer(ping.placementVersion());
+      }
       default -> throw message.createUnexpectedError();
     }
   }
@@ -73,7 +98,21 @@ final class InboundLink implements PeerConnections.Handler {
     connection = null;
   }
 
+  private void sendPlacementIfNewer(long reportedVersion) {
+    if (host.placement.version() > Math.max(reportedVersion, peerPlacementVersion)) {
+      peerPlacementVersion = host.placement.version();
+      sendReply(new PlacementUpdate(host.placement));
+    }
+  }
+
+  private void sendReply(PeerMessage message) {
+    requireNonNull(connection).send(PeerMessage.encodeFrame(message));
+  }
+
   private void handleProgress(DiskPosition position) {
+    if (!host.isReplicationPeer(peerId)) {
+      return;
+    }
     peerPosition = position;
     // A new boot is saved before any response to its recovery requests, which wait for the fsync.
     // Otherwise a crash here could restore evidence of a rollback that the peer has recovered from.

@@ -2,6 +2,8 @@ package dev.dockslip.engine.replication;
 
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.PlacementFormat;
 import dev.dockslip.raft.HardState;
 import dev.dockslip.storage.log.LogStore;
 import java.util.List;
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class NodeMetadata {
   private static final int FORMAT_VERSION = 1;
   private static final String IDENTITY = "replication/identity";
+  private static final String PLACEMENT = "replication/placement";
   private static final String BOOTS = "replication/boots";
   private static final String HARD_STATE_PREFIX = "replication/partition/";
   private static final String PEER_PREFIX = "replication/peer/";
@@ -53,6 +56,22 @@ final class NodeMetadata {
                 .writeVarint(state.term())
                 .writeVarint(state.votedFor())
                 .writeBoolean(state.recovering()));
+  }
+
+  void setRecovering(int partition, boolean isRecovering) {
+    HardState state = getHardState(partition);
+    if (state.recovering() != isRecovering) {
+      putHardState(partition, state.withRecovering(isRecovering));
+    }
+  }
+
+  @Nullable Placement getPlacement() {
+    ByteReader stored = read(PLACEMENT);
+    return stored == null ? null : PlacementFormat.readPlacement(stored);
+  }
+
+  void putPlacement(Placement placement) {
+    write(PLACEMENT, writer -> PlacementFormat.writePlacement(placement, writer));
   }
 
   /** Returns the positions at which this node's recent boots started, oldest first. */

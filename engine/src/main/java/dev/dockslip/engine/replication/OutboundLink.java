@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.engine.replication.PeerMessage.Application;
 import dev.dockslip.engine.replication.PeerMessage.Ping;
+import dev.dockslip.engine.replication.PeerMessage.PlacementUpdate;
 import dev.dockslip.engine.replication.PeerMessage.Pong;
 import dev.dockslip.engine.replication.PeerMessage.Progress;
 import dev.dockslip.engine.replication.PeerMessage.Welcome;
 import dev.dockslip.protocol.ByteWriter;
-import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.transport.Connection;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +22,9 @@ import org.slf4j.LoggerFactory;
  * <p>Nothing is sent until the peer has reported what it remembers of this node's disk, and the
  * conclusion is durable. So a rolled-back node never votes for, or acknowledges to, a peer that
  * could have told it about the rollback.
+ *
+ * <p>The link to a replication peer is always connected, and is pinged continuously. Any other link
+ * connects when it has a message to send, pings only along with messages, and closes when idle.
  */
 final class OutboundLink implements PeerConnections.Handler {
   private static final Logger LOGGER = LoggerFactory.getLogger(OutboundLink.class);
@@ -33,6 +38,10 @@ final class OutboundLink implements PeerConnections.Handler {
   private static final int SILENCE_TIMEOUT_TICKS = 40;
   private static final int RECONNECT_DELAY_TICKS = 4;
   private static final int PING_INTERVAL_TICKS = 2;
+  private static final int ON_DEMAND_PING_INTERVAL_TICKS = 40;
+
+  /** Two minutes. */
+  private static final int IDLE_TIMEOUT_TICKS = 2_400;
 
   private enum State {
     DISCONNECTED,
@@ -42,7 +51,11 @@ final class OutboundLink implements PeerConnections.Handler {
   }
 
   private final HostContext host;
-  private final Placement.Member peer;
+  private final int peerId;
+
+  /** Application messages that wait for the handshake. */
+  private final List<Application> pendingMessages = new ArrayList<>();
+
   private State state = State.DISCONNECTED;
   private @Nullable Connection connection;
   private ByteWriter frame = new ByteWriter();
@@ -51,34 +64,45 @@ final class OutboundLink implements PeerConnections.Handler {
   private boolean hasBlockedReplica;
   private long peerBootId;
 
-  /** The position that must be durable before the link is used. */
-  private long requiredPosition;
-
   private long reportedPosition;
-  private int silentTicks;
+  private long sentPlacementVersion;
+  private boolean isResponseDue;
+  private int silentTicks = RECONNECT_DELAY_TICKS;
   private int ticksSincePing;
 
-  OutboundLink(HostContext host, Placement.Member peer) {
+  OutboundLink(HostContext host, int peerId) {
     this.host = host;
-    this.peer = peer;
+    this.peerId = peerId;
   }
 
-  void start() {
-    requiredPosition = host.logStore.getWrittenPosition();
-    connect();
+  /** Connects to a new replication peer, which has ignored the positions reported so far. */
+  void onPlacementChanged() {
+    reportedPosition = 0;
+    if (connection == null && host.isReplicationPeer(peerId)) {
+      connect();
+    }
   }
 
   void tick() {
-    silentTicks++;
+    boolean isReplicating = host.isReplicationPeer(peerId);
+    ticksSincePing++;
     if (connection == null) {
-      if (silentTicks >= RECONNECT_DELAY_TICKS) {
+      silentTicks = Math.min(silentTicks + 1, RECONNECT_DELAY_TICKS);
+      if (silentTicks == RECONNECT_DELAY_TICKS && (isReplicating || !pendingMessages.isEmpty())) {
         connect();
       }
-    } else if (silentTicks > SILENCE_TIMEOUT_TICKS) {
+    } else if ((isReplicating || isResponseDue) && ++silentTicks > SILENCE_TIMEOUT_TICKS) {
       host.connections.close(connection);
-      connect();
-    } else if (++ticksSincePing >= PING_INTERVAL_TICKS) {
+      if (isReplicating) {
+        connect();
+      }
+    } else if (isReplicating && ticksSincePing >= PING_INTERVAL_TICKS) {
       sendPing();
+    } else if (ticksSincePing > IDLE_TIMEOUT_TICKS) {
+      host.connections.close(connection);
+    }
+    if (frame.getSize() > 0) {
+      scheduleFlush();
     }
   }
 
@@ -87,16 +111,20 @@ final class OutboundLink implements PeerConnections.Handler {
     if (connection != null && state != State.AWAITING_WELCOME && bootId != peerBootId) {
       host.connections.close(connection);
     }
-    if (connection == null) {
+    if (connection == null && host.isReplicationPeer(peerId)) {
       connect();
     }
   }
 
   void onDurable() {
-    if (state == State.AWAITING_FSYNC && host.logStore.getDurablePosition() >= requiredPosition) {
+    if (state == State.AWAITING_FSYNC
+        && host.logStore.getDurablePosition() >= host.requiredPosition) {
       state = State.ESTABLISHED;
-      LOGGER.info("Node {} is connected to node {}", host.nodeId, peer.id());
+      logIfReplicating("Node {} is connected to node {}");
       sendPing();
+      pendingMessages.forEach(this::send);
+      pendingMessages.clear();
+      backlogBytes = 0;
     }
   }
 
@@ -115,18 +143,50 @@ final class OutboundLink implements PeerConnections.Handler {
   void resumeBlockedReplicas() {
     if (hasBlockedReplica && isWritable()) {
       hasBlockedReplica = false;
-      host.getSharedReplicas(peer.id()).forEach(PartitionReplica::scheduleFlush);
+      host.getSharedReplicas(peerId).forEach(PartitionReplica::scheduleFlush);
     }
   }
 
   void sendApplicationMessage(byte[] payload) {
-    if (backlogBytes < MAX_BACKLOG_BYTES || isWritable()) {
+    if (backlogBytes >= MAX_BACKLOG_BYTES && !isWritable()) {
+      return;
+    }
+    if (isEstablished()) {
       send(new Application(payload));
+      if (ticksSincePing >= ON_DEMAND_PING_INTERVAL_TICKS) {
+        sendPing();
+      }
+    } else {
+      pendingMessages.add(new Application(payload));
+      backlogBytes += payload.length;
+      if (connection == null && silentTicks >= RECONNECT_DELAY_TICKS) {
+        connect();
+      }
     }
   }
 
-  /** Adds {@code message} to the next frame, or drops it if the link is down. */
+  /** Sends the current placement, unless this connection has carried it. A handshake also does. */
+  void sendPlacement() {
+    if (connection == null) {
+      connect();
+    } else if (state != State.AWAITING_WELCOME && sentPlacementVersion < host.placement.version()) {
+      sentPlacementVersion = host.placement.version();
+      connection.send(PeerMessage.encodeFrame(new PlacementUpdate(host.placement)));
+    }
+  }
+
+  /** Sends {@code message} in this round of the event loop, or drops it if the link is down. */
   void send(PeerMessage message) {
+    sendWithNextFrame(message);
+    if (frame.getSize() >= TARGET_FRAME_BYTES) {
+      sendFrame();
+    } else if (isEstablished()) {
+      scheduleFlush();
+    }
+  }
+
+  /** Like {@link #send}, but lets {@code message} wait for another one or for the next tick. */
+  void sendWithNextFrame(PeerMessage message) {
     if (!isEstablished()) {
       return;
     }
@@ -137,12 +197,6 @@ final class OutboundLink implements PeerConnections.Handler {
       new Progress(host.bootHistory.getCurrentBoot().withPosition(position)).write(frame);
     }
     message.write(frame);
-    if (frame.getSize() >= TARGET_FRAME_BYTES) {
-      sendFrame();
-    } else if (!isFlushScheduled) {
-      isFlushScheduled = true;
-      host.scheduleFlush(this);
-    }
   }
 
   void flush() {
@@ -155,12 +209,14 @@ final class OutboundLink implements PeerConnections.Handler {
   @Override
   public void handleMessage(PeerMessage message) {
     silentTicks = 0;
+    isResponseDue = state == State.AWAITING_WELCOME && !(message instanceof Welcome);
     long now = host.loop.getNanoTime();
     resumeBlockedReplicas();
     switch (message) {
       case Welcome welcome when state == State.AWAITING_WELCOME -> handleWelcome(welcome);
       case Pong pong when now - pong.timestamp() >= 0 ->
-          host.clockEstimator.addSample(peer.id(), pong.timestamp(), pong.wallClockNanos(), now);
+          host.clockEstimator.addSample(peerId, pong.timestamp(), pong.wallClockNanos(), now);
+      case PlacementUpdate update -> host.offerPlacement(update.placement());
       default -> throw message.createUnexpectedError();
     }
   }
@@ -168,11 +224,12 @@ final class OutboundLink implements PeerConnections.Handler {
   @Override
   public void onClose() {
     if (isEstablished()) {
-      LOGGER.info("Node {} is disconnected from node {}", host.nodeId, peer.id());
+      logIfReplicating("Node {} is disconnected from node {}");
     }
     state = State.DISCONNECTED;
     connection = null;
     frame.clear();
+    pendingMessages.clear();
     backlogBytes = 0;
     reportedPosition = 0;
     silentTicks = 0;
@@ -185,8 +242,10 @@ final class OutboundLink implements PeerConnections.Handler {
   private void connect() {
     state = State.AWAITING_WELCOME;
     silentTicks = 0;
-    connection = host.connections.connect(peer.peerAddress(), this);
-    connection.send(PeerMessage.encodeFrame(host.createHello(peer.id())));
+    ticksSincePing = 0;
+    isResponseDue = true;
+    connection = host.connections.connect(host.getPeerAddress(peerId), this);
+    connection.send(PeerMessage.encodeFrame(host.createHello(peerId)));
   }
 
   private void handleWelcome(Welcome welcome) {
@@ -195,31 +254,46 @@ final class OutboundLink implements PeerConnections.Handler {
       handleRollback(welcome.rememberedPosition());
     }
     state = State.AWAITING_FSYNC;
+    sentPlacementVersion = welcome.placementVersion();
+    sendPlacement();
     onDurable();
   }
 
   private void handleRollback(DiskPosition seen) {
     // A recovery cannot end without a response from every replica, which replaces what that peer
     // remembers. So if all shared partitions are recovering, the evidence has been acted on.
-    if (!host.getSharedReplicas(peer.id()).stream().allMatch(PartitionReplica::isRecovering)) {
+    if (!host.getSharedReplicas(peerId).stream().allMatch(PartitionReplica::isRecovering)) {
       LOGGER.warn(
           "The log of node {} was rolled back: it started at {}, but node {} has seen {}. Rejoining as a non-voter",
           host.nodeId,
           host.bootHistory.getCurrentBoot(),
-          peer.id(),
+          peerId,
           seen);
       host.replicas.values().forEach(PartitionReplica::startRecovery);
     }
     if (host.replicas.values().stream().allMatch(PartitionReplica::isRecovering)) {
       host.bootHistory.restartAfter(seen);
-      long position = host.logStore.getWrittenPosition();
-      host.outboundLinks.values().forEach(link -> link.requiredPosition = position);
+      host.requiredPosition = host.logStore.getWrittenPosition();
     }
   }
 
   private void sendPing() {
     ticksSincePing = 0;
-    send(new Ping(host.loop.getNanoTime()));
+    isResponseDue = true;
+    send(new Ping(host.loop.getNanoTime(), host.placement.version()));
+  }
+
+  private void scheduleFlush() {
+    if (!isFlushScheduled) {
+      isFlushScheduled = true;
+      host.scheduleFlush(this);
+    }
+  }
+
+  private void logIfReplicating(String format) {
+    if (host.isReplicationPeer(peerId)) {
+      LOGGER.info(format, host.nodeId, peerId);
+    }
   }
 
   private void sendFrame() {

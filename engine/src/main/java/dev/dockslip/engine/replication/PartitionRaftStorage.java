@@ -7,21 +7,27 @@ import dev.dockslip.raft.HardState;
 import dev.dockslip.raft.Membership;
 import dev.dockslip.raft.RaftStorage;
 import dev.dockslip.storage.log.PartitionLog;
+import dev.dockslip.storage.state.Checkpoint;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Presents a partition's log and metadata to its Raft replica. */
 final class PartitionRaftStorage implements RaftStorage {
   private final HostContext host;
   private final int partition;
   private final PartitionLog log;
-  private final Membership membership;
+  private final Membership foundingMembership;
+  private final Supplier<Checkpoint> checkpointSupplier;
 
-  PartitionRaftStorage(HostContext host, Placement.Partition partition) {
+  PartitionRaftStorage(
+      HostContext host, Placement.Partition partition, Supplier<Checkpoint> checkpointSupplier) {
     this.host = host;
     this.partition = partition.id();
     this.log = host.logStore.getLog(partition.id());
-    this.membership = new Membership(partition.replicas(), List.of());
+    this.foundingMembership = new Membership(partition.founders(), List.of());
+    this.checkpointSupplier = checkpointSupplier;
   }
 
   @Override
@@ -57,7 +63,7 @@ final class PartitionRaftStorage implements RaftStorage {
 
   @Override
   public Membership getBaseMembership() {
-    return membership;
+    return Objects.requireNonNullElse(checkpointSupplier.get().membership(), foundingMembership);
   }
 
   @Override

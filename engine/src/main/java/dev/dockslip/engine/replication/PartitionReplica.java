@@ -6,7 +6,9 @@ import dev.dockslip.protocol.transport.Connection;
 import dev.dockslip.raft.Entry;
 import dev.dockslip.raft.EntryId;
 import dev.dockslip.raft.Health;
+import dev.dockslip.raft.Membership;
 import dev.dockslip.raft.Message;
+import dev.dockslip.raft.Message.AppendAccepted;
 import dev.dockslip.raft.RaftNode;
 import dev.dockslip.raft.RaftStorage;
 import dev.dockslip.raft.RaftTransport;
@@ -15,6 +17,7 @@ import dev.dockslip.storage.state.Checkpoint;
 import dev.dockslip.storage.state.PartitionStore;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -28,7 +31,7 @@ final class PartitionReplica implements Replica, RaftTransport {
   private static final Logger LOGGER = LoggerFactory.getLogger(PartitionReplica.class);
 
   private final HostContext host;
-  private final Placement.Partition partition;
+
   private final PartitionLog log;
   private final RaftStorage storage;
   private final RaftNode raft;
@@ -38,6 +41,7 @@ final class PartitionReplica implements Replica, RaftTransport {
   private final ReplicaListener listener;
   private @Nullable SnapshotReceiver snapshotReceiver;
   private PartitionStore store;
+  private Placement.Partition partition;
 
   /** The checkpoint index at which {@link #store} was passed to the listener. */
   private long openedIndex;
@@ -50,16 +54,20 @@ final class PartitionReplica implements Replica, RaftTransport {
 
   private boolean isClockUpdateDue;
   private boolean isFlushScheduled;
+  private boolean isClosed;
+  private @Nullable AppendAccepted lastAcceptance;
 
   PartitionReplica(
       HostContext host,
       Placement.Partition partition,
+      PartitionStore store,
+      Executor snapshotExecutor,
       Function<Replica, ReplicaListener> listenerFactory) {
     this.host = host;
     this.partition = partition;
     this.log = host.logStore.getLog(partition.id());
-    this.storage = new PartitionRaftStorage(host, partition);
-    this.store = host.environment.stateStore().openPartition(partition.id());
+    this.store = store;
+    this.storage = new PartitionRaftStorage(host, partition, () -> this.store.getCheckpoint());
     EntryId checkpoint = toEntryId(store.getCheckpoint());
     if (checkpoint.index() < log.getBaseIndex() && partition.replicas().size() == 1) {
       store.close();
@@ -72,11 +80,11 @@ final class PartitionReplica implements Replica, RaftTransport {
             host.nodeId, partition.replicas().getFirst(), host.environment.random());
     this.raft = new RaftNode(options, storage, this, checkpoint, host.loop.getNanoTime());
     this.commitQueue = new CommitQueue(storage, this::scheduleFlush);
-    this.snapshotExecutor = host.createSerialExecutor();
+    this.snapshotExecutor = snapshotExecutor;
     this.listener = listenerFactory.apply(this);
   }
 
-  static EntryId toEntryId(Checkpoint checkpoint) {
+  private static EntryId toEntryId(Checkpoint checkpoint) {
     return new EntryId(checkpoint.index(), checkpoint.term());
   }
 
@@ -92,8 +100,16 @@ final class PartitionReplica implements Replica, RaftTransport {
 
   void tick(long now, boolean isDiskStalled) {
     commitQueue.tick(raft.getCommitIndex());
-    Health applyHealth = commitQueue.isLagging() ? Health.LAGGING : Health.HEALTHY;
-    raft.tick(now, isDiskStalled ? Health.STALLED : applyHealth);
+    // No leader hands over to a lagging replica, so a node that is about to stop poses as one.
+    boolean isLagging = commitQueue.isLagging() || host.isHandingOver;
+    raft.tick(now, isDiskStalled ? Health.STALLED : isLagging ? Health.LAGGING : Health.HEALTHY);
+    if (raft.isLeader()) {
+      raft.reconfigure(partition.getTarget(), partition.generation());
+    }
+    if (host.isHandingOver && hasSuccessor()) {
+      List<Integer> voters = raft.listInSyncVoters();
+      raft.transferLeadership(voters.get(1 + partition.id() % (voters.size() - 1)));
+    }
     if (snapshotReceiver != null) {
       snapshotReceiver.tick();
     }
@@ -108,6 +124,55 @@ final class PartitionReplica implements Replica, RaftTransport {
     releaseLog();
     isClockUpdateDue = true;
     scheduleFlush();
+  }
+
+  void setAssignment(Placement.Partition assignment) {
+    partition = assignment;
+    raft.setPreferredLeader(assignment.replicas().getFirst());
+    snapshotSenders.values().stream()
+        .filter(sender -> !isReplicatedOn(sender.getFollowerId()))
+        .forEach(SnapshotSender::close);
+  }
+
+  /** Stops the replica for good, so that its log and rows can be deleted. */
+  void close() {
+    isClosed = true;
+    raft.startRecovery();
+    snapshotSenders.values().forEach(SnapshotSender::close);
+    if (snapshotReceiver != null) {
+      snapshotReceiver.close();
+    }
+    listener.onRemoved();
+  }
+
+  /** Returns whether this replica leads, and another voter could take over. */
+  boolean hasSuccessor() {
+    return raft.listInSyncVoters().size() > 1;
+  }
+
+  /** Returns the group's progress, or null unless this replica leads. */
+  @Nullable GroupProgress getProgress() {
+    if (!raft.isLeader()) {
+      return null;
+    }
+    Membership membership = raft.getMembership();
+    boolean isSettled =
+        raft.isMembershipCommitted()
+            && membership.generation() == partition.generation()
+            && membership.learners().isEmpty()
+            && Set.copyOf(membership.voters()).equals(Set.copyOf(partition.getTarget()));
+    long minIndex =
+        membership.getMembers().stream()
+            .filter(id -> id != host.nodeId)
+            .mapToLong(raft::getFollowerIndex)
+            .reduce(raft.getCommitIndex(), Math::min);
+    return new GroupProgress(
+        partition.id(),
+        raft.getTerm(),
+        membership.generation(),
+        isSettled,
+        raft.listInSyncVoters(),
+        raft.getCommitIndex() - minIndex);
   }
 
   void handleMessage(int senderId, Message message) {
@@ -144,12 +209,15 @@ final class PartitionReplica implements Replica, RaftTransport {
 
   /** Sends new entries and calls the listener with everything that has changed. */
   void flush() {
+    if (isClosed) {
+      return;
+    }
     isFlushScheduled = false;
     long now = host.loop.getNanoTime();
     raft.flush(now);
     announceRole();
     if (isClockUpdateDue && announcedTerm != 0) {
-      ClockBounds bounds = host.clockEstimator.estimateBounds(partition.replicas(), now);
+      ClockBounds bounds = host.clockEstimator.estimateBounds(raft.getMembership().voters(), now);
       if (bounds != null) {
         isClockUpdateDue = false;
         listener.onClockUpdated(bounds);
@@ -175,10 +243,14 @@ final class PartitionReplica implements Replica, RaftTransport {
   }
 
   boolean canInstallSnapshot(SnapshotOffer offer) {
-    return raft.canInstallSnapshot(offer.term(), offer.checkpoint());
+    return raft.canInstallSnapshot(offer.term(), toEntryId(offer.checkpoint()));
   }
 
   void onSnapshotInstalled(PartitionStore newStore) {
+    if (isClosed) {
+      snapshotExecutor.execute(newStore::close);
+      return;
+    }
     LOGGER.info(
         "Node {} installed {} of partition {}",
         host.nodeId,
@@ -224,7 +296,7 @@ final class PartitionReplica implements Replica, RaftTransport {
   @Override
   public void propose(long term, byte[] command) {
     ReplicationHost.checkPayloadSize("command", command);
-    if (!host.loop.isStopped() && raft.propose(term, command)) {
+    if (isRunning() && raft.propose(term, command)) {
       scheduleFlush();
     }
   }
@@ -237,6 +309,9 @@ final class PartitionReplica implements Replica, RaftTransport {
 
   @Override
   public void redeliverAfter(long index) {
+    if (isClosed) {
+      return;
+    }
     // A lower index refers to a store that a snapshot has replaced since.
     commitQueue.restartAfter(Math.max(index, openedIndex));
     releaseLog();
@@ -246,7 +321,7 @@ final class PartitionReplica implements Replica, RaftTransport {
   @Override
   public void onCheckpointWritten(PartitionStore checkpointedStore) {
     // During an installation, the old store's checkpoint may pass the one that will replace it.
-    if (checkpointedStore.equals(store) && !isInstallingSnapshot() && !host.loop.isStopped()) {
+    if (checkpointedStore.equals(store) && !isInstallingSnapshot() && isRunning()) {
       checkpointIndex = store.getCheckpoint().index();
       releaseLog();
     }
@@ -254,7 +329,7 @@ final class PartitionReplica implements Replica, RaftTransport {
 
   @Override
   public void readCommitted(long firstIndex, int maxBytes, Consumer<List<Entry>> callback) {
-    if (host.loop.isStopped()) {
+    if (!isRunning()) {
       return;
     }
     if (firstIndex <= log.getBaseIndex() || firstIndex > raft.getCommitIndex()) {
@@ -266,9 +341,7 @@ final class PartitionReplica implements Replica, RaftTransport {
 
   @Override
   public boolean hasLease(long term) {
-    return term == raft.getTerm()
-        && !host.loop.isStopped()
-        && raft.hasLease(host.loop.getNanoTime());
+    return term == raft.getTerm() && isRunning() && raft.hasLease(host.loop.getNanoTime());
   }
 
   @Override
@@ -283,12 +356,20 @@ final class PartitionReplica implements Replica, RaftTransport {
 
   @Override
   public void send(int nodeId, Message message) {
-    host.getOutboundLink(nodeId).send(new PeerMessage.Raft(partition.id(), message));
+    if (isClosed || !isReplicatedOn(nodeId)) {
+      return;
+    }
+    PeerMessage envelope = new PeerMessage.Raft(partition.id(), message);
+    if (message instanceof AppendAccepted acceptance && recordAcceptance(acceptance)) {
+      host.getOutboundLink(nodeId).sendWithNextFrame(envelope);
+    } else {
+      host.getOutboundLink(nodeId).send(envelope);
+    }
   }
 
   @Override
   public boolean isWritable(int nodeId) {
-    return host.getOutboundLink(nodeId).checkWritable();
+    return !isClosed && isReplicatedOn(nodeId) && host.getOutboundLink(nodeId).checkWritable();
   }
 
   @Override
@@ -305,6 +386,21 @@ final class PartitionReplica implements Replica, RaftTransport {
           nodeId, new SnapshotSender(host, partition.id(), raft.getTerm(), nodeId, store));
       releaseLog();
     }
+  }
+
+  private boolean isRunning() {
+    return !isClosed && !host.loop.isStopped();
+  }
+
+  /** Returns whether {@code acceptance} only answers a heartbeat, and repeats the previous one. */
+  private boolean recordAcceptance(AppendAccepted acceptance) {
+    AppendAccepted previous = lastAcceptance;
+    lastAcceptance = acceptance;
+    return previous != null
+        && previous.term() == acceptance.term()
+        && previous.matchIndex() == acceptance.matchIndex()
+        && previous.durableIndex() == acceptance.durableIndex()
+        && previous.health() == acceptance.health();
   }
 
   private void announceRole() {

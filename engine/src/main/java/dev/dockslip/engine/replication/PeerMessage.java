@@ -3,8 +3,11 @@ package dev.dockslip.engine.replication;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.MalformedDataException;
-import dev.dockslip.raft.EntryId;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.PlacementFormat;
 import dev.dockslip.raft.Message;
+import dev.dockslip.storage.state.Checkpoint;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -34,16 +37,25 @@ sealed interface PeerMessage {
     SNAPSHOT_OFFER,
     SNAPSHOT_CHUNK,
     SNAPSHOT_END,
-    SNAPSHOT_CREDIT;
+    SNAPSHOT_CREDIT,
+    PLACEMENT_UPDATE;
 
     private static final Tag[] VALUES = values();
   }
 
   /** Opens a connection. */
-  record Hello(UUID clusterId, int senderId, int receiverId, long bootId) implements PeerMessage {}
+  record Hello(UUID clusterId, int senderId, int receiverId, long bootId, long placementVersion)
+      implements PeerMessage {
+    /** The {@code receiverId} of a connection that only asks for a newer placement. */
+    static final int ANY_RECEIVER = 0;
+  }
+
+  /** Passes a placement to a node whose own is older. Either side of a link may send it. */
+  record PlacementUpdate(Placement placement) implements PeerMessage {}
 
   /** Accepts a link, and reports what the acceptor remembers of the dialer's disk. */
-  record Welcome(long bootId, DiskPosition rememberedPosition) implements PeerMessage {}
+  record Welcome(long bootId, long placementVersion, DiskPosition rememberedPosition)
+      implements PeerMessage {}
 
   /** Reports the sender's durable position. It precedes the first message after each fsync. */
   record Progress(DiskPosition position) implements PeerMessage {}
@@ -55,13 +67,13 @@ sealed interface PeerMessage {
   record Application(byte[] payload) implements PeerMessage {}
 
   /** Carries the sender's monotonic time. */
-  record Ping(long timestamp) implements PeerMessage {}
+  record Ping(long timestamp, long placementVersion) implements PeerMessage {}
 
   /** Returns a ping's timestamp with the responder's wall clock. */
   record Pong(long timestamp, long wallClockNanos) implements PeerMessage {}
 
   /** The leader of {@code term} offers its rows as of the entry {@code checkpoint}. */
-  record SnapshotOffer(int partition, long term, EntryId checkpoint) implements PeerMessage {}
+  record SnapshotOffer(int partition, long term, Checkpoint checkpoint) implements PeerMessage {}
 
   /** One chunk of a {@code SnapshotReader}. */
   record SnapshotChunk(byte[] chunk) implements PeerMessage {}
@@ -110,27 +122,38 @@ sealed interface PeerMessage {
               .writeLong(hello.clusterId().getLeastSignificantBits())
               .writeVarint(hello.senderId())
               .writeVarint(hello.receiverId())
-              .writeLong(hello.bootId());
+              .writeLong(hello.bootId())
+              .writeVarint(hello.placementVersion());
+      case PlacementUpdate update ->
+          PlacementFormat.writePlacement(
+              update.placement(), writer.writeEnum(Tag.PLACEMENT_UPDATE));
       case Welcome welcome ->
           welcome
               .rememberedPosition()
-              .write(writer.writeEnum(Tag.WELCOME).writeLong(welcome.bootId()));
+              .write(
+                  writer
+                      .writeEnum(Tag.WELCOME)
+                      .writeLong(welcome.bootId())
+                      .writeVarint(welcome.placementVersion()));
       case Progress progress -> progress.position().write(writer.writeEnum(Tag.PROGRESS));
       case Raft raft ->
           RaftMessageCodec.writeMessage(
               raft.message(), writer.writeEnum(Tag.RAFT).writeVarint(raft.partition()));
       case Application application ->
           writer.writeEnum(Tag.APPLICATION).writeBytes(application.payload());
-      case Ping ping -> writer.writeEnum(Tag.PING).writeLong(ping.timestamp());
+      case Ping ping ->
+          writer
+              .writeEnum(Tag.PING)
+              .writeLong(ping.timestamp())
+              .writeVarint(ping.placementVersion());
       case Pong pong ->
           writer.writeEnum(Tag.PONG).writeLong(pong.timestamp()).writeLong(pong.wallClockNanos());
       case SnapshotOffer offer ->
-          RaftMessageCodec.writeEntryId(
-              offer.checkpoint(),
-              writer
-                  .writeEnum(Tag.SNAPSHOT_OFFER)
-                  .writeVarint(offer.partition())
-                  .writeVarint(offer.term()));
+          writer
+              .writeEnum(Tag.SNAPSHOT_OFFER)
+              .writeVarint(offer.partition())
+              .writeVarint(offer.term())
+              .writeBytes(offer.checkpoint().encode());
       case SnapshotChunk chunk -> writer.writeEnum(Tag.SNAPSHOT_CHUNK).writeBytes(chunk.chunk());
       case SnapshotEnd _ -> writer.writeEnum(Tag.SNAPSHOT_END);
       case SnapshotCredit credit ->
@@ -141,17 +164,15 @@ sealed interface PeerMessage {
   private static PeerMessage read(ByteReader reader) {
     return switch (reader.readEnum(Tag.VALUES)) {
       case HELLO -> readHello(reader);
-      case WELCOME -> new Welcome(reader.readLong(), DiskPosition.read(reader));
+      case WELCOME ->
+          new Welcome(reader.readLong(), reader.readVarint(), DiskPosition.read(reader));
       case PROGRESS -> new Progress(DiskPosition.read(reader));
       case RAFT -> new Raft(reader.readVarintAsInt(), RaftMessageCodec.readMessage(reader));
       case APPLICATION -> new Application(reader.readBytes());
-      case PING -> new Ping(reader.readLong());
+      case PING -> new Ping(reader.readLong(), reader.readVarint());
       case PONG -> new Pong(reader.readLong(), reader.readLong());
-      case SNAPSHOT_OFFER -> {
-        int partition = reader.readVarintAsInt();
-        long term = reader.readVarint();
-        yield new SnapshotOffer(partition, term, RaftMessageCodec.readEntryId(reader, term));
-      }
+      case SNAPSHOT_OFFER -> readOffer(reader);
+      case PLACEMENT_UPDATE -> new PlacementUpdate(PlacementFormat.readPlacement(reader));
       case SNAPSHOT_CHUNK -> new SnapshotChunk(reader.readBytes());
       case SNAPSHOT_END -> new SnapshotEnd();
       case SNAPSHOT_CREDIT -> new SnapshotCredit(reader.readVarintAsInt());
@@ -168,6 +189,23 @@ sealed interface PeerMessage {
         new UUID(reader.readLong(), reader.readLong()),
         reader.readVarintAsInt(),
         reader.readVarintAsInt(),
-        reader.readLong());
+        reader.readLong(),
+        reader.readVarint());
+  }
+
+  private static SnapshotOffer readOffer(ByteReader reader) {
+    int partition = reader.readVarintAsInt();
+    long term = reader.readVarint();
+    Checkpoint checkpoint;
+    try {
+      checkpoint = Checkpoint.readFrom(ByteBuffer.wrap(reader.readBytes()));
+    } catch (IllegalArgumentException cause) {
+      throw new MalformedDataException("snapshot offer is malformed: " + cause.getMessage());
+    }
+    if (checkpoint.term() > term) {
+      throw new MalformedDataException(
+          "the leader of term %d offers %s".formatted(term, checkpoint));
+    }
+    return new SnapshotOffer(partition, term, checkpoint);
   }
 }

@@ -6,6 +6,7 @@ import dev.dockslip.protocol.MalformedDataException;
 import dev.dockslip.raft.Entry;
 import dev.dockslip.raft.EntryId;
 import dev.dockslip.raft.Health;
+import dev.dockslip.raft.Membership;
 import dev.dockslip.raft.Message;
 import dev.dockslip.raft.Message.Append;
 import dev.dockslip.raft.Message.AppendAccepted;
@@ -124,11 +125,11 @@ final class RaftMessageCodec {
     };
   }
 
-  static ByteWriter writeEntryId(EntryId id, ByteWriter writer) {
+  private static ByteWriter writeEntryId(EntryId id, ByteWriter writer) {
     return writer.writeVarint(id.index()).writeVarint(id.term());
   }
 
-  static EntryId readEntryId(ByteReader reader, long maxTerm) {
+  private static EntryId readEntryId(ByteReader reader, long maxTerm) {
     return new EntryId(readCounter(reader, 0, MAX_COUNTER), readCounter(reader, 0, maxTerm));
   }
 
@@ -140,11 +141,11 @@ final class RaftMessageCodec {
     while (entries.size() < entryCount) {
       entryTerm = readCounter(reader, entryTerm, term);
       Entry.Type type = reader.readEnum(ENTRY_TYPES);
+      byte[] payload = reader.readBytes();
       if (type == Entry.Type.MEMBERSHIP) {
-        throw new MalformedDataException("received a MEMBERSHIP entry, but placement is static");
+        checkMembership(payload);
       }
-      entries.add(
-          new Entry(previous.index() + 1 + entries.size(), entryTerm, type, reader.readBytes()));
+      entries.add(new Entry(previous.index() + 1 + entries.size(), entryTerm, type, payload));
     }
     return new Append(
         term,
@@ -153,6 +154,14 @@ final class RaftMessageCodec {
         readCounter(reader, 0, MAX_COUNTER),
         reader.readLong(),
         reader.readVarint());
+  }
+
+  private static void checkMembership(byte[] payload) {
+    try {
+      Membership.decode(payload);
+    } catch (IllegalArgumentException cause) {
+      throw new MalformedDataException("MEMBERSHIP entry is malformed: " + cause.getMessage());
+    }
   }
 
   private static long readCounter(ByteReader reader, long min, long max) {

@@ -29,4 +29,9 @@ public interface ReplicaListener {
    * heartbeat interval while a majority of the replicas is reachable.
    */
   void onClockUpdated(ClockBounds bounds);
+
+  /**
+   * The replica has moved to another node. The listener closes its store; no other call follows.
+   */
+  void onRemoved();
 }

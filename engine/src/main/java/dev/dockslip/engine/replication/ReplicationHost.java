@@ -8,17 +8,16 @@ import dev.dockslip.protocol.transport.Connection;
 import dev.dockslip.protocol.transport.ConnectionListener;
 import dev.dockslip.protocol.transport.EventLoop;
 import dev.dockslip.protocol.transport.Network;
-import dev.dockslip.raft.Health;
 import dev.dockslip.raft.Timeouts;
 import dev.dockslip.storage.log.LogStore;
 import dev.dockslip.storage.state.StateStore;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Executor;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +27,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs the Raft groups of one node over its log store and its connections to peers.
  *
- * <p>Create the host, add each partition that the placement assigns to the node, and start it. All
- * of this, and every other method, runs on the event loop.
+ * <p>The host stores the newest placement that it has seen, exchanges it with every node that it
+ * connects to, and runs the replicas that it assigns to this node. Every method runs on the event
+ * loop.
  *
  * <p>A replica whose disk is empty, corrupt, copied or rolled back does not vote until it has
  * recovered, which needs a majority of intact replicas. A rollback that the log store cannot see is
@@ -46,6 +46,8 @@ public final class ReplicationHost {
   private static final int PEER_POSITION_SAVE_INTERVAL_TICKS = 20;
 
   private static final int RECOVERY_WARNING_INTERVAL_TICKS = 600;
+  private static final int RECOVERY_WARNING_DELAY_TICKS = 40;
+  private static final int PLACEMENT_FETCH_INTERVAL_TICKS = 4;
 
   /**
    * What the host runs on.
@@ -67,37 +69,48 @@ public final class ReplicationHost {
       Consumer<Throwable> fatalErrorHandler) {}
 
   private final HostContext host;
+  private final HostListener listener;
+  private final LocalReplicas localReplicas;
   private final DiskMonitor diskMonitor;
   private final Map<Integer, InboundLink> inboundLinks = new LinkedHashMap<>();
-  private BiConsumer<Integer, byte[]> nodeMessageHandler = (_, _) -> {};
+  private final List<String> seedAddresses = new ArrayList<>();
+  private int nextSeedIndex;
   private boolean isStarted;
   private long tickCount;
 
   /**
-   * Takes over the log store.
+   * Takes over the log store. If that holds no placement, the host asks other nodes for one.
    *
+   * @param configuredPlacement names the cluster; its members are seeds as well, and their
+   *     addresses override those of later placements
+   * @param seeds the peer addresses of further members
    * @throws IllegalStateException if the store belongs to another node or cluster
    */
-  public ReplicationHost(int nodeId, Placement placement, Environment environment) {
-    List<Placement.Partition> partitions = findLocalPartitions(nodeId, placement);
+  public ReplicationHost(
+      int nodeId,
+      Placement configuredPlacement,
+      List<String> seeds,
+      Environment environment,
+      HostListener listener) {
+    this.listener = listener;
     LogStore logStore = environment.logStore();
     logStore.setListener(new LogListener());
-    host = new HostContext(nodeId, placement, environment, this::acceptConnection);
+    host =
+        new HostContext(
+            nodeId, configuredPlacement, environment, this::acceptConnection, this::applyPlacement);
+    localReplicas = new LocalReplicas(host, listener);
     diskMonitor = new DiskMonitor(logStore);
     // An empty or corrupt store holds no hard states, which already means recovery.
     if (logStore.getCondition() == LogStore.Condition.COPIED) {
-      setRecovering(host.metadata, partitions, true);
+      host.placement
+          .listGroups(nodeId)
+          .forEach(group -> host.metadata.setRecovering(group.id(), true));
     }
     logStore.markIntact();
-    for (Placement.Member member : placement.members()) {
-      int peerId = member.id();
-      if (peerId != nodeId) {
-        host.outboundLinks.put(peerId, new OutboundLink(host, member));
-        inboundLinks.put(
-            peerId,
-            new InboundLink(host, peerId, message -> nodeMessageHandler.accept(peerId, message)));
-      }
-    }
+    seedAddresses.addAll(seeds);
+    configuredPlacement.members().stream()
+        .filter(member -> member.id() != nodeId)
+        .forEach(member -> seedAddresses.add(member.peerAddress()));
   }
 
   /**
@@ -111,6 +124,12 @@ public final class ReplicationHost {
           "cannot bootstrap node %d: its log is %s, not EMPTY"
               .formatted(nodeId, logStore.getCondition()));
     }
+    if (placement.version() == 0 || placement.findMember(nodeId) == null) {
+      throw new IllegalArgumentException(
+          "node %d is not a founding member of cluster %s"
+              .formatted(nodeId, placement.clusterId()));
+    }
+    new NodeMetadata(logStore).putPlacement(placement);
     trustStore(logStore, nodeId, placement);
   }
 
@@ -120,34 +139,89 @@ public final class ReplicationHost {
    * to new disks. If the statement is false, committed entries can be lost. The caller flushes and
    * reopens the store.
    */
-  public static void trustStore(LogStore logStore, int nodeId, Placement placement) {
+  public static void trustStore(LogStore logStore, int nodeId, Placement configuredPlacement) {
     NodeMetadata metadata = new NodeMetadata(logStore);
-    List<Placement.Partition> partitions = findLocalPartitions(nodeId, placement);
-    metadata.claimStore(placement.clusterId(), nodeId);
-    setRecovering(metadata, partitions, false);
+    metadata.claimStore(configuredPlacement.clusterId(), nodeId);
+    Placement placement = metadata.getPlacement();
+    if (placement == null) {
+      throw new IllegalStateException("the log of node " + nodeId + " holds no placement");
+    }
+    for (Placement.Partition group : placement.listGroups(nodeId)) {
+      // A joining replica's log may still be incomplete.
+      if (!group.joining().contains(nodeId)) {
+        metadata.setRecovering(group.id(), false);
+      }
+    }
     logStore.markIntact();
   }
 
-  /** Opens a local partition's state, which blocks, and creates its listener. */
-  public void addPartition(int partition, Function<Replica, ReplicaListener> listenerFactory) {
-    Placement.Partition assignment = host.placement.findPartitionById(partition);
-    if (assignment == null || !assignment.replicas().contains(host.nodeId)) {
-      throw new IllegalArgumentException(
-          "partition %d has no replica on node %d".formatted(partition, host.nodeId));
-    }
-    if (isStarted || host.replicas.containsKey(partition)) {
-      throw new IllegalStateException(
-          "partition " + partition + " must be added once, before start");
-    }
-    host.replicas.put(partition, new PartitionReplica(host, assignment, listenerFactory));
-  }
-
-  /** Passes each listener its store, connects to the peers and starts the heartbeats. */
+  /** Opens the local replicas, which blocks, connects to their peers and starts the heartbeats. */
   public void start() {
     isStarted = true;
-    host.replicas.values().forEach(PartitionReplica::announceStore);
-    host.outboundLinks.values().forEach(OutboundLink::start);
+    if (host.placement.version() > 0) {
+      listener.onPlacementChanged(host.placement);
+    }
+    localReplicas.openStoredReplicas();
+    host.requiredPosition = host.logStore.getWrittenPosition();
+    host.updateReplicationPeers();
     host.loop.execute(this::tick);
+  }
+
+  /** Returns the newest placement that this node has seen. Its version is 0 if there is none. */
+  public Placement getPlacement() {
+    return host.placement;
+  }
+
+  /** Adopts {@code placement}, which the control group has committed, unless it is outdated. */
+  public void offerPlacement(Placement placement) {
+    // Later, because the caller is a replica's listener, and that replica may be deleted.
+    host.loop.execute(() -> host.offerPlacement(placement));
+  }
+
+  /** Sends the placement to a member now, instead of with its next ping. */
+  public void sendPlacement(int nodeId) {
+    if (nodeId != host.nodeId && host.placement.findMember(nodeId) != null) {
+      host.getOutboundLink(nodeId).sendPlacement();
+    }
+  }
+
+  /** Asks the next seed or member for a newer placement. */
+  public void fetchPlacement() {
+    List<String> addresses = new ArrayList<>(seedAddresses);
+    host.placement.members().stream()
+        .filter(
+            member -> member.id() != host.nodeId && member.state() != Placement.MemberState.REMOVED)
+        .forEach(member -> addresses.add(host.getPeerAddress(member.id())));
+    if (!addresses.isEmpty()) {
+      nextSeedIndex %= addresses.size();
+      PlacementFetcher.sendRequest(host, addresses.get(nextSeedIndex++));
+    }
+  }
+
+  /** Returns whether this node is {@code nodeId}, or its link to that node is established. */
+  public boolean isConnected(int nodeId) {
+    OutboundLink link = host.outboundLinks.get(nodeId);
+    return nodeId == host.nodeId || (link != null && link.isEstablished());
+  }
+
+  /** Returns the progress of each group that this node leads. */
+  public List<GroupProgress> listLedGroups() {
+    return host.replicas.values().stream()
+        .map(PartitionReplica::getProgress)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  /**
+   * Makes this node hand over every group that it leads, from now on, because it is about to stop.
+   */
+  public void startHandover() {
+    host.isHandingOver = true;
+  }
+
+  /** Returns whether this node leads no group that another node could take over. */
+  public boolean isHandoverComplete() {
+    return host.replicas.values().stream().noneMatch(PartitionReplica::hasSuccessor);
   }
 
   /** Returns the listener for accepted peer connections. */
@@ -157,23 +231,16 @@ public final class ReplicationHost {
 
   /**
    * Sends {@code message} to any member, including this node. Messages arrive in order, but are
-   * dropped while the connection is down or backed up.
+   * dropped if the connection fails or is backed up, or if the placement lacks the node.
    */
   public void sendToNode(int nodeId, byte[] message) {
     checkPayloadSize("message", message);
     if (nodeId == host.nodeId) {
-      host.loop.execute(() -> nodeMessageHandler.accept(nodeId, message));
-    } else {
+      host.loop.execute(() -> listener.onNodeMessage(nodeId, message));
+    } else if (host.outboundLinks.containsKey(nodeId)
+        || host.placement.findMember(nodeId) != null) {
       host.getOutboundLink(nodeId).sendApplicationMessage(message);
     }
-  }
-
-  /**
-   * Sets the handler that receives each message of {@link #sendToNode} with its sender's id. A
-   * {@link MalformedDataException} from it closes the sender's connection.
-   */
-  public void setNodeMessageHandler(BiConsumer<Integer, byte[]> handler) {
-    nodeMessageHandler = handler;
   }
 
   /**
@@ -188,12 +255,25 @@ public final class ReplicationHost {
 
   /** Returns the status of each local partition. */
   public List<PartitionStatus> getStatus() {
-    return host.replicas.values().stream().map(PartitionReplica::getStatus).toList();
+    return host.replicas.values().stream()
+        .map(PartitionReplica::getStatus)
+        .filter(status -> status.partition() != Placement.CONTROL_GROUP_ID)
+        .toList();
   }
 
-  /** Returns whether any local replica is a non-voter that recovers from the loss of its disk. */
+  /**
+   * Returns whether the node has no placement yet, or has a replica that must catch up before it
+   * votes: after the loss of its disk, or because it is new.
+   */
   public boolean isRecovering() {
-    return host.replicas.values().stream().anyMatch(PartitionReplica::isRecovering);
+    return host.placement.version() == 0
+        || !listRecoveringGroups(/* includesJoining= */ true).isEmpty();
+  }
+
+  /** Returns whether every local replica votes, except those that a move is still adding. */
+  public boolean isCaughtUp() {
+    return host.placement.version() > 0
+        && listRecoveringGroups(/* includesJoining= */ false).isEmpty();
   }
 
   /** Closes the connections and stops calling listeners. The caller closes the stores. */
@@ -214,22 +294,24 @@ public final class ReplicationHost {
     }
   }
 
-  private static List<Placement.Partition> findLocalPartitions(int nodeId, Placement placement) {
-    if (placement.findMember(nodeId) == null) {
-      throw new IllegalArgumentException(
-          "node %d is not a member of cluster %s".formatted(nodeId, placement.clusterId()));
-    }
-    return placement.partitions().stream()
-        .filter(partition -> partition.replicas().contains(nodeId))
+  private List<Integer> listRecoveringGroups(boolean includesJoining) {
+    return host.placement.listGroups(host.nodeId).stream()
+        .filter(group -> includesJoining || !group.joining().contains(host.nodeId))
+        .map(Placement.Partition::id)
+        .filter(id -> !host.replicas.containsKey(id) || host.replicas.get(id).isRecovering())
         .toList();
   }
 
-  private static void setRecovering(
-      NodeMetadata metadata, List<Placement.Partition> partitions, boolean isRecovering) {
-    for (Placement.Partition partition : partitions) {
-      metadata.putHardState(
-          partition.id(), metadata.getHardState(partition.id()).withRecovering(isRecovering));
-    }
+  private void applyPlacement(Placement previous) {
+    listener.onPlacementChanged(host.placement);
+    localReplicas.applyPlacement(previous);
+    host.updateReplicationPeers().forEach(peerId -> getInboundLink(peerId).forgetPeerPosition());
+  }
+
+  private InboundLink getInboundLink(int peerId) {
+    return inboundLinks.computeIfAbsent(
+        peerId,
+        _ -> new InboundLink(host, peerId, message -> listener.onNodeMessage(peerId, message)));
   }
 
   private void tick() {
@@ -246,17 +328,28 @@ public final class ReplicationHost {
     if (tickCount % PEER_POSITION_SAVE_INTERVAL_TICKS == 0) {
       inboundLinks.values().forEach(InboundLink::savePeerPosition);
     }
-    if (tickCount % RECOVERY_WARNING_INTERVAL_TICKS == 0 && isRecovering()) {
-      LOGGER.warn(
-          "Node {} may have lost data and does not vote in partitions {}. Recovery needs every other replica to be reachable, and a majority of the replicas to be intact",
-          host.nodeId,
-          getStatus().stream()
-              .filter(status -> status.health() == Health.RECOVERING)
-              .map(PartitionStatus::partition)
-              .toList());
+    if (host.placement.version() == 0 && tickCount % PLACEMENT_FETCH_INTERVAL_TICKS == 0) {
+      fetchPlacement();
+    }
+    if (tickCount % RECOVERY_WARNING_INTERVAL_TICKS == RECOVERY_WARNING_DELAY_TICKS) {
+      warnIfRecovering();
     }
     tickCount++;
     host.scheduleFlush();
+  }
+
+  private void warnIfRecovering() {
+    if (host.placement.version() == 0) {
+      LOGGER.warn(
+          "Node {} has no data, and waits for a placement from one of {}",
+          host.nodeId,
+          seedAddresses);
+    } else if (!isCaughtUp()) {
+      LOGGER.warn(
+          "Node {} may have lost data and does not vote in partitions {}. Recovery needs every other replica to be reachable, and a majority of the replicas to be intact",
+          host.nodeId,
+          listRecoveringGroups(/* includesJoining= */ false));
+    }
   }
 
   private PeerConnections.@Nullable Handler acceptConnection(
@@ -264,28 +357,30 @@ public final class ReplicationHost {
     if (!(messages.getFirst() instanceof Hello hello)) {
       throw messages.getFirst().createUnexpectedError();
     }
-    InboundLink link = inboundLinks.get(hello.senderId());
-    if (link == null
-        || hello.receiverId() != host.nodeId
+    if (hello.senderId() == host.nodeId
+        || (hello.receiverId() != host.nodeId && hello.receiverId() != Hello.ANY_RECEIVER)
         || !hello.clusterId().equals(host.placement.clusterId())) {
       throw new MalformedDataException(
-          "node %d of cluster %s expected node %d, but reached node %d of cluster %s, whose peers are %s"
+          "node %d of cluster %s expected node %d, but reached node %d of cluster %s"
               .formatted(
                   hello.senderId(),
                   hello.clusterId(),
                   hello.receiverId(),
                   host.nodeId,
-                  host.placement.clusterId(),
-                  inboundLinks.keySet()));
+                  host.placement.clusterId()));
     }
     if (!isStarted) {
       return null;
     }
-    if (messages.getLast() instanceof SnapshotOffer offer) {
-      return host.getSharedReplica(offer.partition(), hello.senderId())
-          .acceptSnapshot(connection, offer);
+    if (hello.receiverId() == Hello.ANY_RECEIVER) {
+      return PlacementFetcher.answerRequest(host, connection, hello);
     }
-    link.attach(connection, hello.bootId());
+    if (messages.getLast() instanceof SnapshotOffer offer) {
+      PartitionReplica replica = host.findSharedReplica(offer.partition(), hello.senderId());
+      return replica == null ? null : replica.acceptSnapshot(connection, offer);
+    }
+    InboundLink link = getInboundLink(hello.senderId());
+    link.attach(connection, hello);
     return link;
   }
 

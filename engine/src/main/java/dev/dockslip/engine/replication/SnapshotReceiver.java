@@ -8,7 +8,6 @@ import dev.dockslip.engine.replication.PeerMessage.SnapshotEnd;
 import dev.dockslip.engine.replication.PeerMessage.SnapshotOffer;
 import dev.dockslip.protocol.MalformedDataException;
 import dev.dockslip.protocol.transport.Connection;
-import dev.dockslip.storage.state.Checkpoint;
 import dev.dockslip.storage.state.PartitionStore;
 import dev.dockslip.storage.state.SnapshotWriter;
 import java.util.concurrent.Executor;
@@ -121,9 +120,9 @@ final class SnapshotReceiver implements PeerConnections.Handler {
   }
 
   private void install() {
-    Checkpoint checkpoint = new Checkpoint(offer.checkpoint().index(), offer.checkpoint().term());
+
     try {
-      PartitionStore store = requireNonNull(writer).install(checkpoint);
+      PartitionStore store = requireNonNull(writer).install(offer.checkpoint());
       host.loop.execute(
           () -> {
             replica.onSnapshotInstalled(store);

@@ -119,16 +119,13 @@ final class SnapshotSender implements PeerConnections.Handler {
     try (PartitionStore store = host.environment.stateStore().openPartition(partition)) {
       reader = store.openSnapshot();
     }
-    SnapshotOffer offer =
-        new SnapshotOffer(partition, term, PartitionReplica.toEntryId(reader.getCheckpoint()));
+    SnapshotOffer offer = new SnapshotOffer(partition, term, reader.getCheckpoint());
     host.loop.execute(() -> connect(offer));
   }
 
   private void connect(SnapshotOffer offer) {
     if (isTransferring) {
-      connection =
-          host.connections.connect(
-              requireNonNull(host.placement.findMember(followerId)).peerAddress(), this);
+      connection = host.connections.connect(host.getPeerAddress(followerId), this);
       connection.send(PeerMessage.encodeFrame(host.createHello(followerId), offer));
     }
   }

@@ -152,9 +152,11 @@ class ServiceQueueTest {
 
   private ServiceQueue createQueue(ServicePolicy policy) {
     ServiceEndpoint endpoint = new ServiceEndpoint.Local((_, request) -> request);
+    ServiceLimiter limiter = new ServiceLimiter(policy, 0);
+    limiter.setRateShare(1, 0);
     return new ServiceQueue(
         new Application.ServiceBinding("service", endpoint, policy),
-        new ServiceLimiter(policy, 1, 0),
+        limiter,
         host,
         host,
         new SplittableRandom(1));
@@ -179,6 +181,11 @@ class ServiceQueueTest {
   }
 
   private final class Host implements EventLoop, CallOwner, ServiceTransport {
+    @Override
+    public boolean areCallsSuspended() {
+      return false;
+    }
+
     @Override
     public void execute(Runnable task) {
       loopTasks.add(task);

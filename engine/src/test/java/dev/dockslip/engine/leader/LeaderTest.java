@@ -73,9 +73,7 @@ class LeaderTest {
   }
 
   private Leader createLeader() {
-    Placement placement =
-        Placement.createUniform(
-            new UUID(1, 1), List.of(new Placement.Member(1, "node:1", "node:2")), 1, 1);
+    Placement placement = new Host().getPlacement();
     Application application =
         Application.builder()
             .addKeyType(new KeyType<>("item", Codec.bytes()), (_, _) -> {})
@@ -107,6 +105,25 @@ class LeaderTest {
 
   /** Records proposals, and drops every other effect. */
   private final class Host implements LeaderHost, InvocationEnvironment.PreviewSink {
+    @Override
+    public Placement getPlacement() {
+      return Placement.createUniform(
+          new UUID(1, 1), List.of(new Placement.Member(1, "node:1", "node:2")), 1, 1);
+    }
+
+    @Override
+    public int getRecoveryCount() {
+      return 0;
+    }
+
+    @Override
+    public void setCallsSuspended(boolean areSuspended) {}
+
+    @Override
+    public boolean areCallsSuspended() {
+      return false;
+    }
+
     @Override
     public void propose(byte[] command) {
       proposals.add(command);

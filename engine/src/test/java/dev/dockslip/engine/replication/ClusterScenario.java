@@ -52,7 +52,11 @@ abstract class ClusterScenario {
 
   Optional<TestNode> findLeader() {
     return nodes.stream()
-        .filter(node -> node.host != null && node.getListener().leadingTerm != 0)
+        .filter(
+            node ->
+                node.host != null
+                    && !node.listeners.isEmpty()
+                    && node.getListener().leadingTerm != 0)
         .findFirst();
   }
 
@@ -94,7 +98,7 @@ abstract class ClusterScenario {
   }
 
   /** A node's disks, and its current process. */
-  final class TestNode implements EventLoop, Network {
+  final class TestNode implements EventLoop, Network, HostListener {
     final int id;
     final List<RecordingListener> listeners = new ArrayList<>();
     final List<FakeConnection> dialedConnections = new ArrayList<>();
@@ -122,6 +126,7 @@ abstract class ClusterScenario {
           new ReplicationHost(
               id,
               placement,
+              List.of(),
               new ReplicationHost.Environment(
                   this,
                   this,
@@ -130,19 +135,27 @@ abstract class ClusterScenario {
                   logStore,
                   stateStore,
                   task -> clock.schedule(backgroundDelayMillis * FakeClock.MILLISECOND, task),
-                  cause -> fatalErrorHandler.accept(cause)));
+                  cause -> fatalErrorHandler.accept(cause)),
+              this);
       listeners.clear();
-      for (Placement.Partition partition : placement.partitions()) {
-        host.addPartition(
-            partition.id(),
-            replica -> {
-              listeners.add(new RecordingListener(replica));
-              return listeners.getLast();
-            });
-      }
-      host.setNodeMessageHandler(
-          (senderId, message) -> receivedMessages.add(senderId + ":" + new String(message, UTF_8)));
       host.start();
+    }
+
+    @Override
+    public ReplicaListener createStateMachine(int group, Replica replica) {
+      RecordingListener listener = new RecordingListener(replica);
+      if (group != Placement.CONTROL_GROUP_ID) {
+        listeners.add(listener);
+      }
+      return listener;
+    }
+
+    @Override
+    public void onPlacementChanged(Placement newPlacement) {}
+
+    @Override
+    public void onNodeMessage(int senderId, byte[] message) {
+      receivedMessages.add(senderId + ":" + new String(message, UTF_8));
     }
 
     /** Stops the process and drops its unsynced writes. */

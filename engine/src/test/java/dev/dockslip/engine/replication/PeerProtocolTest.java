@@ -14,6 +14,7 @@ import dev.dockslip.raft.Entry;
 import dev.dockslip.raft.EntryId;
 import dev.dockslip.raft.Health;
 import dev.dockslip.raft.Message;
+import dev.dockslip.storage.state.Checkpoint;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
@@ -74,19 +75,19 @@ final class PeerProtocolTest extends ClusterScenario {
   void invalidFrameClosesOnlyItsConnection() {
     startCluster(3, 1);
     UUID clusterId = placement.clusterId();
-    byte[] otherVersion = PeerMessage.encodeFrame(new Hello(clusterId, 2, 1, 0));
+    byte[] otherVersion = PeerMessage.encodeFrame(new Hello(clusterId, 2, 1, 0, 1));
     otherVersion[1]++;
     List<byte[]> frames =
         List.of(
             new byte[0],
             new byte[] {99},
             otherVersion,
-            PeerMessage.encodeFrame(new PeerMessage.Ping(1)),
-            PeerMessage.encodeFrame(new Hello(new UUID(3, 4), 2, 1, 0)),
-            PeerMessage.encodeFrame(new Hello(clusterId, 9, 1, 0)),
-            PeerMessage.encodeFrame(new Hello(clusterId, 2, 3, 0)),
+            PeerMessage.encodeFrame(new PeerMessage.Ping(1, 1)),
+            PeerMessage.encodeFrame(new Hello(new UUID(3, 4), 2, 1, 0, 1)),
+            PeerMessage.encodeFrame(new Hello(clusterId, 1, 1, 0, 1)),
+            PeerMessage.encodeFrame(new Hello(clusterId, 2, 3, 0, 1)),
             PeerMessage.encodeFrame(
-                new Hello(clusterId, 2, 1, 0), new SnapshotOffer(5, 1, new EntryId(9, 1))));
+                new Hello(clusterId, 2, 1, 0, 1), new SnapshotOffer(5, 1, new Checkpoint(9, 1))));
     for (byte[] frame : frames) {
       assertConnectionCloses(1, frame);
     }
@@ -101,7 +102,8 @@ final class PeerProtocolTest extends ClusterScenario {
     startCluster(3, 1);
     byte[] offer =
         PeerMessage.encodeFrame(
-            new Hello(placement.clusterId(), 1, 2, 0), new SnapshotOffer(0, 1, new EntryId(9, 1)));
+            new Hello(placement.clusterId(), 1, 2, 0, 1),
+            new SnapshotOffer(0, 1, new Checkpoint(9, 1)));
     assertConnectionCloses(
         2, offer, PeerMessage.encodeFrame(new SnapshotChunk(new byte[40]), new SnapshotEnd()));
     assertConnectionCloses(2, offer, PeerMessage.encodeFrame(new SnapshotEnd()));

@@ -25,14 +25,15 @@ final class RecordingListener implements ReplicaListener {
 
   private PartitionStore store;
   private RowCache rows;
-  private long deliveredTerm;
+  private Checkpoint delivered;
+  boolean isRemoved;
 
   RecordingListener(Replica replica) {
     this.replica = replica;
   }
 
   void writeCheckpoint() {
-    store.writeCheckpoint(new Checkpoint(deliveredIndex, deliveredTerm), rows.freezeChanges());
+    store.writeCheckpoint(delivered, rows.freezeChanges());
     rows.releaseFrozenChanges(false);
     replica.onCheckpointWritten(store);
   }
@@ -53,7 +54,7 @@ final class RecordingListener implements ReplicaListener {
     store = newStore;
     rows = new RowCache(store);
     deliveredIndex = store.getCheckpoint().index();
-    deliveredTerm = store.getCheckpoint().term();
+    delivered = store.getCheckpoint();
     storeOpenedAction.run();
   }
 
@@ -62,7 +63,7 @@ final class RecordingListener implements ReplicaListener {
     for (Entry entry : entries) {
       assertThat(entry.index()).isEqualTo(++deliveredIndex);
       assertThat(leadingTerm == 0 || entry.term() <= leadingTerm).isTrue();
-      deliveredTerm = entry.term();
+      delivered = delivered.advanceTo(entry);
       if (entry.type() == Entry.Type.COMMAND) {
         rows.put(
             new ByteWriter().writeRaw(ROW_PREFIX).writeLong(entry.index()).toByteArray(),
@@ -77,7 +78,7 @@ final class RecordingListener implements ReplicaListener {
   @Override
   public void onElected(long term) {
     assertThat(leadingTerm).isZero();
-    assertThat(deliveredTerm).isLessThan(term);
+    assertThat(delivered.term()).isLessThan(term);
     leadingTerm = term;
   }
 
@@ -95,5 +96,12 @@ final class RecordingListener implements ReplicaListener {
   @Override
   public void onClockUpdated(ClockBounds bounds) {
     clockBounds = bounds;
+  }
+
+  @Override
+  public void onRemoved() {
+    isRemoved = true;
+    leadingTerm = 0;
+    store.close();
   }
 }

@@ -33,7 +33,7 @@ public final class FrameCodec {
       new MessageFormat<?>[TAG_COUNT];
 
   static {
-    Stream.of(RequestFormats.ALL, ResponseFormats.ALL, JournalFormats.ALL)
+    Stream.of(RequestFormats.ALL, ResponseFormats.ALL, JournalFormats.ALL, ControlFormats.ALL)
         .flatMap(List::stream)
         .forEach(FrameCodec::registerFormat);
   }

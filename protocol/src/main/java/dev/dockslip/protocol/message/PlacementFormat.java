@@ -3,50 +3,79 @@ package dev.dockslip.protocol.message;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.Placement;
+import java.util.List;
 import java.util.UUID;
 
-/** The encoding of a {@link Placement} inside a frame. */
-final class PlacementFormat {
+/**
+ * The encoding of a {@link Placement}. The enclosing frame or record carries the format version.
+ */
+public final class PlacementFormat {
   private PlacementFormat() {}
 
-  static void writePlacement(Placement placement, ByteWriter writer) {
+  public static void writePlacement(Placement placement, ByteWriter writer) {
     writer
         .writeLong(placement.clusterId().getMostSignificantBits())
         .writeLong(placement.clusterId().getLeastSignificantBits())
+        .writeVarint(placement.version())
         .writeList(placement.members(), PlacementFormat::writeMember)
         .writeList(placement.partitions(), PlacementFormat::writePartition);
+    writePartition(placement.controlGroup(), writer);
   }
 
-  static Placement readPlacement(ByteReader reader) {
+  public static Placement readPlacement(ByteReader reader) {
     return new Placement(
         new UUID(reader.readLong(), reader.readLong()),
+        reader.readVarint(),
         reader.readList(PlacementFormat::readMember),
-        reader.readList(PlacementFormat::readPartition));
+        reader.readList(PlacementFormat::readPartition),
+        readPartition(reader));
   }
 
-  private static void writeMember(Placement.Member member, ByteWriter writer) {
+  public static void writeMember(Placement.Member member, ByteWriter writer) {
     writer
         .writeVarint(member.id())
         .writeString(member.peerAddress())
-        .writeString(member.clientAddress());
+        .writeString(member.clientAddress())
+        .writeString(member.zone())
+        .writeEnum(member.state())
+        .writeBoolean(member.dead());
   }
 
-  private static Placement.Member readMember(ByteReader reader) {
-    return new Placement.Member(reader.readVarintAsInt(), reader.readString(), reader.readString());
+  public static Placement.Member readMember(ByteReader reader) {
+    return new Placement.Member(
+        reader.readVarintAsInt(),
+        reader.readString(),
+        reader.readString(),
+        reader.readString(),
+        reader.readEnum(Placement.MemberState.values()),
+        reader.readBoolean());
+  }
+
+  static void writeNodeIds(List<Integer> nodeIds, ByteWriter writer) {
+    writer.writeList(nodeIds, (nodeId, target) -> target.writeVarint(nodeId));
+  }
+
+  static List<Integer> readNodeIds(ByteReader reader) {
+    return reader.readList(ByteReader::readVarintAsInt);
   }
 
   private static void writePartition(Placement.Partition partition, ByteWriter writer) {
-    writer
-        .writeVarint(partition.id())
-        .writeLong(partition.firstHash())
-        .writeVarint(partition.replicas().size());
-    for (int nodeId : partition.replicas()) {
-      writer.writeVarint(nodeId);
-    }
+    writer.writeVarint(partition.id()).writeLong(partition.firstHash());
+    writeNodeIds(partition.replicas(), writer);
+    writeNodeIds(partition.joining(), writer);
+    writeNodeIds(partition.leaving(), writer);
+    writer.writeVarint(partition.generation());
+    writeNodeIds(partition.founders(), writer);
   }
 
   private static Placement.Partition readPartition(ByteReader reader) {
     return new Placement.Partition(
-        reader.readVarintAsInt(), reader.readLong(), reader.readList(ByteReader::readVarintAsInt));
+        reader.readVarintAsInt(),
+        reader.readLong(),
+        readNodeIds(reader),
+        readNodeIds(reader),
+        readNodeIds(reader),
+        reader.readVarintAsInt(),
+        readNodeIds(reader));
   }
 }

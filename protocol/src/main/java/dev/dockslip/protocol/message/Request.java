@@ -1,5 +1,6 @@
 package dev.dockslip.protocol.message;
 
+import dev.dockslip.protocol.Placement;
 import java.util.List;
 
 /**
@@ -21,6 +22,15 @@ public sealed interface Request extends Message {
    * @param key empty for all keys
    */
   record WatchPreviews(String output, String key, boolean enabled) implements Request {}
+
+  /** Answered at once by {@link Response.NodeStatus}. */
+  record GetNodeStatus() implements Request {}
+
+  /**
+   * Drains, reactivates or removes a node. The leader of the control group answers with {@link
+   * Response.Done}, and any other node with {@code NOT_LEADER}.
+   */
+  record SetMemberState(int nodeId, Placement.MemberState state) implements Request {}
 
   /** A request that the leader of one partition answers. */
   sealed interface ToPartition extends Request {
@@ -156,6 +166,11 @@ public sealed interface Request extends Message {
    */
   record ListFailures(int partition, boolean deadLetters, byte[] pageToken)
       implements ToPartition {}
+
+  /**
+   * Lets a partition make calls again after a forced recovery. Answered by {@link Response.Done}.
+   */
+  record EnableCalls(int partition) implements ToPartition {}
 
   /** Answered by {@link Response.PartitionStatus}. */
   record GetPartitionStatus(int partition) implements ToPartition {}

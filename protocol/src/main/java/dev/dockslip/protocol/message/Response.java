@@ -153,4 +153,44 @@ public sealed interface Response extends Message {
 
   /** A notification for {@link Request.WatchPreviews}. */
   record Preview(String output, String keyType, String key, byte[] payload) implements Response {}
+
+  /**
+   * A notification that {@link Request.GetMetadata} now returns the placement of {@code version}.
+   */
+  record PlacementChanged(long version) implements Response {}
+
+  /**
+   * A node's report on itself, for operators and for the control group's leader.
+   *
+   * @param member the node's configured addresses and zone
+   * @param controllerId the node believed to lead the control group, or 0
+   * @param ledGroups one element per group that the node leads
+   */
+  record NodeStatus(
+      Placement.Member member, long placementVersion, int controllerId, List<GroupStatus> ledGroups)
+      implements Response {}
+
+  /**
+   * A partition or the control group, as its leader sees it.
+   *
+   * @param generation that of the latest move that the group has started
+   * @param settled whether that move is complete
+   * @param inSyncReplicas the voters that respond and keep up, including the leader
+   * @param maxLagEntries the most committed entries that a follower lacks
+   * @param runsPerSecond the recent rate of handler runs
+   * @param callsSuspended whether calls wait for an operator after a forced recovery
+   */
+  record GroupStatus(
+      int group,
+      long term,
+      int generation,
+      boolean settled,
+      List<Integer> inSyncReplicas,
+      long maxLagEntries,
+      long runsPerSecond,
+      List<HotKey> hotKeys,
+      boolean callsSuspended) {}
+
+  /** A key's recent rate of handler runs, estimated from a sample. */
+  record HotKey(String keyType, String key, long runsPerSecond) {}
 }

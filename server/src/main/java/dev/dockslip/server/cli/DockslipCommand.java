@@ -21,13 +21,16 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       ClusterCommand.class,
       StatusCommand.class,
+      MemberCommands.class,
       KeyCommands.class,
       ReplayCommand.class,
       DeadLetterCommands.class,
       SubscriptionCommands.class,
       NodeCommands.Server.class,
       NodeCommands.Bootstrap.class,
-      NodeCommands.TrustDataDirectory.class
+      NodeCommands.TrustDataDirectory.class,
+      RecoveryCommands.ForceRecover.class,
+      RecoveryCommands.EnableCalls.class
     })
 public final class DockslipCommand {
   @Option(

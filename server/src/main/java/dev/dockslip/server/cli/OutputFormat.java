@@ -33,6 +33,11 @@ final class OutputFormat {
     }
   }
 
+  /** Prints {@code line} to standard error. */
+  void printProgress(String line) {
+    command.commandLine().getErr().println(line);
+  }
+
   static void printJson(CommandLine command, Object result) {
     command.getOut().println(JSON.writeValueAsString(result));
   }

@@ -1,5 +1,7 @@
 package dev.dockslip.server.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.server.DockslipServer;
 import dev.dockslip.server.config.ConfigurationException;
@@ -19,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,6 +85,25 @@ final class ClusterDirectory {
     settingsByNode.forEach(
         (node, settings) -> SettingsFile.write(node.getConfigurationFile(), settings));
     return List.copyOf(nodes);
+  }
+
+  /** Writes the configuration of a node that joins through {@code members}. */
+  LocalNode createJoiningNode(List<LocalNode> members, String zone) {
+    int id = members.size() + 1;
+    int basePort =
+        options.basePort != null
+            ? options.basePort
+            : LoopbackPorts.findFreeRange(LocalNode.PORT_COUNT)
+                - members.size() * LocalNode.PORT_COUNT;
+    LocalNode node = new LocalNode(options, id, basePort);
+    Map<String, String> settings =
+        createSettings(node, Stream.concat(members.stream(), Stream.of(node)).toList());
+    settings.put("cluster.seeds", requireNonNull(settings.get("member.1.peer-address")));
+    if (!zone.isEmpty()) {
+      settings.put("member." + id + ".zone", zone);
+    }
+    SettingsFile.write(node.getConfigurationFile(), settings);
+    return node;
   }
 
   private int chooseNodeCount() {

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -30,11 +31,13 @@ public final class LocalCluster implements AutoCloseable {
   private static final int PROBE_TIMEOUT_MILLIS = 1000;
 
   private final Path directory;
+  private final ClusterDirectory clusterDirectory;
   private final List<LocalNode> nodes;
 
   LocalCluster(LocalClusterBuilder options) {
     directory = options.directory;
-    nodes = new ClusterDirectory(options).createNodes();
+    clusterDirectory = new ClusterDirectory(options);
+    nodes = new CopyOnWriteArrayList<>(clusterDirectory.createNodes());
   }
 
   /**
@@ -60,7 +63,17 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public List<LocalNode> getNodes() {
-    return nodes;
+    return List.copyOf(nodes);
+  }
+
+  /**
+   * Configures a node with the next id, which joins the cluster when it is started. A later {@link
+   * #builder} of the same directory knows only the founding nodes.
+   */
+  public synchronized LocalNode addNode(String zone) {
+    LocalNode node = clusterDirectory.createJoiningNode(nodes, zone);
+    nodes.add(node);
+    return node;
   }
 
   /** Returns the node with {@code nodeId}, which starts at 1. */

@@ -46,7 +46,7 @@ public final class LocalClusterBuilder {
     return this;
   }
 
-  /** Sets the number of partitions. The default is 12. */
+  /** Sets the number of partitions. The default is four per node, and at least 12. */
   public LocalClusterBuilder partitionCount(int partitionCount) {
     return setting("cluster.partitions", Integer.toString(partitionCount));
   }

@@ -4,11 +4,13 @@ import static dev.dockslip.server.config.SettingsReader.createIntegerParser;
 
 import dev.dockslip.client.netty.NettyNetwork;
 import dev.dockslip.engine.NodeSettings;
+import dev.dockslip.engine.control.ClusterSettings;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.storage.log.WriteAheadLog;
 import dev.dockslip.storage.state.StateStoreSettings;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +23,8 @@ import java.util.regex.Pattern;
 /** The names, defaults and ranges of all settings. */
 final class ConfigurationParser {
   private static final int FORMAT_VERSION = 1;
-  private static final int DEFAULT_PARTITION_COUNT = 12;
+  private static final int MIN_DEFAULT_PARTITION_COUNT = 12;
+  private static final int DEFAULT_PARTITIONS_PER_NODE = 4;
   private static final int DEFAULT_REPLICA_COUNT = 3;
   private static final int MAX_PARTITION_COUNT = 4096;
   private static final int MAX_NODE_ID = 9999;
@@ -43,7 +46,8 @@ final class ConfigurationParser {
   ServerConfiguration parseConfiguration() {
     var _ = reader.readOptional("format-version", createIntegerParser(1, FORMAT_VERSION));
     int nodeId = reader.readRequired("node.id", createIntegerParser(1, MAX_NODE_ID));
-    Placement placement = parsePlacement();
+    ClusterSettings clusterSettings = parseClusterSettings();
+    Placement placement = parsePlacement(/* isFounding= */ clusterSettings.seeds().isEmpty());
     Placement.Member member = placement.findMember(nodeId);
     if (member == null) {
       throw new ConfigurationException(
@@ -53,6 +57,7 @@ final class ConfigurationParser {
         new ServerConfiguration(
             nodeId,
             placement,
+            clusterSettings,
             parseListenAddresses(member),
             reader.readRequired("node.data-directory", this::parsePath),
             new ApplicationSource(
@@ -73,7 +78,23 @@ final class ConfigurationParser {
     return configuration;
   }
 
-  private Placement parsePlacement() {
+  private ClusterSettings parseClusterSettings() {
+    ClusterSettings defaults = ClusterSettings.DEFAULT;
+    return new ClusterSettings(
+        reader
+            .readOptional(
+                "cluster.seeds",
+                text ->
+                    Arrays.stream(text.split(",", -1))
+                        .map(seed -> parseAddress(seed.strip()))
+                        .toList())
+            .orElse(defaults.seeds()),
+        reader.readDuration(
+            "cluster.dead-node-timeout", Duration.ofSeconds(3), defaults.deadNodeTimeout()),
+        reader.readDuration("cluster.rebalance-delay", Duration.ZERO, defaults.rebalanceDelay()));
+  }
+
+  private Placement parsePlacement(boolean isFounding) {
     List<Placement.Member> members =
         reader.findNames("member.").stream()
             .map(MEMBER_SETTING::matcher)
@@ -95,22 +116,32 @@ final class ConfigurationParser {
                 .formatted(member.id(), member.peerAddress(), member.id(), member.clientAddress()));
       }
     }
-    return Placement.createUniform(
-        reader.readRequired("cluster.id", ConfigurationParser::parseUuid),
-        members,
+    UUID clusterId = reader.readRequired("cluster.id", ConfigurationParser::parseUuid);
+    int partitionCount =
         reader
             .readOptional("cluster.partitions", createIntegerParser(1, MAX_PARTITION_COUNT))
-            .orElse(DEFAULT_PARTITION_COUNT),
+            .orElse(
+                Math.clamp(
+                    (long) DEFAULT_PARTITIONS_PER_NODE * members.size(),
+                    MIN_DEFAULT_PARTITION_COUNT,
+                    MAX_PARTITION_COUNT));
+    int replicaCount =
         reader
-            .readOptional("cluster.replicas", createIntegerParser(1, members.size()))
-            .orElse(Math.min(DEFAULT_REPLICA_COUNT, members.size())));
+            .readOptional(
+                "cluster.replicas",
+                createIntegerParser(1, isFounding ? members.size() : MAX_NODE_ID))
+            .orElse(Math.min(DEFAULT_REPLICA_COUNT, members.size()));
+    return isFounding
+        ? Placement.createUniform(clusterId, members, partitionCount, replicaCount)
+        : Placement.createEmpty(clusterId, members);
   }
 
   private Placement.Member parseMember(int id) {
     return new Placement.Member(
         id,
         reader.readRequired("member." + id + ".peer-address", ConfigurationParser::parseAddress),
-        reader.readRequired("member." + id + ".client-address", ConfigurationParser::parseAddress));
+        reader.readRequired("member." + id + ".client-address", ConfigurationParser::parseAddress),
+        reader.readOptional("member." + id + ".zone", Function.identity()).orElse(""));
   }
 
   private ListenAddresses parseListenAddresses(Placement.Member member) {

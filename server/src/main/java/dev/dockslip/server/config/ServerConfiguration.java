@@ -3,6 +3,7 @@ package dev.dockslip.server.config;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.engine.NodeSettings;
+import dev.dockslip.engine.control.ClusterSettings;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.storage.log.WriteAheadLog;
 import dev.dockslip.storage.state.StateStoreSettings;
@@ -12,12 +13,14 @@ import java.util.Map;
 /**
  * Everything that one node is told.
  *
+ * @param placement the founding placement or, for a node with seeds, an empty one
  * @param minFreeDiskBytes the free space below which external input is refused
  * @param workerThreadCount the threads that run partitions and their handlers
  */
 public record ServerConfiguration(
     int nodeId,
     Placement placement,
+    ClusterSettings clusterSettings,
     ListenAddresses listenAddresses,
     Path dataDirectory,
     ApplicationSource application,

@@ -52,6 +52,11 @@ public final class InMemoryStateStore implements StateStore {
   }
 
   @Override
+  public synchronized void deletePartition(int partition) {
+    generations.remove(partition);
+  }
+
+  @Override
   public void close() {}
 
   private synchronized PartitionStore installVersion(int partition, Version version) {

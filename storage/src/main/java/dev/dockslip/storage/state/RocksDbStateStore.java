@@ -58,6 +58,14 @@ public final class RocksDbStateStore implements StateStore {
         database, (files, checkpoint) -> installFiles(partition, files, checkpoint));
   }
 
+  @Override
+  public synchronized void deletePartition(int partition) {
+    Generation deleted = currentGenerations.remove(partition);
+    if (deleted != null) {
+      deleted.release();
+    }
+  }
+
   /** Waits for running operations. Handles and snapshots then refuse all calls but their close. */
   @Override
   public void close() {

@@ -9,23 +9,26 @@ import java.util.zip.CRC32C;
  * One message of a snapshot stream. Integers are big-endian.
  *
  * <pre>
- * chunk: | version (1) | checkpoint (16) | chunk index (4) | last (1) | rows | CRC32C (4) |
+ * chunk: | version (1) | checkpoint | chunk index (4) | last (1) | rows | CRC32C (4) |
  * row:   | key length (4) | key | value length (4) | value |
  * </pre>
  */
 record SnapshotChunk(Checkpoint checkpoint, int index, boolean last, List<Row> rows) {
   private static final byte VERSION = 1;
-  private static final int OVERHEAD_BYTES = 2 + Checkpoint.ENCODED_BYTES + 2 * Integer.BYTES;
+  private static final int OVERHEAD_BYTES = 2 + 2 * Integer.BYTES;
 
   static int getEncodedBytes(Row row) {
     return 2 * Integer.BYTES + row.key().length + row.value().length;
   }
 
   byte[] encode() {
+    byte[] checkpointBytes = checkpoint.encode();
     ByteBuffer buffer =
         ByteBuffer.allocate(
-            OVERHEAD_BYTES + rows.stream().mapToInt(SnapshotChunk::getEncodedBytes).sum());
-    checkpoint.writeTo(buffer.put(VERSION)).putInt(index).put((byte) (last ? 1 : 0));
+            OVERHEAD_BYTES
+                + checkpointBytes.length
+                + rows.stream().mapToInt(SnapshotChunk::getEncodedBytes).sum());
+    buffer.put(VERSION).put(checkpointBytes).putInt(index).put((byte) (last ? 1 : 0));
     for (Row row : rows) {
       buffer.putInt(row.key().length).put(row.key()).putInt(row.value().length).put(row.value());
     }
@@ -38,10 +41,10 @@ record SnapshotChunk(Checkpoint checkpoint, int index, boolean last, List<Row> r
    * @throws IllegalArgumentException if {@code bytes} is malformed
    */
   static SnapshotChunk decode(byte[] bytes) {
-    if (bytes.length < OVERHEAD_BYTES) {
+    if (bytes.length < OVERHEAD_BYTES + Checkpoint.MIN_ENCODED_BYTES) {
       throw new IllegalArgumentException(
           "snapshot chunk has %d bytes, expected at least %d"
-              .formatted(bytes.length, OVERHEAD_BYTES));
+              .formatted(bytes.length, OVERHEAD_BYTES + Checkpoint.MIN_ENCODED_BYTES));
     }
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
     byte version = buffer.get();

@@ -8,6 +8,12 @@ public interface StateStore extends AutoCloseable {
   /** Starts to receive a snapshot that will replace the rows of {@code partition}. */
   SnapshotWriter createSnapshotWriter(int partition);
 
+  /**
+   * Deletes the rows of {@code partition}, if there are any, once their open handles are closed. A
+   * crash before then restores them.
+   */
+  void deletePartition(int partition);
+
   @Override
   void close();
 }

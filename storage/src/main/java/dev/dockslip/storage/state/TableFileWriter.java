@@ -32,9 +32,7 @@ final class TableFileWriter implements RowSink, AutoCloseable {
 
   /** Writes the checkpoint row, which must be the first. */
   void putCheckpoint(Checkpoint checkpoint) {
-    putRow(
-        ByteBuffer.wrap(RowKeys.CHECKPOINT_KEY),
-        checkpoint.writeTo(ByteBuffer.allocate(Checkpoint.ENCODED_BYTES)).flip());
+    putRow(ByteBuffer.wrap(RowKeys.CHECKPOINT_KEY), ByteBuffer.wrap(checkpoint.encode()));
   }
 
   @Override

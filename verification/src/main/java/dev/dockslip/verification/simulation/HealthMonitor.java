@@ -9,13 +9,17 @@ import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Watches the healed cluster: when it was last unsettled, and whether its leaders stay. */
 final class HealthMonitor {
-  /** The time after the cluster is first ready in which elections may follow from the faults. */
+  /**
+   * The time after the cluster is first ready in which elections may follow from the faults. A new
+   * placement starts it again.
+   */
   private static final Duration ELECTION_PERIOD = Duration.ofSeconds(10);
 
   /** The time after an election in which the timer grace period may still apply. */
@@ -29,9 +33,11 @@ final class HealthMonitor {
   private Map<Integer, Leadership> settledLeaderships = Map.of();
   private long electionPeriodEndNanos = Long.MAX_VALUE;
   private long lastUnsettledNanos;
+  private Placement placement;
 
   HealthMonitor(SimulatedCluster cluster) {
     this.cluster = cluster;
+    placement = cluster.getPlacement();
   }
 
   void takeSample() {
@@ -40,6 +46,11 @@ final class HealthMonitor {
     boolean isReady = isClusterReady();
     if (!isReady || !current.equals(leaderships)) {
       lastUnsettledNanos = nowNanos;
+    }
+    long previousVersion = placement.version();
+    placement = cluster.findNewestPlacement();
+    if (placement.version() != previousVersion || !listMovingGroups().isEmpty()) {
+      electionPeriodEndNanos = Long.MAX_VALUE;
     }
     if (isReady) {
       electionPeriodEndNanos =
@@ -55,6 +66,10 @@ final class HealthMonitor {
     return cluster.getNodes().stream().allMatch(SimulatedNode::isReady);
   }
 
+  List<Placement.Partition> listMovingGroups() {
+    return placement.listGroups().stream().filter(Placement.Partition::isMoving).toList();
+  }
+
   long getHealthySinceNanos() {
     return lastUnsettledNanos + SETTLING_DURATION.toNanos();
   }
@@ -64,7 +79,7 @@ final class HealthMonitor {
    * replica is allowed, because it waits until that replica keeps up with the load.
    */
   @Nullable String findNeedlessElection() {
-    for (Placement.Partition partition : cluster.getPlacement().partitions()) {
+    for (Placement.Partition partition : placement.partitions()) {
       Leadership settled = requireNonNull(settledLeaderships.get(partition.id()));
       Leadership last = requireNonNull(leaderships.get(partition.id()));
       int preferredId = partition.replicas().getFirst();

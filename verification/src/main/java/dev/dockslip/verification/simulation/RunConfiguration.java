@@ -2,6 +2,7 @@ package dev.dockslip.verification.simulation;
 
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.engine.NodeSettings;
+import dev.dockslip.engine.control.ClusterSettings;
 import dev.dockslip.storage.log.WriteAheadLog;
 import dev.dockslip.verification.simulation.fault.FaultType;
 import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
@@ -50,6 +51,11 @@ record RunConfiguration(
     int segmentBytes = simulator.drawElement(List.of(4 << 10, 16 << 10, 64 << 10));
     return new ClusterConfiguration(
         Math.max(replicaCount, simulator.drawElement(List.of(3, 3, 3, 4, 5))),
+        simulator.drawElement(List.of(0, 0, 1, 3)),
+        new ClusterSettings(
+            List.of(),
+            Duration.ofSeconds(simulator.drawElement(List.of(3, 120))),
+            Duration.ofMillis(simulator.drawElement(List.of(0, 2_000, 15_000)))),
         replicaCount,
         simulator.drawElement(List.of(1, 2, 2, 3, 3, 5)),
         new NodeSettings(

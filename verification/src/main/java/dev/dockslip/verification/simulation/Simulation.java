@@ -145,6 +145,9 @@ public final class Simulation {
     if (!pollUntil(() -> workload.findUnfinishedWork(QUIET_DURATION) == null, DRAIN_TIMEOUT)) {
       return workload.findUnfinishedWork(QUIET_DURATION) + ", " + DRAIN_TIMEOUT + " after the load";
     }
+    if (!pollUntil(() -> health.listMovingGroups().isEmpty(), RECOVERY_TIMEOUT)) {
+      return "moves do not finish: " + health.listMovingGroups();
+    }
     return health.findNeedlessElection();
   }
 

@@ -62,6 +62,8 @@ abstract class SimulatedScenario {
   final RecordingConsumer consumer = new RecordingConsumer();
   final Application.Builder application = Application.builder();
 
+  int foundingNodeCount = 3;
+  int joiningNodeCount;
   int partitionCount = 1;
   NodeSettings nodeSettings = NodeSettings.DEFAULT;
   FailurePolicy failurePolicy = FailurePolicy.DEFAULT;
@@ -115,7 +117,9 @@ abstract class SimulatedScenario {
     cluster =
         new SimulatedCluster(
             simulator,
-            ClusterConfiguration.createDefault(3, partitionCount).withNodeSettings(nodeSettings),
+            ClusterConfiguration.createDefault(foundingNodeCount, partitionCount)
+                .withJoiningNodes(joiningNodeCount)
+                .withNodeSettings(nodeSettings),
             application.build(),
             services);
     waitUntilReady();

@@ -40,12 +40,14 @@ final class SimulationTest {
         .contains(
             "call.repeats",
             "client.producers_fenced",
+            "control.members_set_removed",
             "disk.opened_corrupt",
             "event.outcome_not_applied",
             "event.outcome_unknown",
             "invocation.discarded_runs",
             "invocation.replays_after_failover",
             "operator.redrive",
+            "storage.partitions_deleted",
             "storage.recoveries_completed",
             "storage.snapshots_installed");
   }

@@ -22,6 +22,9 @@ import java.util.stream.Stream;
 public final class FaultyCluster implements AutoCloseable {
   public static final int NODE_COUNT = 3;
 
+  /** Nodes that join take the ports of the proxies, so a run has either. */
+  public static final int MAX_JOINING_NODE_COUNT = 2;
+
   /** The nodes' ports, and then one per proxy. */
   public static final int PORT_COUNT =
       NODE_COUNT * LocalNode.PORT_COUNT + NODE_COUNT * (NODE_COUNT - 1);
@@ -46,7 +49,7 @@ public final class FaultyCluster implements AutoCloseable {
 
   /** Creates a cluster in {@code directory}, and starts no node. */
   public FaultyCluster(Path directory, Settings settings, URI servicesUrl) throws IOException {
-    systemCalls = new SystemCallFaults(directory, NODE_COUNT);
+    systemCalls = new SystemCallFaults(directory, NODE_COUNT + MAX_JOINING_NODE_COUNT);
     network = new PeerNetwork(settings.basePort() + NODE_COUNT * LocalNode.PORT_COUNT);
     LocalClusterBuilder builder =
         LocalCluster.builder(directory)
@@ -77,6 +80,11 @@ public final class FaultyCluster implements AutoCloseable {
 
   public LocalNode getNode(int nodeId) {
     return cluster.getNode(nodeId);
+  }
+
+  /** Configures a node that joins the cluster once it is started. */
+  public LocalNode addNode() {
+    return cluster.addNode("");
   }
 
   public List<LocalNode> getPeers(LocalNode node) {

@@ -118,10 +118,9 @@ public final class CheckedRun implements AutoCloseable {
  private void addStandardFigures() {
     measurements.addFigure(
         "acknowledged_count", statistics -> statistics.countAcknowledged(Interval.ALL));
+    measurements.addFigure("unknown_count", statistics -> statistics.countOutcomes(Status.UNKNOWN));
     measurements.addFigure(
-        "unknown_count", statistics -> countOutcomes(statistics, Status.UNKNOWN));
-    measurements.addFigure(
-        "not_applied_count", statistics -> countOutcomes(statistics, Status.NOT_APPLIED));
+        "not_applied_count", statistics -> statistics.countOutcomes(Status.NOT_APPLIED));
     measurements.addFigure("emit_count", statistics -> statistics.getHistory().deliveries().size());
     measurements.addFigure("read_count", statistics -> statistics.getHistory().reads().size());
     measurements.addFigure(
@@ -129,12 +128,6 @@ public final class CheckedRun implements AutoCloseable {
     measurements.addFigure("fired_timer_count", Statistics::countFirings);
     measurements.addFigure(
         "max_unavailable_ms", statistics -> statistics.computeMaxUnavailableMs(Interval.ALL));
-  }
-
-  private static long countOutcomes(Statistics statistics, Status status) {
-    return statistics.getHistory().acknowledgements().stream()
-        .filter(outcome -> outcome.status() == status)
-        .count();
   }
 
   private Path getServiceLogDirectory() {

@@ -1,5 +1,6 @@
 package dev.dockslip.verification.chaos.run;
 
+import dev.dockslip.client.Outcome;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.verification.chaos.application.Invocation.Trigger;
 import dev.dockslip.verification.chaos.history.History;
@@ -149,5 +150,11 @@ public final class Statistics {
     return sortedUs.length == 0
         ? Long.MAX_VALUE
         : Math.ceilDiv(sortedUs[(int) (sortedUs.length * 0.99)], 1000);
+  }
+
+  public long countOutcomes(Outcome.Status status) {
+    return getHistory().acknowledgements().stream()
+        .filter(outcome -> outcome.status() == status)
+        .count();
   }
 }

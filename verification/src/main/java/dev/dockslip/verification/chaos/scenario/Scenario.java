@@ -26,6 +26,8 @@ public enum Scenario {
   HOT_KEY,
   SERVICE_OUTAGE,
   OVERLOAD,
+  REBALANCE,
+  ROLLING_RESTART,
   RANDOM;
 
   /** The ports of the cluster, and one for the mock services. */
@@ -72,6 +74,8 @@ public enum Scenario {
       case HOT_KEY -> new HotKeyLoad(context).runScenario();
       case SERVICE_OUTAGE -> new ServiceFaults(context).runScenario();
       case OVERLOAD -> new Overload(context).runScenario();
+      case REBALANCE -> new MembershipChanges(context).runRebalanceScenario();
+      case ROLLING_RESTART -> new MembershipChanges(context).runRollingRestartScenario();
       case RANDOM -> new RandomFaults(context).runScenario();
     }
   }
@@ -91,6 +95,9 @@ public enum Scenario {
                     "6")));
     if (this == OVERLOAD) {
       nodeSettings.putAll(Overload.createNodeSettings(settings));
+    }
+    if (this == REBALANCE) {
+      nodeSettings.putAll(MembershipChanges.NODE_SETTINGS);
     }
     // A node exits when its heap, which has a fixed size, is exhausted. That fails the run.
     List<String> jvmOptions =

@@ -31,6 +31,7 @@ public final class FaultInjector {
   private final WorkloadFaults workloadFaults;
   private final NetworkFaults networkFaults;
   private final DataLossFaults dataLossFaults;
+  private final MembershipFaults membershipFaults;
   private final List<SimulatedNode> skewableNodes;
   private final List<Runnable> pendingRepairs = new ArrayList<>();
   private long quietUntilNanos;
@@ -50,12 +51,16 @@ public final class FaultInjector {
     this.workloadFaults = workloadFaults;
     this.networkFaults = new NetworkFaults(cluster, clientHosts);
     this.dataLossFaults = new DataLossFaults(cluster);
+    this.membershipFaults = new MembershipFaults(cluster);
     List<SimulatedNode> nodes = new ArrayList<>(cluster.getNodes());
     Collections.shuffle(nodes, simulator.getRandom());
     this.skewableNodes = nodes.subList(0, cluster.getConfiguration().getMinoritySize());
   }
 
   public void start() {
+    if (enabledTypes.contains(FaultType.NODE_DRAIN)) {
+      membershipFaults.connect();
+    }
     if (enabledTypes.contains(FaultType.ROLLED_BACK_DISK)) {
       quietUntilNanos = dataLossFaults.prepareRollback();
     }
@@ -160,6 +165,14 @@ public final class FaultInjector {
       case RESTORED_BACKUP -> dataLossFaults.restoreBackup(node);
       case ROLLED_BACK_DISK -> dataLossFaults.rollBackDisk(node);
       case CLOCK_JUMP -> moveClock();
+      case NODE_DRAIN -> membershipFaults.drainNode(node);
+      case GRACEFUL_RESTART ->
+          startReversibleFault(
+              node::startHandover,
+              () -> {
+                node.kill();
+                node.start();
+              });
       case LEADERSHIP_TRANSFER -> transferLeadership();
       case SERVICE_OUTAGE,
           PRODUCER_CRASH,
@@ -228,7 +241,8 @@ public final class FaultInjector {
   }
 
   private Runnable transferLeadership() {
-    Placement.Partition partition = simulator.drawElement(cluster.getPlacement().partitions());
+    Placement.Partition partition =
+        simulator.drawElement(cluster.findNewestPlacement().partitions());
     SimulatedNode target = cluster.getNodes().get(simulator.drawElement(partition.replicas()) - 1);
     cluster.getNodes().forEach(node -> node.transferLeadership(partition.id(), target));
     return () -> {};

@@ -38,6 +38,10 @@ public enum FaultType {
   /** Moves the wall clock of one of a fixed minority of the nodes, by up to hours. */
   CLOCK_JUMP,
   LEADERSHIP_TRANSFER,
+  /** Drains a node, and then reactivates it or tries to remove it. */
+  NODE_DRAIN,
+  /** Hands over a node's leadership, and restarts it. */
+  GRACEFUL_RESTART,
   /** Makes a service slow, throttle, fail, or execute calls and drop its responses. */
   SERVICE_OUTAGE,
   PRODUCER_CRASH,

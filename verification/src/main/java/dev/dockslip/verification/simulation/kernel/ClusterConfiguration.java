@@ -1,16 +1,21 @@
 package dev.dockslip.verification.simulation.kernel;
 
 import dev.dockslip.engine.NodeSettings;
+import dev.dockslip.engine.control.ClusterSettings;
 import dev.dockslip.storage.log.WriteAheadLog;
 
 /**
  * The shape and timing of a simulated cluster.
  *
+ * @param nodeCount the founding nodes
+ * @param joiningNodeCount further nodes, which join through a seed
  * @param maxDiskLatencyMillis the upper bound of one write, fsync or background task
  * @param snapshotChunkBytes the upper bound of a snapshot chunk, so that small states need many
  */
 public record ClusterConfiguration(
     int nodeCount,
+    int joiningNodeCount,
+    ClusterSettings clusterSettings,
     int replicaCount,
     int partitionCount,
     NodeSettings nodeSettings,
@@ -23,6 +28,8 @@ public record ClusterConfiguration(
   public static ClusterConfiguration createDefault(int nodeCount, int partitionCount) {
     return new ClusterConfiguration(
         nodeCount,
+        0,
+        ClusterSettings.DEFAULT,
         3,
         partitionCount,
         NodeSettings.DEFAULT,
@@ -36,9 +43,26 @@ public record ClusterConfiguration(
   public ClusterConfiguration withNodeSettings(NodeSettings settings) {
     return new ClusterConfiguration(
         nodeCount,
+        joiningNodeCount,
+        clusterSettings,
         replicaCount,
         partitionCount,
         settings,
+        logSettings,
+        networkSettings,
+        workerSettings,
+        maxDiskLatencyMillis,
+        snapshotChunkBytes);
+  }
+
+  public ClusterConfiguration withJoiningNodes(int count) {
+    return new ClusterConfiguration(
+        nodeCount,
+        count,
+        clusterSettings,
+        replicaCount,
+        partitionCount,
+        nodeSettings,
         logSettings,
         networkSettings,
         workerSettings,

@@ -40,6 +40,12 @@ record ObservedStateStore(StateStore delegate, Simulator simulator, int maxChunk
   }
 
   @Override
+  public void deletePartition(int partition) {
+    simulator.incrementCounter("storage.partitions_deleted");
+    delegate.deletePartition(partition);
+  }
+
+  @Override
   public void close() {
     delegate.close();
   }

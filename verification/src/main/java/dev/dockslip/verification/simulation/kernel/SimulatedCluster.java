@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.UUID;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 
 /** A bootstrapped cluster of production nodes, on hosts {@code node1}, {@code node2} and so on. */
@@ -37,7 +38,7 @@ public final class SimulatedCluster {
     this.network = new SimulatedNetwork(simulator, configuration.networkSettings());
     List<Placement.Member> members = new ArrayList<>();
     for (int id = 1; id <= configuration.nodeCount(); id++) {
-      members.add(new Placement.Member(id, "node" + id + ":1", "node" + id + ":2"));
+      members.add(createMember(id));
     }
     this.placement =
         Placement.createUniform(
@@ -47,6 +48,9 @@ public final class SimulatedCluster {
             configuration.replicaCount());
     members.forEach(member -> nodes.add(new SimulatedNode(this, member)));
     nodes.forEach(SimulatedNode::bootstrap);
+    for (int count = 0; count < configuration.joiningNodeCount(); count++) {
+      nodes.add(new SimulatedNode(this, createMember(nodes.size() + 1)));
+    }
     nodes.forEach(SimulatedNode::start);
   }
 
@@ -83,6 +87,14 @@ public final class SimulatedCluster {
     return network;
   }
 
+  /** Returns the newest placement of any running node, or else the founding one. */
+  public Placement findNewestPlacement() {
+    return nodes.stream()
+        .flatMap(node -> node.findPlacement().stream())
+        .reduce(placement, BinaryOperator.maxBy(Comparator.comparingLong(Placement::version)));
+  }
+
+  /** Returns the founding placement. */
   public Placement getPlacement() {
     return placement;
   }
@@ -100,5 +112,9 @@ public final class SimulatedCluster {
 
   ServiceTransport getServices() {
     return services;
+  }
+
+  private static Placement.Member createMember(int id) {
+    return new Placement.Member(id, "node" + id + ":1", "node" + id + ":2");
   }
 }

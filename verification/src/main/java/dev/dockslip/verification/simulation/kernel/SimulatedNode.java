@@ -2,6 +2,8 @@ package dev.dockslip.verification.simulation.kernel;
 
 import dev.dockslip.engine.Node;
 import dev.dockslip.engine.NodeEnvironment;
+import dev.dockslip.engine.control.ClusterSettings;
+import dev.dockslip.engine.replication.ForcedRecovery;
 import dev.dockslip.engine.replication.PartitionStatus;
 import dev.dockslip.engine.replication.ReplicationHost;
 import dev.dockslip.protocol.Placement;
@@ -13,8 +15,11 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One machine: its storage, its wall clock and the production node that runs on it, if any. */
@@ -42,15 +47,17 @@ public final class SimulatedNode {
 
   /** Marks the empty storage as that of a founding member. */
   void bootstrap() {
-    Queue<Runnable> tasks = new ArrayDeque<>();
-    try (WriteAheadLog log = openLog(tasks::add, tasks::add, tasks::add)) {
-      log.setListener(new BootstrapListener());
-      ReplicationHost.bootstrap(log, member.id(), cluster.getPlacement());
-      log.flush();
-      while (!tasks.isEmpty()) {
-        tasks.remove().run();
-      }
-    }
+    updateLog(
+        log -> {
+          ReplicationHost.bootstrap(log, member.id(), cluster.getPlacement());
+          return true;
+        });
+  }
+
+  /** Runs {@code force-recover} on the storage of this node, which must be down. */
+  public ForcedRecovery.Result forceRecover(Set<Integer> lostIds) {
+    return updateLog(
+        log -> ForcedRecovery.recoverGroups(log, storage.stateStore(), member.id(), lostIds));
   }
 
   /** Starts a process on the current storage, unless one is running. */
@@ -145,6 +152,11 @@ public final class SimulatedNode {
     return node != null && node.getReplication().isRecovering();
   }
 
+  /** Returns the placement that the running node has seen last. */
+  public Optional<Placement> findPlacement() {
+    return Optional.ofNullable(node).map(running -> running.getReplication().getPlacement());
+  }
+
   /** Returns the status of each replica, or nothing if the node is down. */
   public List<PartitionStatus> getStatus() {
     return node == null ? List.of() : node.getReplication().getStatus();
@@ -159,11 +171,31 @@ public final class SimulatedNode {
         .orElse(0);
   }
 
+  /** Starts a graceful stop of the process, if there is one. */
+  public void startHandover() {
+    if (process != null && node != null) {
+      process.execute(node.getReplication()::startHandover);
+    }
+  }
+
   /** Asks this node to hand {@code partition} over to {@code target}, if it is the leader. */
   public void transferLeadership(int partition, SimulatedNode target) {
     if (process != null && node != null) {
       ReplicationHost host = node.getReplication();
       process.execute(() -> host.transferLeadership(partition, target.getId()));
+    }
+  }
+
+  private <T> T updateLog(Function<LogStore, T> update) {
+    Queue<Runnable> tasks = new ArrayDeque<>();
+    try (WriteAheadLog log = openLog(tasks::add, tasks::add, tasks::add)) {
+      log.setListener(new BootstrapListener());
+      T result = update.apply(log);
+      log.flush();
+      while (!tasks.isEmpty()) {
+        tasks.remove().run();
+      }
+      return result;
     }
   }
 
@@ -198,12 +230,21 @@ public final class SimulatedNode {
                         result -> process.execute(() -> callback.accept(result))),
             () -> isDiskSpaceLow,
             this::handleError);
+    Placement founding = cluster.getPlacement();
+    boolean isFounder = founding.findMember(member.id()) != null;
+    List<String> seeds =
+        isFounder
+            ? List.of()
+            : founding.members().stream().map(Placement.Member::peerAddress).toList();
+    ClusterSettings clusterSettings = configuration.clusterSettings();
     Node newNode =
         new Node(
             member.id(),
-            cluster.getPlacement(),
+            isFounder ? founding : Placement.createEmpty(founding.clusterId(), List.of(member)),
             cluster.getApplication(),
             configuration.nodeSettings(),
+            new ClusterSettings(
+                seeds, clusterSettings.deadNodeTimeout(), clusterSettings.rebalanceDelay()),
             environment);
     node = newNode;
     newNode.start();

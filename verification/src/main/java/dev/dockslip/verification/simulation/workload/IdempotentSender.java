@@ -73,7 +73,7 @@ final class IdempotentSender {
 
     void start() {
       KeyId key = event.getKey();
-      Placement placement = context.cluster().getPlacement();
+      Placement placement = context.cluster().findNewestPlacement();
       Placement.Partition partition = placement.findPartition(key.key());
       Placement.Member replica =
           requireNonNull(placement.findMember(simulator.drawElement(partition.replicas())));

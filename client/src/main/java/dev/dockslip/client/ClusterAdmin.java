@@ -1,0 +1,127 @@
+package dev.dockslip.client;
+
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.ErrorCode;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** An operator's view of the nodes, and the commands that add and remove them. Thread-safe. */
+public final class ClusterAdmin {
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+  private static final int RETRY_INTERVAL_TICKS = 4;
+
+  private final Router router;
+  private final ClientLoop loop;
+
+  ClusterAdmin(Router router) {
+    this.router = router;
+    this.loop = router.getLoop();
+  }
+
+  /**
+   * Asks every node for its status, which needs no control group. A node that does not answer
+   * within two seconds counts as unreachable.
+   */
+  public CompletableFuture<ClusterStatus> getStatus() {
+    return loop.startOperation(
+        result -> {
+          Map<Integer, Response.NodeStatus> statuses = new TreeMap<>();
+          Set<Integer> nodeIds = router.getLinkedNodeIds();
+          Runnable finish =
+              () -> result.complete(ClusterStatus.create(router.getPlacement(), statuses));
+          loop.schedule(STATUS_TIMEOUT.toNanos(), finish);
+          repeatUntilDone(
+              result,
+              () ->
+                  nodeIds.stream()
+                      .filter(nodeId -> !statuses.containsKey(nodeId))
+                      .forEach(
+                          nodeId ->
+                              router.sendIfReady(
+                                  nodeId,
+                                  new Request.GetNodeStatus(),
+                                  response -> {
+                                    if (response instanceof Response.NodeStatus status) {
+                                      statuses.put(nodeId, status);
+                                      if (statuses.size() == nodeIds.size()) {
+                                        finish.run();
+                                      }
+                                    }
+                                  })));
+        });
+  }
+
+  /**
+   * Commits a node's new state in the control group. {@code DRAINING} starts to move its replicas
+   * away, {@code ACTIVE} cancels that, and {@code REMOVED} ends the membership of a drained node.
+   * Fails with {@code CONFLICT} if the change is not allowed.
+   */
+  public CompletableFuture<Void> setMemberState(int nodeId, Placement.MemberState state) {
+    Request request = new Request.SetMemberState(nodeId, state);
+    CompletableFuture<Response> answer =
+        loop.startOperation(
+            result -> {
+              loop.schedule(
+                  router.getRequestTimeout().toNanos(),
+                  () -> result.completeExceptionally(createTimeoutException()));
+              Consumer<Response> callback =
+                  response -> {
+                    if (response instanceof Response.Done) {
+                      result.complete(response);
+                    } else if (!(response instanceof Response.Failure failure
+                        && failure.code() == ErrorCode.NOT_LEADER)) {
+                      result.completeExceptionally(
+                          DockslipException.fromResponse(
+                              "setting node " + nodeId + " to " + state, response));
+                    }
+                  };
+              repeatUntilDone(
+                  result,
+                  () ->
+                      router
+                          .getPlacement()
+                          .controlGroup()
+                          .replicas()
+                          .forEach(replicaId -> router.sendIfReady(replicaId, request, callback)));
+            });
+    return answer.thenAccept(done -> {});
+  }
+
+  private void repeatUntilDone(CompletableFuture<?> result, Runnable attempt) {
+    attempt.run();
+    loop.addActivity(
+        new ClientLoop.Activity() {
+          private int tickCount;
+
+          @Override
+          public void onTick(long nowNanos) {
+            if (result.isDone()) {
+              loop.removeActivity(this);
+            } else if (++tickCount % RETRY_INTERVAL_TICKS == 0) {
+              attempt.run();
+            }
+          }
+
+          @Override
+          public void onClientClose(DockslipException cause) {
+            loop.removeActivity(this);
+            result.completeExceptionally(cause);
+          }
+        });
+  }
+
+  private DockslipException createTimeoutException() {
+    return new DockslipException(
+        DockslipException.Reason.TIMEOUT,
+        "no leader of the control group on nodes %s answered within %d ms; a majority of them must be running"
+            .formatted(
+                router.getPlacement().controlGroup().replicas(),
+                router.getRequestTimeout().toMillis()));
+  }
+}

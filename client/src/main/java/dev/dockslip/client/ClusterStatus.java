@@ -1,0 +1,115 @@
+package dev.dockslip.client;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.Response;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of a cluster's nodes and Raft groups, put together from the nodes' own reports.
+ *
+ * @param nodes every member that has not been removed
+ * @param groups the partitions, and then the control group
+ * @param hotKeys the keys with the most handler runs, the hottest first
+ */
+public record ClusterStatus(
+    long placementVersion,
+    List<NodeState> nodes,
+    List<GroupState> groups,
+    List<Response.HotKey> hotKeys) {
+  private static final int MAX_HOT_KEY_COUNT = 10;
+
+  /**
+   * One node.
+   *
+   * @param reachable whether the node answered
+   * @param runsPerSecond the handler runs of the partitions that it leads
+   */
+  public record NodeState(
+      Placement.Member member,
+      boolean reachable,
+      int replicaCount,
+      int leaderCount,
+      long runsPerSecond) {}
+
+  /**
+   * One Raft group.
+   *
+   * @param leaderId 0 if no node that answered leads the group
+   * @param status the leader's report, or null without a leader
+   * @param underReplicated whether fewer replicas are in sync than the placement requires
+   */
+  public record GroupState(
+      Placement.Partition assignment,
+      int leaderId,
+      Response.@Nullable GroupStatus status,
+      boolean underReplicated) {}
+
+  static ClusterStatus create(Placement placement, Map<Integer, Response.NodeStatus> reports) {
+    List<GroupState> groups = new ArrayList<>();
+    Map<Integer, GroupState> ledGroups = new HashMap<>();
+    reports.forEach(
+        (nodeId, report) -> {
+          for (Response.GroupStatus status : report.ledGroups()) {
+            Placement.Partition assignment = placement.getGroup(status.group());
+            ledGroups.merge(
+                status.group(),
+                new GroupState(
+                    assignment,
+                    nodeId,
+                    status,
+                    status.inSyncReplicas().size() < assignment.getTarget().size()),
+                (first, second) ->
+                    requireNonNull(first.status()).term() > status.term() ? first : second);
+          }
+        });
+    placement
+        .listGroups()
+        .forEach(
+            group ->
+                groups.add(
+                    ledGroups.getOrDefault(group.id(), new GroupState(group, 0, null, true))));
+    List<GroupState> partitions = groups.subList(0, placement.partitions().size());
+    return new ClusterStatus(
+        placement.version(),
+        placement.members().stream()
+            .filter(member -> member.state() != Placement.MemberState.REMOVED)
+            .map(member -> createNodeState(member, reports.containsKey(member.id()), partitions))
+            .toList(),
+        List.copyOf(groups),
+        ledGroups.values().stream()
+            .flatMap(group -> requireNonNull(group.status()).hotKeys().stream())
+            .sorted(Comparator.comparingLong(Response.HotKey::runsPerSecond).reversed())
+            .limit(MAX_HOT_KEY_COUNT)
+            .toList());
+  }
+
+  /** Returns whether every group has a leader and all its replicas, and no move is in progress. */
+  public boolean hasConverged() {
+    return groups.stream()
+        .noneMatch(group -> group.underReplicated() || group.assignment().isMoving());
+  }
+
+  private static NodeState createNodeState(
+      Placement.Member member, boolean isReachable, List<GroupState> partitions) {
+    List<GroupState> led =
+        partitions.stream().filter(partition -> partition.leaderId() == member.id()).toList();
+    return new NodeState(
+        member,
+        isReachable,
+        (int)
+            partitions.stream()
+                .filter(partition -> partition.assignment().replicas().contains(member.id()))
+                .count(),
+        led.size(),
+        led.stream()
+            .mapToLong(partition -> requireNonNull(partition.status()).runsPerSecond())
+            .sum());
+  }
+}

@@ -1,0 +1,18 @@
+package dev.dockslip.engine.control;
+
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * How a node finds its cluster, and how it manages the cluster while it leads the control group.
+ *
+ * @param seeds the peer addresses that a node without data asks for the placement
+ * @param deadNodeTimeout how long a node may be silent before its replicas are replaced
+ * @param rebalanceDelay how long the members must be unchanged before replicas move for balance, so
+ *     that nodes which are added together are planned together
+ */
+public record ClusterSettings(
+    List<String> seeds, Duration deadNodeTimeout, Duration rebalanceDelay) {
+  public static final ClusterSettings DEFAULT =
+      new ClusterSettings(List.of(), Duration.ofMinutes(2), Duration.ofSeconds(15));
+}

@@ -1,0 +1,256 @@
+package dev.dockslip.engine.control;
+
+import dev.dockslip.engine.NodeEnvironment;
+import dev.dockslip.engine.replication.ClockBounds;
+import dev.dockslip.engine.replication.Replica;
+import dev.dockslip.engine.replication.ReplicaListener;
+import dev.dockslip.engine.replication.ReplicationHost;
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.ErrorCode;
+import dev.dockslip.protocol.message.PlacementFormat;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import dev.dockslip.raft.Entry;
+import dev.dockslip.storage.state.Checkpoint;
+import dev.dockslip.storage.state.PartitionStore;
+import dev.dockslip.storage.state.RowCache;
+import dev.dockslip.storage.state.RowChanges;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica of the control group. Each command is a complete placement, so the state is the latest
+ * one, checkpointed as a single row. While the replica leads, it runs a {@link Controller} and has
+ * at most one proposal open, so each placement derives from its predecessor.
+ */
+final class ControlStateMachine implements ReplicaListener {
+  private static final int FORMAT_VERSION = 1;
+  private static final byte[] ROW_KEY = {1};
+
+  private final Replica replica;
+  private final ReplicationHost replication;
+  private final ClusterSettings settings;
+  private final NodeEnvironment environment;
+  private @Nullable PartitionStore store;
+  private Checkpoint applied = Checkpoint.EMPTY;
+  private byte @Nullable [] appliedCommand;
+  private @Nullable Placement appliedPlacement;
+  private boolean isWritingCheckpoint;
+  private long requestedCheckpointIndex;
+  private long electedTerm;
+  private @Nullable Controller controller;
+
+  /** What runs when the open proposal commits, or null if none is open. */
+  private @Nullable Runnable commitAction;
+
+  ControlStateMachine(
+      Replica replica,
+      ReplicationHost replication,
+      ClusterSettings settings,
+      NodeEnvironment environment) {
+    this.replica = replica;
+    this.replication = replication;
+    this.settings = settings;
+    this.environment = environment;
+  }
+
+  /** Returns the known leader of the control group, or 0. */
+  int getLeaderId() {
+    return replica.getLeaderId();
+  }
+
+  void handleReport(Response.NodeStatus report) {
+    if (controller != null) {
+      controller.handleReport(report);
+    }
+  }
+
+  /** Lets the controller decide. Called every {@link Controller#TICK_NANOS}. */
+  void tick() {
+    Placement next =
+        controller == null || commitAction != null
+            ? null
+            : controller.decideNextPlacement(getPlacement());
+    if (next != null) {
+      proposePlacement(next, () -> {});
+    }
+  }
+
+  /** Starts an operator's command. Returns false if this replica cannot propose now. */
+  boolean setMemberState(Request.SetMemberState request, Consumer<Response> responder) {
+    if (controller == null || commitAction != null) {
+      return false;
+    }
+    Placement next;
+    try {
+      next = Controller.setMemberState(getPlacement(), request.nodeId(), request.state());
+    } catch (IllegalStateException refusal) {
+      responder.accept(
+          new Response.Failure(ErrorCode.CONFLICT, String.valueOf(refusal.getMessage())));
+      return true;
+    }
+    proposePlacement(next, () -> responder.accept(new Response.Done()));
+    return true;
+  }
+
+  @Override
+  public void onStoreOpened(PartitionStore newStore) {
+    closeStore();
+    store = newStore;
+    applied = newStore.getCheckpoint();
+    byte[] command = newStore.get(ROW_KEY);
+    if (command != null) {
+      applyCommand(command);
+    }
+  }
+
+  @Override
+  public void onCommitted(List<Entry> entries) {
+    for (Entry entry : entries) {
+      applied = applied.advanceTo(entry);
+      if (entry.type() == Entry.Type.COMMAND) {
+        applyCommand(entry.payload());
+      }
+    }
+    replica.acknowledgeApplied(applied.index());
+    if (controller == null && electedTerm != 0 && applied.term() == electedTerm) {
+      controller = new Controller(settings, getPlacement());
+    }
+    startCheckpointIfRequested();
+  }
+
+  @Override
+  public void onElected(long term) {
+    electedTerm = term;
+  }
+
+  @Override
+  public void onSteppedDown() {
+    electedTerm = 0;
+    controller = null;
+    commitAction = null;
+  }
+
+  @Override
+  public void onCheckpointNeeded(long index) {
+    requestedCheckpointIndex = Math.max(requestedCheckpointIndex, index);
+    startCheckpointIfRequested();
+  }
+
+  @Override
+  public void onClockUpdated(ClockBounds bounds) {}
+
+  @Override
+  public void onRemoved() {
+    onSteppedDown();
+    closeStore();
+  }
+
+  /** After a forced recovery, other nodes may have seen a version that the log has lost. */
+  private Placement getPlacement() {
+    Placement seen = replication.getPlacement();
+    return appliedPlacement != null && appliedPlacement.version() > seen.version()
+        ? appliedPlacement
+        : seen;
+  }
+
+  private void proposePlacement(Placement next, Runnable action) {
+    Placement previous = getPlacement();
+    commitAction =
+        () -> {
+          action.run();
+          environment
+              .eventLoop()
+              .execute(() -> listAffectedNodes(previous, next).forEach(replication::sendPlacement));
+        };
+    ByteWriter command = new ByteWriter().writeByte(FORMAT_VERSION);
+    PlacementFormat.writePlacement(next, command);
+    replica.propose(electedTerm, command.toByteArray());
+  }
+
+  private void applyCommand(byte[] command) {
+    ByteReader reader = new ByteReader(command);
+    int version = reader.readByte();
+    if (version != FORMAT_VERSION) {
+      throw new IllegalStateException(
+          "the control group's command has format version %d, expected %d"
+              .formatted(version, FORMAT_VERSION));
+    }
+    appliedCommand = command;
+    appliedPlacement = PlacementFormat.readPlacement(reader);
+    replication.offerPlacement(appliedPlacement);
+    Runnable action = commitAction;
+    commitAction = null;
+    if (action != null) {
+      action.run();
+    }
+  }
+
+  /** Returns the nodes that must act on a change. The others learn of it with their next ping. */
+  private static Set<Integer> listAffectedNodes(Placement previous, Placement next) {
+    Set<Integer> nodeIds = new TreeSet<>();
+    Set<Placement.Member> previousMembers = new HashSet<>(previous.members());
+    next.members().stream()
+        .filter(member -> !previousMembers.contains(member))
+        .forEach(member -> nodeIds.add(member.id()));
+    for (Placement.Partition group : next.listGroups()) {
+      if (!group.equals(previous.getGroup(group.id()))) {
+        nodeIds.addAll(group.replicas());
+        nodeIds.addAll(previous.getGroup(group.id()).replicas());
+      }
+    }
+    return nodeIds;
+  }
+
+  private void startCheckpointIfRequested() {
+    PartitionStore target = store;
+    if (target == null
+        || isWritingCheckpoint
+        || target.getCheckpoint().index() >= Math.min(requestedCheckpointIndex, applied.index())) {
+      return;
+    }
+    isWritingCheckpoint = true;
+    Checkpoint checkpoint = applied;
+    RowCache rows = new RowCache(target);
+    if (appliedCommand != null) {
+      rows.put(ROW_KEY, appliedCommand);
+    }
+    RowChanges changes = rows.freezeChanges();
+    environment
+        .backgroundExecutor()
+        .execute(
+            () -> {
+              try {
+                target.writeCheckpoint(checkpoint, changes);
+                environment.eventLoop().execute(() -> onCheckpointWritten(target));
+              } catch (RuntimeException | Error failure) {
+                environment.fatalErrorHandler().accept(failure);
+              }
+            });
+  }
+
+  private void onCheckpointWritten(PartitionStore target) {
+    if (target.equals(store)) {
+      isWritingCheckpoint = false;
+      replica.onCheckpointWritten(target);
+      startCheckpointIfRequested();
+    } else {
+      target.close();
+    }
+  }
+
+  /** A store whose checkpoint is being written is closed after that. */
+  private void closeStore() {
+    if (store != null && !isWritingCheckpoint) {
+      store.close();
+    }
+    store = null;
+    isWritingCheckpoint = false;
+  }
+}

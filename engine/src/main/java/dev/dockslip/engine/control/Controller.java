@@ -1,0 +1,162 @@
+package dev.dockslip.engine.control;
+
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.Placement.MemberState;
+import dev.dockslip.protocol.message.Response;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The decisions of one leader of the control group. It holds nothing that its successor could not
+ * rebuild from the placement and from the nodes' next reports.
+ *
+ * <p>Its time advances by ticks only, so that a pause of this process is not taken for the silence
+ * of other nodes.
+ */
+final class Controller {
+  static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Controller.class);
+  private static final long MIN_REPORT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Limits the controller to 40 periodic reports a second, at any cluster size. */
+  private static final long REPORT_INTERVAL_NANOS_PER_NODE = TimeUnit.MILLISECONDS.toNanos(25);
+
+  /** A report is outdated after this many report intervals. */
+  private static final int MAX_REPORT_AGE_INTERVALS = 3;
+
+  /** Long enough for the moving averages to show the effect of the previous transfers. */
+  private static final int LEADER_BALANCE_INTERVALS = 10;
+
+  private final ClusterSettings settings;
+  private final ReportTable reports = new ReportTable();
+  private final MoveScheduler moves;
+  private long nowNanos;
+  private long lastLeaderBalanceNanos;
+  private List<Placement.Member> plannedMembers = List.of();
+  private long membersChangeNanos;
+  private boolean isBalancePlanned;
+
+  Controller(ClusterSettings settings, Placement placement) {
+    this.settings = settings;
+    moves = new MoveScheduler(reports, placement.version());
+  }
+
+  /** Returns the interval at which each node reports. */
+  static long getReportIntervalNanos(Placement placement) {
+    return Math.max(
+        MIN_REPORT_INTERVAL_NANOS, placement.members().size() * REPORT_INTERVAL_NANOS_PER_NODE);
+  }
+
+  /**
+   * Returns the placement in which an operator has set the state of {@code nodeId}.
+   *
+   * @throws IllegalStateException if the change is not allowed
+   */
+  static Placement setMemberState(Placement placement, int nodeId, MemberState state) {
+    Placement.Member member = placement.findMember(nodeId);
+    if (member == null || (member.state() == MemberState.REMOVED && state != MemberState.REMOVED)) {
+      throw new IllegalStateException("node " + nodeId + " is not a member of the cluster");
+    }
+    int groupCount = placement.listGroups(nodeId).size();
+    if (state == MemberState.REMOVED && (groupCount > 0 || member.state() == MemberState.ACTIVE)) {
+      throw new IllegalStateException(
+          "node %d is %s and holds %d replicas; it must be drained first"
+              .formatted(nodeId, member.state(), groupCount));
+    }
+    long remainingCount =
+        placement.members().stream()
+            .filter(other -> other.id() != nodeId && other.isEligible())
+            .count();
+    int requiredCount = placement.controlGroup().getTarget().size();
+    if (state == MemberState.DRAINING && member.isEligible() && remainingCount < requiredCount) {
+      throw new IllegalStateException(
+          "cannot drain node %d: %d active nodes would remain, and the replicas need %d; add a node first"
+              .formatted(nodeId, remainingCount, requiredCount));
+    }
+    PlacementDraft draft = new PlacementDraft(placement);
+    draft.putMember(member.withState(state, member.dead()));
+    return draft.createPlacement();
+  }
+
+  void handleReport(Response.NodeStatus report) {
+    reports.addReport(report, nowNanos);
+  }
+
+  /**
+   * Advances the time by {@link #TICK_NANOS}, and returns the next placement, or null if nothing
+   * changes. The caller commits that placement before it calls again, or discards this controller.
+   */
+  @Nullable Placement decideNextPlacement(Placement placement) {
+    nowNanos += TICK_NANOS;
+    long intervalNanos = getReportIntervalNanos(placement);
+    long minTimeNanos = nowNanos - MAX_REPORT_AGE_INTERVALS * intervalNanos;
+    PlacementDraft draft = new PlacementDraft(placement);
+    updateMembers(
+        placement, draft, Math.min(minTimeNanos, nowNanos - settings.deadNodeTimeout().toNanos()));
+    if (!draft.hasChanges()) {
+      updatePlan(placement);
+      moves.scheduleMoves(placement, draft, minTimeNanos);
+    }
+    if (!draft.hasChanges()
+        && nowNanos - lastLeaderBalanceNanos >= LEADER_BALANCE_INTERVALS * intervalNanos) {
+      lastLeaderBalanceNanos = nowNanos;
+      balanceLeaders(placement, draft, minTimeNanos);
+    }
+    return draft.hasChanges() ? draft.createPlacement() : null;
+  }
+
+  /** Admits new nodes, takes over changed addresses, and marks nodes as dead or alive. */
+  private void updateMembers(Placement placement, PlacementDraft draft, long deathTimeNanos) {
+    Set<Integer> memberIds = new HashSet<>();
+    for (Placement.Member member : placement.members()) {
+      memberIds.add(member.id());
+      ReportTable.NodeReport report = reports.findNodeReport(member.id(), deathTimeNanos);
+      Placement.Member updated =
+          report == null
+              ? member.withState(member.state(), member.dead() || deathTimeNanos > 0)
+              : report.member().withState(member.state(), false);
+      if (member.state() != MemberState.REMOVED && !updated.equals(member)) {
+        LOGGER.info("Node {} is now {}", member.id(), updated);
+        draft.putMember(updated);
+      }
+    }
+    for (ReportTable.NodeReport report : reports.getNodeReports()) {
+      if (!memberIds.contains(report.member().id())) {
+        LOGGER.info("Node {} joins as {}", report.member().id(), report.member());
+        draft.putMember(report.member().withState(MemberState.ACTIVE, false));
+      }
+    }
+  }
+
+  private void updatePlan(Placement placement) {
+    boolean hasMembershipChanged = !placement.members().equals(plannedMembers);
+    if (hasMembershipChanged) {
+      plannedMembers = placement.members();
+      membersChangeNanos = nowNanos;
+    }
+    boolean isBalanceDue = nowNanos - membersChangeNanos >= settings.rebalanceDelay().toNanos();
+    if (hasMembershipChanged || isBalanceDue != isBalancePlanned) {
+      isBalancePlanned = isBalanceDue;
+      moves.setPlan(ReplicaPlanner.planMoves(placement, isBalanceDue));
+    }
+  }
+
+  private void balanceLeaders(Placement placement, PlacementDraft draft, long minTimeNanos) {
+    LeaderBalancer.planTransfers(
+            placement,
+            reports::getRunsPerSecond,
+            nodeId -> reports.findNodeReport(nodeId, minTimeNanos) != null)
+        .forEach(
+            (partition, nodeId) -> {
+              LOGGER.info(
+                  "Node {} becomes the preferred leader of partition {}", nodeId, partition);
+              draft.putGroup(placement.getGroup(partition).withPreferredLeader(nodeId));
+            });
+  }
+}

@@ -1,0 +1,112 @@
+package dev.dockslip.engine.control;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.protocol.Placement;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts the planned moves, a few per node at a time, and ends those that their groups completed.
+ */
+final class MoveScheduler {
+  /** The limit of the moves that one node receives, and of those that it sends as a leader. */
+  static final int MAX_MOVES_PER_NODE = 2;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(MoveScheduler.class);
+
+  private final ReportTable reports;
+  private final long initialVersion;
+
+  /** For each group, the placement version that last deleted replicas of it. */
+  private final Map<Integer, Long> deletionVersions = new HashMap<>();
+
+  private Map<Integer, List<Integer>> plan = new LinkedHashMap<>();
+
+  MoveScheduler(ReportTable reports, long initialVersion) {
+    this.reports = reports;
+    this.initialVersion = initialVersion;
+  }
+
+  void setPlan(Map<Integer, List<Integer>> newPlan) {
+    plan = newPlan;
+  }
+
+  /**
+   * Edits {@code draft}, which must be committed. Reports before {@code minTimeNanos} are ignored.
+   */
+  void scheduleMoves(Placement placement, PlacementDraft draft, long minTimeNanos) {
+    List<Integer> senderIds = new ArrayList<>();
+    List<Integer> receiverIds = new ArrayList<>();
+    for (Placement.Partition group : placement.listGroups()) {
+      ReportTable.GroupReport report =
+          group.isMoving() ? reports.findGroupReport(group.id(), minTimeNanos) : null;
+      if (report == null) {
+        continue; // A move without a leader transfers nothing, and must not hold up others.
+      }
+      if (report.status().settled() && report.status().generation() == group.generation()) {
+        LOGGER.info("Partition {} has moved to nodes {}", group.id(), group.getTarget());
+        draft.putGroup(group.finishMove());
+        deletionVersions.put(group.id(), placement.version() + 1);
+      } else if (group.getTarget().stream()
+          .allMatch(
+              nodeId ->
+                  reports.findNodeReport(nodeId, minTimeNanos) != null
+                      || !group.joining().contains(nodeId))) {
+        senderIds.add(report.leaderId());
+        receiverIds.addAll(group.joining());
+      }
+    }
+    for (var moves = plan.entrySet().iterator(); moves.hasNext(); ) {
+      Map.Entry<Integer, List<Integer>> move = moves.next();
+      Placement.Partition group = placement.getGroup(move.getKey());
+      List<Integer> target = move.getValue();
+      List<Integer> newIds =
+          target.stream().filter(nodeId -> !group.replicas().contains(nodeId)).toList();
+      ReportTable.GroupReport report = reports.findGroupReport(group.id(), minTimeNanos);
+      if (report == null
+          || !newIds.stream().allMatch(nodeId -> canReceive(nodeId, group.id(), minTimeNanos))) {
+        continue;
+      }
+      // A move whose target has died already counts toward the limits, and is redirected at once.
+      boolean canStart =
+          group.isMoving()
+              ? hasIneligibleTarget(placement, group) && !draft.hasChanged(group)
+              : hasCapacity(senderIds, report.leaderId())
+                  && newIds.stream().allMatch(nodeId -> hasCapacity(receiverIds, nodeId));
+      if (canStart) {
+        LOGGER.info(
+            "Moving partition {} from nodes {} to nodes {}", group.id(), group.getTarget(), target);
+        draft.putGroup(group.startMove(target));
+        senderIds.add(report.leaderId());
+        receiverIds.addAll(newIds);
+        moves.remove();
+      }
+    }
+  }
+
+  /**
+   * A node must have deleted its earlier replica of the group before it is added again. Otherwise
+   * it could be promoted with that replica, and then delete it on seeing the older placement.
+   */
+  private boolean canReceive(int nodeId, int group, long minTimeNanos) {
+    ReportTable.NodeReport report = reports.findNodeReport(nodeId, minTimeNanos);
+    return report != null
+        && report.placementVersion() >= deletionVersions.getOrDefault(group, initialVersion);
+  }
+
+  private static boolean hasCapacity(List<Integer> busyIds, int nodeId) {
+    return Collections.frequency(busyIds, nodeId) < MAX_MOVES_PER_NODE;
+  }
+
+  private static boolean hasIneligibleTarget(Placement placement, Placement.Partition group) {
+    return group.getTarget().stream()
+        .anyMatch(nodeId -> !requireNonNull(placement.findMember(nodeId)).isEligible());
+  }
+}

@@ -1,0 +1,80 @@
+package dev.dockslip.engine.control;
+
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.Response;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** What the nodes have reported to the current controller. */
+final class ReportTable {
+  /** A new leader's first measurements include time in which it did not lead. */
+  private static final long LOAD_WARM_UP_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** The weight of the latest measurement in a partition's moving average. */
+  private static final double LOAD_SMOOTHING = 0.25;
+
+  record NodeReport(Placement.Member member, long placementVersion, long timeNanos) {}
+
+  /**
+   * The latest report of a group's latest leader.
+   *
+   * @param termStartNanos the time of the first report in that term
+   * @param runsPerSecond a moving average, across leaders
+   */
+  record GroupReport(
+      int leaderId,
+      Response.GroupStatus status,
+      long timeNanos,
+      long termStartNanos,
+      double runsPerSecond) {}
+
+  private final Map<Integer, NodeReport> nodes = new TreeMap<>();
+  private final Map<Integer, GroupReport> groups = new HashMap<>();
+
+  void addReport(Response.NodeStatus report, long nowNanos) {
+    int nodeId = report.member().id();
+    nodes.put(nodeId, new NodeReport(report.member(), report.placementVersion(), nowNanos));
+    for (Response.GroupStatus status : report.ledGroups()) {
+      GroupReport previous = groups.get(status.group());
+      if (previous == null) {
+        groups.put(
+            status.group(),
+            new GroupReport(nodeId, status, nowNanos, nowNanos, status.runsPerSecond()));
+      } else if (status.term() >= previous.status().term()) {
+        long termStartNanos =
+            status.term() == previous.status().term() ? previous.termStartNanos() : nowNanos;
+        double weight = nowNanos - termStartNanos < LOAD_WARM_UP_NANOS ? 0 : LOAD_SMOOTHING;
+        double runsPerSecond =
+            weight * (double) status.runsPerSecond() + (1 - weight) * previous.runsPerSecond();
+        groups.put(
+            status.group(),
+            new GroupReport(nodeId, status, nowNanos, termStartNanos, runsPerSecond));
+      }
+    }
+  }
+
+  Collection<NodeReport> getNodeReports() {
+    return nodes.values();
+  }
+
+  /** Returns the node's report, or null if it has sent none since {@code minTimeNanos}. */
+  @Nullable NodeReport findNodeReport(int nodeId, long minTimeNanos) {
+    NodeReport report = nodes.get(nodeId);
+    return report != null && report.timeNanos() >= minTimeNanos ? report : null;
+  }
+
+  /** Returns the group's report, or null if no leader has sent one since {@code minTimeNanos}. */
+  @Nullable GroupReport findGroupReport(int group, long minTimeNanos) {
+    GroupReport report = groups.get(group);
+    return report != null && report.timeNanos() >= minTimeNanos ? report : null;
+  }
+
+  double getRunsPerSecond(int group) {
+    GroupReport report = groups.get(group);
+    return report == null ? 0 : report.runsPerSecond();
+  }
+}

@@ -1,0 +1,93 @@
+package dev.dockslip.engine.partition;
+
+import dev.dockslip.engine.spi.HandlerRun;
+import dev.dockslip.protocol.message.Response;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Estimates a partition's rate of handler runs, and its hottest keys, from one run in about 32. The
+ * other runs cost one decrement. Keys are counted by the Misra-Gries algorithm, in bounded space.
+ */
+public final class LoadSampler {
+  private static final int MEAN_STRIDE = 32;
+  private static final int MAX_COUNTED_KEYS = 128;
+  private static final int MAX_HOT_KEYS = 3;
+
+  /** Fewer samples of a key are likely to be chance. */
+  private static final int MIN_HOT_KEY_SAMPLES = 4;
+
+  private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** The load during the last complete window. */
+  public record Load(long runsPerSecond, List<Response.HotKey> hotKeys) {
+    public static final Load NONE = new Load(0, List.of());
+  }
+
+  /** Varies the stride, so that a periodic order of keys does not bias the sample. */
+  private final SplittableRandom random = new SplittableRandom(0);
+
+  private final Map<List<String>, Integer> sampleCounts = new LinkedHashMap<>();
+  private int stride = MEAN_STRIDE;
+  private int runsUntilSample = stride;
+  private long runCount;
+  private long windowStartNanos;
+  private Load load = Load.NONE;
+
+  LoadSampler(long nowNanos) {
+    windowStartNanos = nowNanos;
+  }
+
+  /** Counts a run. Called by one worker thread at a time. */
+  void countRun(HandlerRun run) {
+    if (--runsUntilSample == 0) {
+      addSample(List.of(run.getKeyType(), run.getKey()));
+    }
+  }
+
+  /** Ends the window if that is due. Called on the event loop. */
+  void tick(long nowNanos) {
+    if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
+      endWindow((nowNanos - windowStartNanos) / 1e9);
+      windowStartNanos = nowNanos;
+    }
+  }
+
+  /** Called on the event loop. */
+  Load getLoad() {
+    return load;
+  }
+
+  private synchronized void addSample(List<String> key) {
+    runCount += stride;
+    stride = random.nextInt(1, 2 * MEAN_STRIDE);
+    runsUntilSample = stride;
+    sampleCounts.merge(key, 1, Integer::sum);
+    if (sampleCounts.size() > MAX_COUNTED_KEYS) {
+      sampleCounts.replaceAll((_, count) -> count - 1);
+      sampleCounts.values().removeIf(count -> count == 0);
+    }
+  }
+
+  private synchronized void endWindow(double seconds) {
+    List<Response.HotKey> hotKeys =
+        sampleCounts.entrySet().stream()
+            .filter(entry -> entry.getValue() >= MIN_HOT_KEY_SAMPLES)
+            .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+            .limit(MAX_HOT_KEYS)
+            .map(
+                entry ->
+                    new Response.HotKey(
+                        entry.getKey().getFirst(),
+                        entry.getKey().getLast(),
+                        Math.round(entry.getValue() / seconds * MEAN_STRIDE)))
+            .toList();
+    load = new Load(Math.round((double) runCount / seconds), hotKeys);
+    runCount = 0;
+    sampleCounts.clear();
+  }
+}

@@ -1,0 +1,19 @@
+package dev.dockslip.engine.replication;
+
+import dev.dockslip.protocol.MalformedDataException;
+import dev.dockslip.protocol.Placement;
+
+/** What a {@link ReplicationHost} serves. Called on the event loop. */
+public interface HostListener {
+  /** Creates the state machine of a new local replica of {@code group}. */
+  ReplicaListener createStateMachine(int group, Replica replica);
+
+  /** Reports a new placement, before the replicas that it adds are created. */
+  void onPlacementChanged(Placement placement);
+
+  /**
+   * Receives a message of {@link ReplicationHost#sendToNode}. A {@link MalformedDataException}
+   * closes the sender's connection.
+   */
+  void onNodeMessage(int senderId, byte[] message);
+}

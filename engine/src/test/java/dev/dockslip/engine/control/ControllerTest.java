@@ -1,0 +1,165 @@
+package dev.dockslip.engine.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.Placement.MemberState;
+import dev.dockslip.protocol.message.Response;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Runs the controller against modelled nodes, which finish each move by their next report. */
+final class ControllerTest {
+  private final Set<Integer> runningIds = new TreeSet<>();
+  private Placement placement;
+  private Controller controller;
+  private IntToLongFunction runsPerSecond = _ -> 0;
+  private long tickCount;
+  private int maxJoiningCount;
+
+  @Test
+  void thousandNodesGrowAndAreRepairedAcrossControllerFailovers() {
+    startCluster(801);
+    Placement founding = placement;
+
+    IntStream.rangeClosed(802, 1002).forEach(runningIds::add);
+    runFor(Duration.ofSeconds(70));
+    assertThat(placement.partitions()).anyMatch(Placement.Partition::isMoving);
+    controller = new Controller(ClusterSettings.DEFAULT, placement);
+    runFor(Duration.ofMinutes(5));
+
+    assertThat(placement.members()).hasSize(1002);
+    assertThat(placement.listGroups()).noneMatch(Placement.Partition::isMoving);
+    assertThat(Placements.getMovedFraction(founding, placement)).isBetween(0.15, 0.2);
+    assertThat(Placements.getMaxPeerCount(placement)).isEqualTo(2);
+
+    List<Integer> lostIds = List.of(1, 500, 999);
+    lostIds.forEach(runningIds::remove);
+    runFor(Duration.ofMinutes(7));
+
+    assertThat(placement.listGroups())
+        .allMatch(group -> !group.isMoving() && Collections.disjoint(group.replicas(), lostIds));
+    assertThat(maxJoiningCount).isEqualTo(MoveScheduler.MAX_MOVES_PER_NODE);
+    Placements.assertSpreadOverZones(placement);
+  }
+
+  @Test
+  void restartWithinTheTimeoutChangesNothing() {
+    startCluster(6);
+
+    runningIds.remove(4);
+    runFor(Duration.ofSeconds(100));
+    runningIds.add(4);
+    runFor(Duration.ofMinutes(5));
+
+    assertThat(placement.version()).isEqualTo(1);
+  }
+
+  @Test
+  void nodeWithAHotPartitionShedsItsOthersOnceDespiteNoise() {
+    startCluster(3);
+    SplittableRandom random = new SplittableRandom(1);
+    runsPerSecond = partition -> (partition == 0 ? 6_000 : 600) * random.nextLong(70, 130) / 100;
+
+    runFor(Duration.ofMinutes(1));
+    long settledVersion = placement.version();
+    runFor(Duration.ofHours(1));
+
+    assertThat(
+            placement.partitions().stream()
+                .filter(partition -> partition.replicas().getFirst() == 1)
+                .map(Placement.Partition::id))
+        .containsExactly(0);
+    assertThat(placement.version()).isEqualTo(settledVersion);
+  }
+
+  @Test
+  void evenLoadWithNoiseMovesNoLeader() {
+    startCluster(3);
+    SplittableRandom random = new SplittableRandom(1);
+    runsPerSecond = _ -> random.nextLong(7_000, 13_000);
+
+    runFor(Duration.ofHours(1));
+
+    assertThat(placement.version()).isEqualTo(1);
+  }
+
+  @Test
+  void refusesCommandsThatWouldStrandReplicas() {
+    Placement three = Placements.createFounding(3);
+
+    assertThatThrownBy(() -> Controller.setMemberState(three, 2, MemberState.DRAINING))
+        .hasMessageContaining("2 active nodes would remain");
+    assertThatThrownBy(() -> Controller.setMemberState(three, 2, MemberState.REMOVED))
+        .hasMessageContaining("holds 13 replicas");
+    assertThatThrownBy(() -> Controller.setMemberState(three, 9, MemberState.ACTIVE))
+        .hasMessageContaining("node 9 is not a member");
+  }
+
+  private void startCluster(int nodeCount) {
+    placement = Placements.createFounding(nodeCount);
+    placement.members().forEach(member -> runningIds.add(member.id()));
+    controller = new Controller(ClusterSettings.DEFAULT, placement);
+  }
+
+  private void runFor(Duration duration) {
+    for (long count = duration.toNanos() / Controller.TICK_NANOS; count > 0; count--) {
+      if (tickCount++ % (Controller.getReportIntervalNanos(placement) / Controller.TICK_NANOS)
+          == 0) {
+        sendReports();
+      }
+      Placement next = controller.decideNextPlacement(placement);
+      if (next != null) {
+        placement = next;
+        Map<Integer, Integer> joiningCounts = new HashMap<>();
+        next.listGroups()
+            .forEach(
+                group -> group.joining().forEach(id -> joiningCounts.merge(id, 1, Integer::sum)));
+        maxJoiningCount = joiningCounts.values().stream().reduce(maxJoiningCount, Math::max);
+      }
+    }
+  }
+
+  private void sendReports() {
+    Map<Integer, List<Response.GroupStatus>> ledGroups = new HashMap<>();
+    for (Placement.Partition group : placement.listGroups()) {
+      int leaderId =
+          group.replicas().stream()
+              .filter(id -> runningIds.contains(id) && !group.joining().contains(id))
+              .findFirst()
+              .orElseThrow();
+      ledGroups
+          .computeIfAbsent(leaderId, _ -> new ArrayList<>())
+          .add(
+              new Response.GroupStatus(
+                  group.id(),
+                  1,
+                  group.generation(),
+                  true,
+                  group.getTarget(),
+                  0,
+                  runsPerSecond.applyAsLong(group.id()),
+                  List.of(),
+                  false));
+    }
+    for (int id : runningIds) {
+      controller.handleReport(
+          new Response.NodeStatus(
+              Placements.createMember(id),
+              placement.version(),
+              0,
+              ledGroups.getOrDefault(id, List.of())));
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package dev.dockslip.protocol.message;
+
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.Placement;
+import java.util.List;
+
+/** The encoding of the control plane's requests and responses. */
+final class ControlFormats {
+  static final List<MessageFormat<?>> ALL =
+      List.of(
+          new MessageFormat<>(
+              64,
+              Request.GetNodeStatus.class,
+              (request, writer) -> {},
+              reader -> new Request.GetNodeStatus()),
+          new MessageFormat<>(
+              65,
+              Request.SetMemberState.class,
+              (request, writer) -> writer.writeVarint(request.nodeId()).writeEnum(request.state()),
+              reader ->
+                  new Request.SetMemberState(
+                      reader.readVarintAsInt(), reader.readEnum(Placement.MemberState.values()))),
+          new MessageFormat<>(
+              66,
+              Request.EnableCalls.class,
+              (request, writer) -> writer.writeVarint(request.partition()),
+              reader -> new Request.EnableCalls(reader.readVarintAsInt())),
+          new MessageFormat<>(
+              192,
+              Response.NodeStatus.class,
+              ControlFormats::writeNodeStatus,
+              ControlFormats::readNodeStatus),
+          new MessageFormat<>(
+              193,
+              Response.PlacementChanged.class,
+              (response, writer) -> writer.writeVarint(response.version()),
+              reader -> new Response.PlacementChanged(reader.readVarint())));
+
+  private ControlFormats() {}
+
+  private static void writeNodeStatus(Response.NodeStatus status, ByteWriter writer) {
+    PlacementFormat.writeMember(status.member(), writer);
+    writer
+        .writeVarint(status.placementVersion())
+        .writeVarint(status.controllerId())
+        .writeList(status.ledGroups(), ControlFormats::writeGroupStatus);
+  }
+
+  private static Response.NodeStatus readNodeStatus(ByteReader reader) {
+    return new Response.NodeStatus(
+        PlacementFormat.readMember(reader),
+        reader.readVarint(),
+        reader.readVarintAsInt(),
+        reader.readList(ControlFormats::readGroupStatus));
+  }
+
+  private static void writeGroupStatus(Response.GroupStatus status, ByteWriter writer) {
+    writer
+        .writeVarint(status.group())
+        .writeVarint(status.term())
+        .writeVarint(status.generation())
+        .writeBoolean(status.settled());
+    PlacementFormat.writeNodeIds(status.inSyncReplicas(), writer);
+    writer
+        .writeVarint(status.maxLagEntries())
+        .writeVarint(status.runsPerSecond())
+        .writeList(
+            status.hotKeys(),
+            (key, target) ->
+                target
+                    .writeString(key.keyType())
+                    .writeString(key.key())
+                    .writeVarint(key.runsPerSecond()))
+        .writeBoolean(status.callsSuspended());
+  }
+
+  private static Response.GroupStatus readGroupStatus(ByteReader reader) {
+    return new Response.GroupStatus(
+        reader.readVarintAsInt(),
+        reader.readVarint(),
+        reader.readVarintAsInt(),
+        reader.readBoolean(),
+        PlacementFormat.readNodeIds(reader),
+        reader.readVarint(),
+        reader.readVarint(),
+        reader.readList(
+            source ->
+                new Response.HotKey(source.readString(), source.readString(), source.readVarint())),
+        reader.readBoolean());
+  }
+}

@@ -1,0 +1,81 @@
+package dev.dockslip.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Takes a leader's group to a target set of voters, one change at a time: a new replica joins as a
+ * learner, is promoted once it has caught up, and only then replaces an old voter. Each step
+ * depends on the log and the target alone, so any later leader continues the move.
+ */
+final class Reconfiguration {
+  private final RaftContext context;
+  private final Leader leader;
+
+  Reconfiguration(RaftContext context, Leader leader) {
+    this.context = context;
+    this.leader = leader;
+  }
+
+  /** See {@link RaftNode#reconfigure}. */
+  void takeStep(List<Integer> target, int generation) {
+    Membership current = context.log.getMembership();
+    if (generation < current.generation()) {
+      return;
+    }
+    List<Integer> voters = current.voters();
+    List<Integer> learners = target.stream().filter(id -> !current.isVoter(id)).toList();
+    if (generation != current.generation()
+        || !Set.copyOf(learners).equals(Set.copyOf(current.learners()))) {
+      leader.changeMembership(new Membership(voters, learners, generation));
+    } else if (voters.size() > target.size()) {
+      removeVoter(current, target);
+    } else {
+      learners.stream()
+          .filter(id -> getReplicator(id).isCaughtUp())
+          .findFirst()
+          .ifPresent(
+              id ->
+                  leader.changeMembership(
+                      new Membership(
+                          Stream.concat(voters.stream(), Stream.of(id)).toList(),
+                          removeId(learners, id),
+                          generation)));
+    }
+  }
+
+  /** A voter that works is removed only while all others work, so a move costs no redundancy. */
+  private void removeVoter(Membership current, List<Integer> target) {
+    List<Integer> followers = removeId(current.voters(), context.nodeId);
+    Optional<Integer> leavingId =
+        followers.stream()
+            .filter(id -> !target.contains(id))
+            .min(Comparator.comparing(id -> getReplicator(id).isInSync()));
+    if (leavingId.isEmpty()) {
+      target.stream()
+          .filter(id -> getReplicator(id).isInSync())
+          .findFirst()
+          .ifPresent(leader::startTransfer);
+    } else if (!getReplicator(leavingId.get()).isInSync()
+        || followers.stream().allMatch(id -> getReplicator(id).isInSync())) {
+      leader.changeMembership(
+          new Membership(
+              removeId(current.voters(), leavingId.get()),
+              current.learners(),
+              current.generation()));
+    }
+  }
+
+  private Replicator getReplicator(int followerId) {
+    return requireNonNull(leader.findReplicator(followerId));
+  }
+
+  private static List<Integer> removeId(List<Integer> ids, int removedId) {
+    return ids.stream().filter(id -> id != removedId).toList();
+  }
+}

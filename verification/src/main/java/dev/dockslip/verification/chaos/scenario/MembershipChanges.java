@@ -1,0 +1,125 @@
+package dev.dockslip.verification.chaos.scenario;
+
+import dev.dockslip.client.ClusterAdmin;
+import dev.dockslip.client.ClusterStatus;
+import dev.dockslip.client.Outcome;
+import dev.dockslip.protocol.Placement.MemberState;
+import dev.dockslip.server.cluster.LocalNode;
+import dev.dockslip.verification.chaos.fault.FaultyCluster;
+import dev.dockslip.verification.chaos.history.Interval;
+import dev.dockslip.verification.chaos.history.RunClock;
+import dev.dockslip.verification.chaos.load.Workload;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+
+/** Grows, shrinks, repairs and restarts the cluster under load. */
+final class MembershipChanges {
+
+  static final Map<String, String> NODE_SETTINGS =
+      Map.of("cluster.rebalance-delay", "1s", "cluster.dead-node-timeout", "5s");
+
+  /** A handover costs no election timeout, which is at least 350 ms. */
+  private static final long MAX_HANDOVER_MS = 300;
+
+  private final ScenarioContext context;
+  private final FaultyCluster cluster;
+  private final ClusterAdmin admin;
+
+  MembershipChanges(ScenarioContext context) {
+    this.context = context;
+    cluster = context.cluster();
+    admin = context.workload().getClient().getClusterAdmin();
+  }
+
+  void runRebalanceScenario() {
+    LocalNode drainedNode = context.chooseNode();
+    LocalNode lostNode = context.chooseRandomly(cluster.getPeers(drainedNode));
+    Interval growth =
+        context.injectFault(
+            FaultyCluster.MAX_JOINING_NODE_COUNT + " nodes join",
+            () -> {
+              for (int count = 0; count < FaultyCluster.MAX_JOINING_NODE_COUNT; count++) {
+                cluster.addNode().start();
+              }
+              awaitConvergence(
+                  "every node holds replicas",
+                  status ->
+                      status.nodes().size() == cluster.getNodes().size()
+                          && status.nodes().stream().allMatch(node -> node.replicaCount() > 0));
+            });
+    Interval drain =
+        context.injectFault(
+            "node " + drainedNode.getId() + " is drained and removed",
+            () -> {
+              admin.setMemberState(drainedNode.getId(), MemberState.DRAINING).join();
+              awaitEvacuation(drainedNode);
+              admin.setMemberState(drainedNode.getId(), MemberState.REMOVED).join();
+              drainedNode.stop();
+            });
+    context.requireFailover(
+        context.injectFault(
+            "node " + lostNode.getId() + " is lost for good",
+            () -> {
+              lostNode.kill();
+              awaitEvacuation(lostNode);
+            }));
+    context
+        .getMeasurements()
+        .addFigure("growth_duration_ms", _ -> (growth.endUs() - growth.startUs()) / 1000);
+    context
+        .getMeasurements()
+        .addFigure(
+            "growth_p99_ms", statistics -> statistics.computeP99Ms(Workload.LIVE_LOAD, growth));
+    requireNoDisruption(new Interval(growth.startUs(), drain.endUs()));
+  }
+
+  void runRollingRestartScenario() {
+    for (LocalNode node : cluster.getNodes()) {
+      cluster.awaitLeadership(node);
+      requireNoDisruption(
+          context.injectFault(
+              "node " + node.getId() + " restarts",
+              () -> {
+                node.stop();
+                cluster.startNodes();
+              }));
+    }
+  }
+
+  private void requireNoDisruption(Interval interval) {
+    context
+        .getMeasurements()
+        .requireAtMost(
+            "handover_ms",
+            MAX_HANDOVER_MS,
+            statistics -> statistics.computeMaxUnavailableMs(interval));
+    context
+        .getMeasurements()
+        .requireZero(
+            "client_error_count",
+            statistics ->
+                statistics.countOutcomes(Outcome.Status.UNKNOWN)
+                    + statistics.countOutcomes(Outcome.Status.NOT_APPLIED));
+  }
+
+  private void awaitEvacuation(LocalNode node) {
+    awaitConvergence(
+        "node " + node.getId() + " holds no replica",
+        status ->
+            status.groups().stream()
+                .noneMatch(group -> group.assignment().replicas().contains(node.getId())));
+  }
+
+  private void awaitConvergence(String description, Predicate<ClusterStatus> condition) {
+    BooleanSupplier isConverged =
+        () -> {
+          ClusterStatus status = admin.getStatus().join();
+          return status.hasConverged() && condition.test(status);
+        };
+    if (!RunClock.waitUntil(isConverged, Workload.PROGRESS_TIMEOUT)) {
+      throw new IllegalStateException(
+          "timeout after " + Workload.PROGRESS_TIMEOUT + " while waiting until " + description);
+    }
+  }
+}
