@@ -29,7 +29,9 @@ public final class KeyData {
 
   private static final int MAX_INLINE_VALUE_BYTES = 2048;
   private static final int MAX_INLINE_TIMER_COUNT = 16;
-  private static final int MAX_INLINE_TIMER_PAYLOAD_BYTES = 64;
+
+  /** For all inline timers of a key together, which bounds what each invocation rewrites. */
+  private static final int MAX_INLINE_TIMER_PAYLOAD_BYTES = 1024;
 
   /** The kinds of {@link Table#KEY_DATA} rows. The ordinal is stored. */
   enum Kind {
@@ -192,7 +194,8 @@ public final class KeyData {
   void setTimer(Trigger.Timer timer) {
     removeTimer(timer.name());
     if (inlineTimers.size() < MAX_INLINE_TIMER_COUNT
-        && timer.payload().length <= MAX_INLINE_TIMER_PAYLOAD_BYTES) {
+        && countInlineTimerPayloadBytes() + timer.payload().length
+            <= MAX_INLINE_TIMER_PAYLOAD_BYTES) {
       inlineTimers.add(timer);
       return;
     }
@@ -286,6 +289,14 @@ public final class KeyData {
       index--;
     }
     return index;
+  }
+
+  private int countInlineTimerPayloadBytes() {
+    int byteCount = 0;
+    for (Trigger.Timer timer : inlineTimers) {
+      byteCount += timer.payload().length;
+    }
+    return byteCount;
   }
 
   private int findInlineTimerIndex(String name) {

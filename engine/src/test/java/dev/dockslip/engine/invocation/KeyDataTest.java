@@ -42,7 +42,7 @@ class KeyDataTest {
       String valueName = "value" + random.nextInt(5);
       int choice = random.nextInt(400);
       if (choice < 160) {
-        Trigger.Timer timer = new Trigger.Timer(name, random.nextInt(300), drawBytes(random, 64));
+        Trigger.Timer timer = new Trigger.Timer(name, random.nextInt(300), drawBytes(random, 128));
         data.setTimer(timer);
         timers.put(name, timer);
       } else if (choice < 190) {
