@@ -20,6 +20,8 @@ import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntFunction;
 
 /** Collects a {@link History}, and tracks which effects are still to come. Thread-safe. */
@@ -32,6 +34,7 @@ public final class HistoryRecorder {
   private long pendingInvocationCount;
   private long durableCount;
   private int lastAcknowledgedKey;
+  private final Map<String, Long> maxDeliveryLatenciesUs = new HashMap<>();
 
   public HistoryRecorder(long clockToleranceUs) {
     history = History.createEmpty(clockToleranceUs);
@@ -61,11 +64,16 @@ public final class HistoryRecorder {
   }
 
   public synchronized void recordDelivery(Receipt receipt, long invocationId) {
-    history.deliveries().add(new Delivery(receipt, invocationId, RunClock.getTimeUs()));
+    long timeUs = RunClock.getTimeUs();
+    history.deliveries().add(new Delivery(receipt, invocationId, timeUs));
     keys.set(receipt.key());
-    Event event = history.getEvent(receipt.invocation().inputId());
+    Input input = history.inputs().get(receipt.invocation().inputId());
+    Event event = input.event();
     switch (receipt.invocation().trigger()) {
-      case EVENT -> trackEffects(event);
+      case EVENT -> {
+        trackEffects(event);
+        maxDeliveryLatenciesUs.merge(input.source().name(), timeUs - input.submitUs(), Math::max);
+      }
       case TIMER -> armedTimers.clear(getTimerIndex(event));
       case CALL_RESULT, MESSAGE -> pendingInvocationCount--;
     }
@@ -124,8 +132,14 @@ public final class HistoryRecorder {
     return lastAcknowledgedKey;
   }
 
-  public synchronized int getArmedTimerCount() {
-    return armedTimers.cardinality();
+  /** Returns whether a timer of {@code firstKey} or a higher key has yet to fire. */
+  public synchronized boolean hasArmedTimer(int firstKey) {
+    return armedTimers.length() > firstKey * Event.TIMER_COUNT;
+  }
+
+  /** Returns the longest time from input to receipt of {@code load} since the last call, if any. */
+  public synchronized Optional<Long> takeMaxDeliveryLatencyUs(String load) {
+    return Optional.ofNullable(maxDeliveryLatenciesUs.remove(load));
   }
 
   /** Returns the keys that have had an input or an invocation. */

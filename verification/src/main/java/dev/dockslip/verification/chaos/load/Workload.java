@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -34,6 +36,7 @@ public final class Workload implements AutoCloseable {
       ClientSettings.DEFAULTS.withRequestTimeout(Duration.ofMinutes(3));
   private static final Duration READ_INTERVAL = Duration.ofMillis(2);
   private static final Duration SHORT_DELIVERY_TIMEOUT = Duration.ofMillis(700);
+  private static final Duration MAX_CAUGHT_UP_LATENCY = Duration.ofSeconds(1);
   private static final int SECONDARY_LOAD_DIVISOR = 50;
   private static final int FINAL_READ_BATCH_SIZE = 2000;
 
@@ -161,6 +164,19 @@ public final class Workload implements AutoCloseable {
     } finally {
       generator.stop();
       pinned.unpin();
+    }
+  }
+
+  /** Waits until neither the live producer nor the consumer has a backlog. */
+  public void awaitCatchUp() {
+    BooleanSupplier isCaughtUp =
+        () -> {
+          RunClock.sleepFor(MAX_CAUGHT_UP_LATENCY);
+          return recorder.takeMaxDeliveryLatencyUs(LIVE_LOAD).orElse(Long.MAX_VALUE)
+              < TimeUnit.MICROSECONDS.convert(MAX_CAUGHT_UP_LATENCY);
+        };
+    if (!RunClock.waitUntil(isCaughtUp, PROGRESS_TIMEOUT)) {
+      throw new IllegalStateException(liveLoad + " still has a backlog after " + PROGRESS_TIMEOUT);
     }
   }
 

@@ -93,8 +93,11 @@ public final class CheckedRun implements AutoCloseable {
             progress)) {
       placement = workload.getClient().getPlacement();
       runStep(() -> action.accept(workload), "the scenario ended early", progress);
- LOGGER.info("Stopping the load, and waiting for its effects");
- runStep(workload::finishRun, "the history is incomplete, which other checkers report too", progress);
+      LOGGER.info("Stopping the load, and waiting for its effects");
+      runStep(
+          workload::finishRun,
+          "the history is incomplete, which other checkers report too",
+          progress);
     }
     LOGGER.info("Checking the history");
     recorder.recordCallAttempts(getServiceLogDirectory());
@@ -112,10 +115,14 @@ public final class CheckedRun implements AutoCloseable {
   }
 
   private static void runStep(Runnable step, String consequence, Violations.Reporter progress) {
- try { step.run(); } catch (IllegalStateException | CompletionException | DockslipException exception) { progress.report(consequence, exception); }
- }
+    try {
+      step.run();
+    } catch (IllegalStateException | CompletionException | DockslipException exception) {
+      progress.report(consequence, exception);
+    }
+  }
 
- private void addStandardFigures() {
+  private void addStandardFigures() {
     measurements.addFigure(
         "acknowledged_count", statistics -> statistics.countAcknowledged(Interval.ALL));
     measurements.addFigure("unknown_count", statistics -> statistics.countOutcomes(Status.UNKNOWN));

@@ -101,7 +101,8 @@ public enum Scenario {
     }
     // A node exits when its heap, which has a fixed size, is exhausted. That fails the run.
     List<String> jvmOptions =
-        settings.chooseBySize(JavaCommand.readNodeOptions(), List.of("-Xmx512m", "-XX:TieredStopAtLevel=1"));
+        settings.chooseBySize(
+            JavaCommand.readNodeOptions(), List.of("-Xmx512m", "-XX:TieredStopAtLevel=1"));
     return new FaultyCluster.Settings(
         basePort, this == PARTITION || this == RANDOM, jvmOptions, nodeSettings);
   }

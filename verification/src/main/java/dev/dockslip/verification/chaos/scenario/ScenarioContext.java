@@ -8,6 +8,8 @@ import dev.dockslip.verification.chaos.load.Workload;
 import dev.dockslip.verification.chaos.run.CheckedRun;
 import dev.dockslip.verification.chaos.run.Measurements;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -16,7 +18,11 @@ import org.slf4j.LoggerFactory;
 
 /** What a scenario acts on, and the steps that all scenarios share. */
 record ScenarioContext(
-    CheckedRun run, FaultyCluster cluster, Workload workload, RandomGenerator random) {
+    CheckedRun run,
+    FaultyCluster cluster,
+    Workload workload,
+    RandomGenerator random,
+    Deque<String> activeFaults) {
   /** The latency goal, which inputs that a fault does not concern must keep. */
   static final long MAX_P99_MS = 100;
 
@@ -27,7 +33,12 @@ record ScenarioContext(
   private static final Duration RECOVERY_TIME = Duration.ofSeconds(5);
 
   ScenarioContext(CheckedRun run, FaultyCluster cluster, Workload workload) {
-    this(run, cluster, workload, new SplittableRandom(~run.getSettings().seed()));
+    this(
+        run,
+        cluster,
+        workload,
+        new SplittableRandom(~run.getSettings().seed()),
+        new ArrayDeque<>());
   }
 
   Measurements getMeasurements() {
@@ -58,13 +69,21 @@ record ScenarioContext(
     return Interval.measureAction(() -> RunClock.sleepFor(duration));
   }
 
-  /** Runs {@code fault}, which also ends the fault, and records that the cluster was unhealthy. */
+  /**
+   * Runs {@code fault}, which also ends the fault, and records that the cluster was unhealthy. In a
+   * full run, the outermost fault lasts until its backlog is gone, since that is an overload.
+   */
   Interval injectFault(String description, Runnable fault) {
     LOGGER.info("Begin: {}", description);
     long startUs = RunClock.getTimeUs();
+    activeFaults.push(description);
     try {
       fault.run();
+      if (activeFaults.size() == 1 && !run.getSettings().isShort()) {
+        workload.awaitCatchUp();
+      }
     } finally {
+      activeFaults.pop();
       run.getRecorder()
           .recordFault(new Interval(startUs, RunClock.computeDeadlineUs(RECOVERY_TIME)));
     }

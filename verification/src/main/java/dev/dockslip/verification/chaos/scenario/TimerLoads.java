@@ -35,7 +35,8 @@ final class TimerLoads {
         "timer_lateness_p99_ms", 99, statistics -> statistics.computeTimerLatenessP99Ms(healthy));
 
     int timerCount = context.chooseBySize(500_000, 3000);
-    long dueTimeUs = setTimers(timerCount, Duration.ZERO, NO_TEXTS).startUs();
+    int firstKey = context.workload().allocateKeys(timerCount);
+    long dueTimeUs = setTimers(firstKey, timerCount, Duration.ZERO, NO_TEXTS).startUs();
     RunClock.sleepUntil(dueTimeUs);
     context.sleepScaled(5);
     measurements.requireAtLeast(
@@ -56,8 +57,10 @@ final class TimerLoads {
             ServiceName.TEXTS,
             CheckedRun.NORMAL_SERVICE.withMaxRatePerSecond(MAX_TEXTS_PER_SECOND));
     int timerCount = context.chooseBySize(2_000_000, 3000);
+    int firstKey = context.workload().allocateKeys(timerCount);
     Interval dueTimes =
-        setTimers(timerCount, Duration.ofSeconds(context.chooseBySize(5, 1)), TEXT_INTERVAL);
+        setTimers(
+            firstKey, timerCount, Duration.ofSeconds(context.chooseBySize(5, 1)), TEXT_INTERVAL);
     long outageStartUs = dueTimes.startUs() - 500_000;
     RunClock.sleepUntil(outageStartUs);
     context.injectFault(
@@ -71,12 +74,12 @@ final class TimerLoads {
               "drain_ms",
               20_000,
               statistics -> (statistics.findFiringInterval(LOAD_NAME).endUs() - recoveryUs) / 1000);
-          // The live load continues until the storm is over, for at least the permitted time.
-          context.sleepScaled(20);
+          context.sleepScaled(5);
+          // The live load has to outlast the storm. The checkers report timers that never fire.
           HistoryRecorder recorder = context.run().getRecorder();
           var _ =
               RunClock.waitUntil(
-                  () -> recorder.getArmedTimerCount() < timerCount / 10, Workload.PROGRESS_TIMEOUT);
+                  () -> !recorder.hasArmedTimer(firstKey), Workload.PROGRESS_TIMEOUT);
         });
     measurements.requireAtLeast(
         "overdue_timer_count",
@@ -89,8 +92,8 @@ final class TimerLoads {
             statistics.computeP99Ms(Workload.LIVE_LOAD, statistics.findFiringInterval(LOAD_NAME)));
   }
 
-  /** Sets one timer on each of {@code timerCount} new keys, and returns their due times. */
-  private Interval setTimers(int timerCount, Duration spread, int textInterval) {
+  /** Sets one timer on each of {@code timerCount} keys, and returns their due times. */
+  private Interval setTimers(int firstKey, int timerCount, Duration spread, int textInterval) {
     int timersPerSecond = context.chooseBySize(100_000, 3000);
     Duration margin = Duration.ofSeconds(context.chooseBySize(8, 2));
     long firstDueTimeUs =
@@ -98,8 +101,7 @@ final class TimerLoads {
     Interval dueTimes =
         new Interval(firstDueTimeUs, firstDueTimeUs + TimeUnit.MICROSECONDS.convert(spread));
     Workload workload = context.workload();
-    EventMix mix =
-        EventMixes.createTimers(workload.allocateKeys(timerCount), dueTimes, textInterval);
+    EventMix mix = EventMixes.createTimers(firstKey, dueTimes, textInterval);
     workload.startLoad(
         workload.openClient(), Load.of(LOAD_NAME, mix, timersPerSecond).withEventCount(timerCount));
     return dueTimes;
