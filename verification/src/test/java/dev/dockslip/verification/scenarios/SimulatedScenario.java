@@ -38,7 +38,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /**
- * Three production nodes and a production client in virtual time. A test sets the fields that it
+ * Production nodes and a production client in virtual time. A test sets the fields that it
  * needs, calls {@link #startCluster}, and then scripts inputs and faults. There is one partition by
  * default, so that all keys share whatever a faulty key could damage.
  */
