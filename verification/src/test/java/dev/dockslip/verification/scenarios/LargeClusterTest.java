@@ -8,10 +8,12 @@ import org.junit.jupiter.api.Test;
 
 /** Messages between keys make every partition talk to every other. */
 class LargeClusterTest extends SimulatedScenario {
+  private static final int NODE_COUNT = 60;
+
   @Test
   void allToAllMessagesAt60NodesArriveOnceOverOneConnectionPerDirection() {
-    nodeCount = 60;
-    partitionCount = 60;
+    foundingNodeCount = NODE_COUNT;
+    partitionCount = NODE_COUNT;
     startsConsumer = false;
     List<String> keys = createNames("key", 150);
     eventHandler =
@@ -31,6 +33,6 @@ class LargeClusterTest extends SimulatedScenario {
     assertThat(keys).map(this::readCount).containsOnly(keys.size());
     // The client has one connection per node. Each connection has two ends.
     assertThat(cluster.getNetwork().getOpenConnections())
-        .hasSizeLessThanOrEqualTo(2 * (nodeCount * (nodeCount - 1) + nodeCount));
+        .hasSizeLessThanOrEqualTo(2 * (NODE_COUNT * (NODE_COUNT - 1) + NODE_COUNT));
   }
 }

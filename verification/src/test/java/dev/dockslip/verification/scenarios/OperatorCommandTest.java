@@ -51,7 +51,7 @@ class OperatorCommandTest extends SimulatedScenario {
     failurePolicy =
         new FailurePolicy(1_000, Duration.ofMillis(100), FailurePolicy.Action.PAUSE_KEY);
     startCluster();
-    submitAroundPoison();
+    var _ = submitAroundPoison();
 
     awaitResult(client.getAdmin().pauseKey("item", "key"));
     int failureCountAtPause = failureCount;
@@ -77,7 +77,7 @@ class OperatorCommandTest extends SimulatedScenario {
   void retryEndsABackoffAtOnce() {
     failurePolicy = new FailurePolicy(1_000, Duration.ofMinutes(1), FailurePolicy.Action.PAUSE_KEY);
     startCluster();
-    submitAroundPoison();
+    var _ = submitAroundPoison();
 
     isFixed = true;
     awaitResult(client.getAdmin().retryKey("item", "key"));

@@ -38,8 +38,8 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /**
- * Production nodes and a production client in virtual time. A test sets the fields that it
- * needs, calls {@link #startCluster}, and then scripts inputs and faults. There is one partition by
+ * Production nodes and a production client in virtual time. A test sets the fields that it needs,
+ * calls {@link #startCluster}, and then scripts inputs and faults. There is one partition by
  * default, so that all keys share whatever a faulty key could damage.
  */
 abstract class SimulatedScenario {
