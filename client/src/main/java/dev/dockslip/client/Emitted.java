@@ -1,19 +1,28 @@
 package dev.dockslip.client;
 
 import dev.dockslip.api.Codec;
+import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.protocol.message.Emit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One committed emit. Within an output, {@code partition} and {@code sequence} identify it, and are
  * the same in every delivery.
  *
  * @param sequence counts the partition's emits to the output from 1, without gaps
+ * @param traceContext that of the input that led to the emit, or null
  */
 public record Emitted<T>(
-    int partition, long sequence, String keyType, String key, long invocationId, T value) {
+    int partition,
+    long sequence,
+    String keyType,
+    String key,
+    long invocationId,
+    T value,
+    @Nullable TraceContext traceContext) {
   /** Decodes the consecutive {@code emits} that follow {@code previousSequence}. */
   static <T> List<Emitted<T>> decodeEmits(
       int partition, long previousSequence, List<Emit> emits, Codec<T> codec) {
@@ -27,7 +36,8 @@ public record Emitted<T>(
               emit.keyType(),
               emit.key(),
               emit.invocationId(),
-              codec.decode(emit.payload())));
+              codec.decode(emit.payload()),
+              emit.traceContext()));
     }
     return Collections.unmodifiableList(decoded);
   }

@@ -38,7 +38,8 @@ final class IdempotentSubmission {
             submission.key(),
             idempotencyKey,
             submission.payload(),
-            maxWait.toMillis());
+            maxWait.toMillis(),
+            submission.traceContext());
     Duration timeout = router.getRequestTimeout().plus(maxWait);
     return router
         .getLoop()

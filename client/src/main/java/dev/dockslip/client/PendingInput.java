@@ -1,7 +1,9 @@
 package dev.dockslip.client;
 
+import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.protocol.message.Input;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A submitted input that the producer still tracks. It belongs to the loop once it is queued. */
 final class PendingInput {
@@ -22,12 +24,12 @@ final class PendingInput {
   }
 
   /** Returns the bytes that an input takes from the producer's buffer. */
-  static int getCost(String key, byte[] payload) {
-    return OVERHEAD_BYTES + key.length() + payload.length;
+  static int getCost(String key, byte[] payload, @Nullable TraceContext traceContext) {
+    return OVERHEAD_BYTES + key.length() + payload.length + TraceContext.getSize(traceContext);
   }
 
   int getCost() {
-    return getCost(input.key(), input.payload());
+    return getCost(input.key(), input.payload(), input.traceContext());
   }
 
   Input getInput() {
@@ -49,7 +51,8 @@ final class PendingInput {
   /** Drops the payload of an accepted input, and returns its size. */
   int discardPayload() {
     int byteCount = input.payload().length;
-    input = new Input(input.position(), input.keyType(), input.key(), NO_PAYLOAD);
+    input =
+        new Input(input.position(), input.keyType(), input.key(), NO_PAYLOAD, input.traceContext());
     return byteCount;
   }
 

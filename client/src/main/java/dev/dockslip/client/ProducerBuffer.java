@@ -63,7 +63,8 @@ final class ProducerBuffer {
   /** Returns the input's future, or null if there is no room and {@code blocking} is false. */
   @Nullable CompletableFuture<Outcome> appendInput(
       PartitionQueue queue, Submission submission, boolean blocking) {
-    int cost = PendingInput.getCost(submission.key(), submission.payload());
+    int cost =
+        PendingInput.getCost(submission.key(), submission.payload(), submission.traceContext());
     CompletableFuture<Outcome> future = new CompletableFuture<>();
     long submitTimeNanos = loop.getNanoTime();
     boolean wakeUp;
@@ -85,7 +86,12 @@ final class ProducerBuffer {
         return CompletableFuture.completedFuture(Outcome.ACCEPTED);
       }
       Input input =
-          new Input(lastPosition, submission.keyType(), submission.key(), submission.payload());
+          new Input(
+              lastPosition,
+              submission.keyType(),
+              submission.key(),
+              submission.payload(),
+              submission.traceContext());
       queue.inputs.add(new PendingInput(input, submitTimeNanos, future));
       queue.queuedBytes += cost;
       queue.usedBytes += cost;

@@ -2,6 +2,8 @@ package dev.dockslip.client;
 
 import dev.dockslip.api.KeyType;
 import dev.dockslip.protocol.Limits;
+import dev.dockslip.protocol.TraceContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An encoded event for one key.
@@ -9,7 +11,12 @@ import dev.dockslip.protocol.Limits;
  * @param payload must not be modified after submission
  * @param position the event's position in the caller's source, or {@link #NEXT_POSITION}
  */
-public record Submission(String keyType, String key, byte[] payload, long position) {
+public record Submission(
+    String keyType,
+    String key,
+    byte[] payload,
+    long position,
+    @Nullable TraceContext traceContext) {
   /** Lets the producer assign a position above all that it, or an earlier instance, has used. */
   public static final long NEXT_POSITION = 0;
 
@@ -25,7 +32,7 @@ public record Submission(String keyType, String key, byte[] payload, long positi
   }
 
   public static Submission ofBytes(String keyType, String key, byte[] payload) {
-    return new Submission(keyType, key, payload, NEXT_POSITION);
+    return new Submission(keyType, key, payload, NEXT_POSITION, null);
   }
 
   /** Returns this event at {@code sourcePosition}, which is at least 1. */
@@ -34,6 +41,11 @@ public record Submission(String keyType, String key, byte[] payload, long positi
       throw new IllegalArgumentException(
           "position is 0; positions start at 1, so add 1 to zero-based offsets");
     }
-    return new Submission(keyType, key, payload, sourcePosition);
+    return new Submission(keyType, key, payload, sourcePosition, traceContext);
+  }
+
+  /** Returns this event with {@code context}, which its calls, messages and emits will carry. */
+  public Submission withTraceContext(@Nullable TraceContext context) {
+    return new Submission(keyType, key, payload, position, context);
   }
 }

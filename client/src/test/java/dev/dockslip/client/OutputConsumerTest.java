@@ -49,8 +49,8 @@ class OutputConsumerTest {
 
     assertThat(batches.get(0).emits())
         .containsExactly(
-            new Emitted<>(0, 11, "shipment", "key", 1, "a"),
-            new Emitted<>(0, 12, "shipment", "key", 1, "b"));
+            new Emitted<>(0, 11, "shipment", "key", 1, "a", null),
+            new Emitted<>(0, 12, "shipment", "key", 1, "b", null));
     assertThat(batches.get(1).getPreviousCursor()).isEqualTo(new Cursor(EPOCH, 12));
     assertThat(batches.get(1).getNextCursor()).isEqualTo(new Cursor(EPOCH, 13));
     assertThat(cluster.takeRequest(Request.Acknowledge.class).request().sequence()).isEqualTo(13);
@@ -118,7 +118,8 @@ class OutputConsumerTest {
   @Test
   void refusesABatchThatDoesNotFollowTheStoredCursor() {
     EmitBatch<String> batch =
-        new EmitBatch<>(0, EPOCH, 10, List.of(new Emitted<>(0, 11, "shipment", "key", 1, "a")));
+        new EmitBatch<>(
+            0, EPOCH, 10, List.of(new Emitted<>(0, 11, "shipment", "key", 1, "a", null)));
 
     assertThatThrownBy(() -> new Cursor(EPOCH + 1, 10).advance(batch))
         .isInstanceOf(DockslipException.class);

@@ -139,7 +139,7 @@ class ProducerSendingTest extends ProducerFixture {
   void reservesBufferSpaceForOtherPartitionsWhenOneStalls() {
     Producer producer = openProducer(SETTINGS.withMaxBufferedBytes(100_000));
     int inputBytes = 1000;
-    int payloadBytes = inputBytes - PendingInput.getCost(cluster.findKey(0), new byte[0]);
+    int payloadBytes = inputBytes - PendingInput.getCost(cluster.findKey(0), new byte[0], null);
 
     assertThat(fillBuffer(producer, createSubmission(0, payloadBytes))).isEqualTo(75);
     assertThat(fillBuffer(producer, createSubmission(1, payloadBytes))).isEqualTo(12);

@@ -11,6 +11,8 @@ import dev.dockslip.engine.leader.Caller;
 import dev.dockslip.engine.leader.Leader;
 import dev.dockslip.engine.leader.OutboxRoute;
 import dev.dockslip.engine.leader.Session;
+import dev.dockslip.engine.metrics.EngineMetrics;
+import dev.dockslip.engine.metrics.ServiceSample;
 import dev.dockslip.engine.partition.LoadSampler;
 import dev.dockslip.engine.partition.NodeServices;
 import dev.dockslip.engine.partition.Partition;
@@ -59,6 +61,7 @@ public final class Node {
   private final Previews previews;
   private final DiskSpaceReports diskSpace;
   private final Executor checkpointExecutor;
+  private final EngineMetrics metrics = new EngineMetrics();
   private final Map<Integer, Partition> partitions = new LinkedHashMap<>();
   private final Map<Connection, ClientSession> sessions = new LinkedHashMap<>();
   private boolean isClosed;
@@ -163,6 +166,15 @@ public final class Node {
   /** Returns the replication layer, for its status and for leadership transfers. */
   public ReplicationHost getReplication() {
     return replication;
+  }
+
+  /** Returns the node's counters. Unlike the other methods, this one is thread-safe. */
+  public EngineMetrics getMetrics() {
+    return metrics;
+  }
+
+  public List<ServiceSample> sampleServices() {
+    return callScheduler.sampleServices();
   }
 
   /** Stops the node. The caller then stops its executors and closes the stores. */
@@ -311,6 +323,7 @@ public final class Node {
         checkpointExecutor,
         new InvocationEnvironment(placement.clusterId(), application, previews),
         callScheduler,
+        metrics,
         replication::sendToNode,
         this::announceLeader);
   }

@@ -23,6 +23,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -89,7 +90,7 @@ final class DataDirectory {
   /** Opens the log, applies {@code update} durably and closes it, all on the calling thread. */
   private void updateLog(Consumer<LogStore> update) throws IOException {
     Queue<Runnable> tasks = new ArrayDeque<>();
-    try (WriteAheadLog log = openLog(tasks::add, tasks::add, tasks::add)) {
+    try (WriteAheadLog log = openLog(tasks::add, tasks::add, tasks::add, _ -> {})) {
       update.accept(log);
       checkOrRecordPlacement(log);
       log.flush();
@@ -103,10 +104,14 @@ final class DataDirectory {
   }
 
   /** Opens the log, which also locks the directory against a second process. */
-  WriteAheadLog openLog(Executor eventLoop, Executor syncExecutor, Executor backgroundExecutor)
+  WriteAheadLog openLog(
+      Executor eventLoop,
+      Executor syncExecutor,
+      Executor backgroundExecutor,
+      LongConsumer syncListener)
       throws IOException {
     return WriteAheadLog.open(
-        FileDisk.open(path.resolve("log")),
+        FileDisk.open(path.resolve("log"), syncListener),
         configuration.logSettings(),
         eventLoop,
         syncExecutor,

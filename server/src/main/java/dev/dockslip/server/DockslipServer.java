@@ -13,6 +13,7 @@ import dev.dockslip.server.config.ConfigurationException;
 import dev.dockslip.server.config.ListenAddresses;
 import dev.dockslip.server.config.ServerConfiguration;
 import dev.dockslip.server.http.LoopbackAuthorizer;
+import dev.dockslip.server.metrics.NodeMetrics;
 import dev.dockslip.server.scheduling.ThreadedWorkerScheduler;
 import dev.dockslip.storage.log.LogStore;
 import dev.dockslip.storage.log.WriteAheadLog;
@@ -76,6 +77,8 @@ public final class DockslipServer implements AutoCloseable {
 
   /** The actions that release what has been started, most recent first. */
   private final Deque<AutoCloseable> closeActions = new ArrayDeque<>(List.of(eventLoop));
+
+  private final NodeMetrics metrics = new NodeMetrics(this::isReady, () -> this.isDiskSpaceLow);
 
   private volatile boolean isClosing;
   private volatile boolean isDiskSpaceLow;
@@ -155,8 +158,9 @@ public final class DockslipServer implements AutoCloseable {
   }
 
   private void startNode(Application application) throws IOException {
+    closeActions.push(metrics);
     ListenAddresses addresses = configuration.listenAddresses();
-    HttpApi httpApi = new HttpApi(configuration.nodeId(), application, this::isReady);
+    HttpApi httpApi = new HttpApi(configuration.nodeId(), application, this::isReady, metrics);
     closeActions.push(httpApi);
     closeActions.push(httpApi.listen(addresses.http(), new LoopbackAuthorizer()));
     NettyNetwork network = new NettyNetwork(eventLoop);
@@ -173,6 +177,7 @@ public final class DockslipServer implements AutoCloseable {
                     environment));
     closeActions.push(() -> runOnEventLoop(node::close));
     runOnEventLoop(node::start);
+    metrics.addNode(node, eventLoop);
     closeActions.push(network.listen(addresses.peer(), callOnEventLoop(node::getPeerListener)));
     closeActions.push(network.listen(addresses.client(), callOnEventLoop(node::getClientListener)));
     closeActions.push(() -> handOverLeadership(node.getReplication()));
@@ -226,7 +231,10 @@ public final class DockslipServer implements AutoCloseable {
   private LogStore openLog() throws IOException {
     WriteAheadLog log =
         dataDirectory.openLog(
-            eventLoop, startThreadPool("log-sync", 1), startThreadPool("log", LOG_THREAD_COUNT));
+            eventLoop,
+            startThreadPool("log-sync", 1),
+            startThreadPool("log", LOG_THREAD_COUNT),
+            metrics::recordLogSync);
     closeActions.push(() -> runOnEventLoop(log::close));
     runOnEventLoop(
         () -> {

@@ -20,6 +20,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 public final class RecordingService implements AutoCloseable {
   public record Attempt(String callId, String request) {}
 
+  private final Map<String, String> traceHeadersByTopic = new ConcurrentHashMap<>();
+
   private final HttpServer server;
   private final Map<String, List<Attempt>> attemptsByTopic = new ConcurrentHashMap<>();
   private final Set<String> unavailableTopics = ConcurrentHashMap.newKeySet();
@@ -50,6 +52,11 @@ public final class RecordingService implements AutoCloseable {
     return attemptsByTopic.computeIfAbsent(topic, _ -> new CopyOnWriteArrayList<>());
   }
 
+  /** Returns the traceparent and tracestate headers of the latest attempt, or null without one. */
+  public String getTraceHeaders(String topic) {
+    return traceHeadersByTopic.get(topic);
+  }
+
   private void handleExchange(HttpExchange exchange) throws IOException {
     try (exchange) {
       String request = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
@@ -57,6 +64,11 @@ public final class RecordingService implements AutoCloseable {
       int status = topic.equals("refuse") ? 402 : unavailableTopics.contains(topic) ? 503 : 200;
       getAttempts(topic)
           .add(new Attempt(exchange.getRequestHeaders().getFirst("Idempotency-Key"), request));
+      traceHeadersByTopic.put(
+          topic,
+          exchange.getRequestHeaders().getFirst("traceparent")
+              + " "
+              + exchange.getRequestHeaders().getFirst("tracestate"));
       byte[] body = ("re: " + request).getBytes(UTF_8);
       exchange.sendResponseHeaders(status, body.length);
       exchange.getResponseBody().write(body);

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.slf4j.LoggerFactory;
 
 /** An application whose events say which parts of the handler API to use. */
 public final class ScriptedApplication implements ApplicationProvider, KeyedHandler<Step[]> {
@@ -49,7 +50,7 @@ public final class ScriptedApplication implements ApplicationProvider, KeyedHand
         URI.create(requireNonNull(properties.get(SERVICE_URL_PROPERTY), SERVICE_URL_PROPERTY));
     return Application.builder()
         .addKeyType(SCRIPTS, this)
-        .addKeyType(MAILBOXES, ScriptedApplication::appendHistory)
+        .addKeyType(MAILBOXES, ScriptedApplication::receiveMessage)
         .addOutput(NOTES, "declared")
         .addService(REMOTE, url)
         .addService(
@@ -83,6 +84,7 @@ public final class ScriptedApplication implements ApplicationProvider, KeyedHand
 
   @Override
   public void onCallResult(Context context, CallResult result) {
+    LoggerFactory.getLogger(ScriptedApplication.class).info("Received a call result");
     appendHistory(context, result.callId() + ": " + result.decodeResponse(REMOTE));
   }
 
@@ -96,6 +98,7 @@ public final class ScriptedApplication implements ApplicationProvider, KeyedHand
     String value = step.value();
     switch (step.action()) {
       case RECORD -> results.add(value);
+      case LOG -> LoggerFactory.getLogger(ScriptedApplication.class).info("Logged {}", value);
       case INCREMENT -> context.state(COUNT).set(context.state(COUNT).orElse(0) + 1);
       case PUT_ENTRY -> context.state(ENTRIES).put(name, value);
       case REMOVE_ENTRY -> context.state(ENTRIES).remove(value);
@@ -130,6 +133,11 @@ public final class ScriptedApplication implements ApplicationProvider, KeyedHand
     }
   }
 
+  private static void receiveMessage(Context context, String message) {
+    LoggerFactory.getLogger(ScriptedApplication.class).info("Received {}", message);
+    appendHistory(context, message);
+  }
+
   private static void throwUnlessFileExists(String file, RuntimeException failure) {
     if (!Files.exists(Path.of(file))) {
       throw failure;
@@ -147,6 +155,7 @@ public final class ScriptedApplication implements ApplicationProvider, KeyedHand
   }
 
   private static void appendHistory(Context context, String entry) {
+
     List<String> history = new ArrayList<>(List.of(context.state(HISTORY).orElse(new String[0])));
     history.add(entry);
     context.state(HISTORY).set(history.toArray(String[]::new));

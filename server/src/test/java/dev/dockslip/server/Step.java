@@ -5,6 +5,7 @@ public record Step(Action action, String name, String value) {
   /** The actions. Those that read something add it to the reply and the key's history. */
   public enum Action {
     RECORD,
+    LOG,
     INCREMENT,
     PUT_ENTRY,
     REMOVE_ENTRY,

@@ -3,9 +3,11 @@ package dev.dockslip.engine.call;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.api.Application;
+import dev.dockslip.engine.metrics.ServiceSample;
 import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.protocol.transport.EventLoop;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 
@@ -45,5 +47,9 @@ public final class CallScheduler {
   /** Handles timeouts, ended backoffs and refilled rate limits. */
   public void tick() {
     queues.values().forEach(ServiceQueue::tick);
+  }
+
+  public List<ServiceSample> sampleServices() {
+    return queues.values().stream().map(ServiceQueue::takeSample).toList();
   }
 }

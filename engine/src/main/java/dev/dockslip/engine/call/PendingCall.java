@@ -2,12 +2,15 @@ package dev.dockslip.engine.call;
 
 import dev.dockslip.engine.invocation.CallRequest;
 import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.protocol.TraceContext;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A committed request, and the state of its attempts on this node. */
 public final class PendingCall {
   final CallOwner owner;
   final CallRequest request;
+  final @Nullable TraceContext traceContext;
   final long deadline;
   final boolean isBacklog;
   final Consumer<AttemptResult> callback;
@@ -25,11 +28,13 @@ public final class PendingCall {
   public PendingCall(
       CallOwner owner,
       CallRequest request,
+      @Nullable TraceContext traceContext,
       long deadline,
       boolean isBacklog,
       Consumer<AttemptResult> callback) {
     this.owner = owner;
     this.request = request;
+    this.traceContext = traceContext;
     this.deadline = deadline;
     this.isBacklog = isBacklog;
     this.callback = callback;

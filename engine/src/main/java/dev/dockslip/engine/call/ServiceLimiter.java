@@ -18,6 +18,7 @@ final class ServiceLimiter {
   private double tokensPerNano;
   private double maxTokens;
   private int concurrencyLimit;
+  private boolean isCircuitOpen;
   private double tokens;
   private long refillNanos;
   private long nextProbeNanos;
@@ -48,7 +49,12 @@ final class ServiceLimiter {
     tokens--;
   }
 
+  boolean isCircuitOpen() {
+    return isCircuitOpen;
+  }
+
   void onDefiniteResult() {
+    isCircuitOpen = false;
     concurrencyLimit = Math.min(maxConcurrency, concurrencyLimit + 1);
   }
 
@@ -56,6 +62,7 @@ final class ServiceLimiter {
     if (concurrencyLimit > 1) {
       concurrencyLimit--;
     } else {
+      isCircuitOpen = true;
       nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
     }
   }

@@ -2,6 +2,7 @@ package dev.dockslip.engine.call;
 
 import dev.dockslip.api.Application;
 import dev.dockslip.engine.invocation.CallRequest;
+import dev.dockslip.engine.metrics.ServiceSample;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.protocol.Limits;
@@ -58,6 +59,9 @@ final class ServiceQueue {
   private long sweepNanos;
   private long nextWarningNanos;
   private long turnCount;
+  private long responseCount;
+  private long refusalCount;
+  private long ambiguousCount;
 
   ServiceQueue(
       Application.ServiceBinding service,
@@ -100,6 +104,18 @@ final class ServiceQueue {
       }
     }
     startAttempts();
+  }
+
+  ServiceSample takeSample() {
+    int waitingCount = liveCalls.size() + backlogCalls.size() + delayedCalls.size();
+    return new ServiceSample(
+        service.name(),
+        responseCount,
+        refusalCount,
+        ambiguousCount,
+        attempts.size(),
+        waitingCount,
+        limiter.isCircuitOpen());
   }
 
   private void enqueueCall(PendingCall call) {
@@ -156,6 +172,7 @@ final class ServiceQueue {
         service,
         request.callId(),
         request.body(),
+        attempt.call.traceContext,
         result ->
             eventLoop.execute(
                 () -> {
@@ -183,10 +200,16 @@ final class ServiceQueue {
     PendingCall call = attempt.call;
     switch (result) {
       case AttemptResult.Definite definite -> {
+        if (definite.refusalStatus() == 0) {
+          responseCount++;
+        } else {
+          refusalCount++;
+        }
         limiter.onDefiniteResult();
         call.callback.accept(definite);
       }
       case AttemptResult.Ambiguous(String reason, long retryAfterMillis) -> {
+        ambiguousCount++;
         limiter.onAmbiguousResult(eventLoop.getNanoTime());
         call.lastFailure = reason;
         warnOfRetry(call);

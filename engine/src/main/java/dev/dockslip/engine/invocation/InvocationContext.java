@@ -17,6 +17,7 @@ import dev.dockslip.api.Timers;
 import dev.dockslip.api.ValueState;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.protocol.Limits;
+import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.protocol.message.Response;
 import java.time.Instant;
 import java.util.Map;
@@ -242,6 +243,7 @@ public final class InvocationContext implements Context {
         Limits.checkPayload(description, payload).length
             + keyId.getRowKey().length
             + 3L * label.length()
+            + TraceContext.getSize(invocation.trigger().traceContext())
             + EFFECT_OVERHEAD_BYTES;
     checkEffectSize();
     return payload;

@@ -3,11 +3,18 @@ package dev.dockslip.engine.invocation;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.MalformedDataException;
+import dev.dockslip.protocol.TraceContext;
+import org.jspecify.annotations.Nullable;
 
 /** The input of an invocation. */
 public sealed interface Trigger {
   /** Returns the encoded event, timer payload or call response. */
   byte[] payload();
+
+  /** Returns the trace that this input continues. A timer continues none. */
+  default @Nullable TraceContext traceContext() {
+    return null;
+  }
 
   /** Returns a short description for operators. */
   String describe();
@@ -17,20 +24,28 @@ public sealed interface Trigger {
   static Trigger readFrom(ByteReader reader) {
     int tag = reader.readByte();
     return switch (tag) {
-      case Event.TAG -> new Event(reader.readString(), reader.readVarint(), reader.readBytes());
+      case Event.TAG ->
+          new Event(
+              reader.readString(),
+              reader.readVarint(),
+              reader.readBytes(),
+              TraceContext.readNullable(reader));
       case Timer.TAG -> Timer.readFields(reader);
       case AsyncResult.TAG ->
           new AsyncResult(
               reader.readString(),
               reader.readString(),
               reader.readVarintAsInt(),
-              reader.readBytes());
+              reader.readBytes(),
+              TraceContext.readNullable(reader));
       default -> throw new MalformedDataException("unknown trigger tag " + tag);
     };
   }
 
   /** An event at {@code position} of a client's producer, or of another partition's outbox. */
-  record Event(String producerId, long position, byte[] payload) implements Trigger {
+  record Event(
+      String producerId, long position, byte[] payload, @Nullable TraceContext traceContext)
+      implements Trigger {
     private static final int TAG = 0;
 
     @Override
@@ -41,6 +56,7 @@ public sealed interface Trigger {
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeByte(TAG).writeString(producerId).writeVarint(position).writeBytes(payload);
+      TraceContext.writeNullable(traceContext, writer);
     }
   }
 
@@ -68,7 +84,12 @@ public sealed interface Trigger {
   }
 
   /** The result of an asynchronous call. */
-  record AsyncResult(String name, String callId, int refusalStatus, byte[] payload)
+  record AsyncResult(
+      String name,
+      String callId,
+      int refusalStatus,
+      byte[] payload,
+      @Nullable TraceContext traceContext)
       implements Trigger {
     private static final int TAG = 2;
 
@@ -85,6 +106,7 @@ public sealed interface Trigger {
           .writeString(callId)
           .writeVarint(refusalStatus)
           .writeBytes(payload);
+      TraceContext.writeNullable(traceContext, writer);
     }
   }
 }

@@ -26,6 +26,8 @@ public final class PartitionHeader {
   /** The bytes that count toward the backlog quota. */
   public long backlogBytes;
 
+  public long pausedKeyCount;
+
   /** No timer hint is earlier than this, so a scan skips the tombstones of fired hints. */
   public long firstHintTime;
 
@@ -61,6 +63,7 @@ public final class PartitionHeader {
       header.lastInvocationId = reader.readVarint();
       header.lastCallSequence = reader.readVarint();
       header.backlogBytes = reader.readVarint();
+      header.pausedKeyCount = reader.readVarint();
       header.firstHintTime = reader.readVarint();
       header.firstIdempotencyDay = reader.readVarint();
       header.recoveryCount = reader.readVarintAsInt();
@@ -78,6 +81,7 @@ public final class PartitionHeader {
             .writeVarint(lastInvocationId)
             .writeVarint(lastCallSequence)
             .writeVarint(backlogBytes)
+            .writeVarint(pausedKeyCount)
             .writeVarint(firstHintTime)
             .writeVarint(firstIdempotencyDay)
             .writeVarint(recoveryCount)

@@ -11,10 +11,12 @@ import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.TraceContext;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The partition's open calls, in one stored queue per service and priority. A call reaches the
@@ -47,13 +49,18 @@ final class CallQueues {
     }
   }
 
-  void add(KeyId keyId, CallRequest request, boolean isAsync, boolean isBacklog) {
+  void add(
+      KeyId keyId,
+      CallRequest request,
+      boolean isAsync,
+      boolean isBacklog,
+      @Nullable TraceContext traceContext) {
     ServicePolicy policy =
         requireNonNull(context.application().services().get(request.service())).policy();
     long deadline =
         context.clock().getTime()
             + TimeUnit.MILLISECONDS.convert(policy.idempotencyWindow()) / 10 * 9;
-    StoredCall call = new StoredCall(keyId, request, isAsync, deadline);
+    StoredCall call = new StoredCall(keyId, request, isAsync, deadline, traceContext);
     CallQueue queue = requireNonNull(queues.get(new QueueId(request.service(), isBacklog)));
     long sequence = ++journal.getHeader().lastCallSequence;
     journal.putBacklog(queue.createKey(sequence), call.writeTo(new ByteWriter(256)));
@@ -119,6 +126,7 @@ final class CallQueues {
           new PendingCall(
               host,
               call.request(),
+              call.traceContext(),
               call.deadline(),
               isBacklog,
               result -> host.post(() -> finishCall(sequence, call, result))));

@@ -45,7 +45,10 @@ final class CallResults {
                 .formatted(request.name(), request.service(), request.callId(), ambiguous.reason());
         journal.putBacklog(
             createExpiredKey(row.id, request.callId()), call.writeTo(new ByteWriter()));
-        journal.afterCommit(() -> LOGGER.warn("Paused key {}: {}", call.keyId(), error));
+        journal.afterCommit(
+            () ->
+                KeyLogging.addKey(LOGGER.atWarn(), call.keyId())
+                    .log("Paused key {}: {}", call.keyId(), error));
         row.expiredCallCount++;
         row.error = error;
       }
@@ -100,7 +103,11 @@ final class CallResults {
     if (call.isAsync()) {
       Trigger trigger =
           new Trigger.AsyncResult(
-              request.name(), request.callId(), result.refusalStatus(), result.body());
+              request.name(),
+              request.callId(),
+              result.refusalStatus(),
+              result.body(),
+              call.traceContext());
       long arrivalTime = context.clock().getTimerTime(context.clock().getNanoTime());
       keys.appendToInbox(
           row, new KeyStore.InboxItem(arrivalTime, Invocation.createUnstarted(trigger)));

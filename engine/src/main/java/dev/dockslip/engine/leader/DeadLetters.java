@@ -46,7 +46,8 @@ final class DeadLetters {
                 keyId.getKeyType(),
                 keyId.getKey(),
                 invocation.id(),
-                Output.DEAD_LETTERS.codec().encode(letter)));
+                Output.DEAD_LETTERS.codec().encode(letter),
+                trigger.traceContext()));
   }
 
   Invocation remove(KeyId keyId, long invocationId) {

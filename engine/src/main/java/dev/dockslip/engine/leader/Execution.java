@@ -8,6 +8,7 @@ import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.engine.invocation.RunResult;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.spi.HandlerRun;
+import dev.dockslip.protocol.TraceContext;
 import org.jspecify.annotations.Nullable;
 
 /** One run of an invocation: prepared by the leader, executed by a worker, and then recorded. */
@@ -57,6 +58,16 @@ public final class Execution implements HandlerRun {
   @Override
   public String getKey() {
     return keyId.getKey();
+  }
+
+  @Override
+  public long getInvocationId() {
+    return invocation.id();
+  }
+
+  @Override
+  public @Nullable TraceContext getTraceContext() {
+    return invocation.trigger().traceContext();
   }
 
   @Override

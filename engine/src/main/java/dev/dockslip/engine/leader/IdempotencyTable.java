@@ -82,7 +82,7 @@ final class IdempotencyTable implements InputOutcomes {
       header.firstIdempotencyDay = getToday();
     }
     submitter = waiter;
-    return new Trigger.Event(producerId, 0, request.payload());
+    return new Trigger.Event(producerId, 0, request.payload(), request.traceContext());
   }
 
   @Override

@@ -22,7 +22,8 @@ final class InputAdmission {
   private static final long MAX_UNSENT_RESPONSE_BYTES = 96 << 20;
 
   /** Input, or an {@code OpenProducer}, which must not overtake the batches it fences. */
-  private record QueuedRequest(Caller caller, Request request, long arrivalTime, int byteCount) {}
+  private record QueuedRequest(
+      Caller caller, Request request, long arrivalNanos, long arrivalTime, int byteCount) {}
 
   private final LeaderContext context;
   private final ProducerTable producers;
@@ -56,7 +57,8 @@ final class InputAdmission {
 
   void enqueueRequest(Caller caller, Request request, long arrivalNanos, int byteCount) {
     queue.add(
-        new QueuedRequest(caller, request, context.clock().getTimerTime(arrivalNanos), byteCount));
+        new QueuedRequest(
+            caller, request, arrivalNanos, context.clock().getTimerTime(arrivalNanos), byteCount));
     queuedBytes += byteCount;
   }
 
@@ -96,7 +98,7 @@ final class InputAdmission {
     producer.lastPosition = input.position();
     return starter.startEvent(
         keyId,
-        new Trigger.Event(producer.id, input.position(), input.payload()),
+        new Trigger.Event(producer.id, input.position(), input.payload(), input.traceContext()),
         head.arrivalTime());
   }
 
@@ -136,6 +138,7 @@ final class InputAdmission {
       context.respondAfterCommit(request.caller(), exception.toFailure());
       return null;
     }
+    recordLatencyAfterCommit(request);
     return event == null ? null : starter.startEvent(keyId, event, request.arrivalTime());
   }
 
@@ -169,9 +172,19 @@ final class InputAdmission {
               producer.lastPosition, InputResult.Status.ACCEPTED, RowWriter.EMPTY_VALUE));
     }
     producers.markChanged(producer);
+    recordLatencyAfterCommit(queue.element());
     finishRequest(new Response.Produced(producer.takeBatchResults()));
     producer = null;
     inputs = List.of();
+  }
+
+  private void recordLatencyAfterCommit(QueuedRequest request) {
+    LeaderHost host = context.host();
+    long arrivalNanos = request.arrivalNanos();
+    context
+        .journal()
+        .afterCommit(
+            () -> host.getMetrics().recordCommitLatency(host.getNanoTime() - arrivalNanos));
   }
 
   private void finishRequest(Response response) {

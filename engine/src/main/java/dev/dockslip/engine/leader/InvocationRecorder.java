@@ -10,8 +10,10 @@ import dev.dockslip.engine.invocation.Invocation;
 import dev.dockslip.engine.invocation.RunResult;
 import dev.dockslip.engine.invocation.Trigger;
 import dev.dockslip.engine.journal.Journal;
+import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.protocol.message.Emit;
 import dev.dockslip.protocol.message.InputResult;
 import java.time.Duration;
@@ -42,6 +44,7 @@ final class InvocationRecorder {
   private final Streams streams;
   private final CallQueues calls;
   private final DeadLetters deadLetters;
+  private final InvocationCounter counter;
   private final ByteWriter scratch = new ByteWriter();
 
   InvocationRecorder(
@@ -60,6 +63,7 @@ final class InvocationRecorder {
     this.streams = streams;
     this.calls = calls;
     this.deadLetters = deadLetters;
+    counter = new InvocationCounter(context);
   }
 
   void recordResult(Execution run) {
@@ -110,11 +114,24 @@ final class InvocationRecorder {
       row.data.removeTimer(timer.name());
     }
     deadLetters.add(row.id, invocation, error);
+    KeyId keyId = row.id;
+    journal.afterCommit(
+        () -> {
+          context.host().getMetrics().countDeadLetter();
+          KeyLogging.addInvocation(LOGGER.atDebug(), keyId, invocation)
+              .log("Sent an invocation of key {} to the dead letters: {}", keyId, error);
+        });
     endRecord(row, invocation, source, InputResult.Status.FAILED, error.getBytes(UTF_8));
+  }
+
+  /** Has the records of the open entry counted once it commits. */
+  void flushCounts() {
+    counter.flush();
   }
 
   private void recordSuccess(Execution run, Effects effects) {
     Invocation invocation = run.invocation;
+    TraceContext traceContext = invocation.trigger().traceContext();
     KeyRow row = run.row;
     if (run.isDetached) {
       // The inbox may have grown meanwhile. Only this run can have changed the data.
@@ -125,15 +142,23 @@ final class InvocationRecorder {
     for (Effects.OutputValue emit : effects.emits) {
       streams
           .getOutput(emit.output())
-          .append(new Emit(run.getKeyType(), run.getKey(), invocation.id(), emit.payload()));
+          .append(
+              new Emit(
+                  run.getKeyType(), run.getKey(), invocation.id(), emit.payload(), traceContext));
     }
     for (Effects.KeyMessage message : effects.messages) {
       streams
           .getOutbox(context.placement().findPartition(message.key()).id())
-          .append(new Emit(message.keyType(), message.key(), invocation.id(), message.payload()));
+          .append(
+              new Emit(
+                  message.keyType(),
+                  message.key(),
+                  invocation.id(),
+                  message.payload(),
+                  traceContext));
     }
     for (CallRequest request : effects.asyncCalls) {
-      calls.add(row.id, request, /* isAsync= */ true, isBacklog(invocation));
+      calls.add(row.id, request, /* isAsync= */ true, isBacklog(invocation), traceContext);
     }
     if (effects.isKeyDeleted && row.data.isEmpty()) {
       row.lastRecordIndex = 0;
@@ -148,11 +173,13 @@ final class InvocationRecorder {
   private void recordIntent(Execution run, CallRequest request) {
     KeyRow row = pinInvocation(run, run.invocation.withOpenCall(request));
     row.isWaitingForCall = true;
-    calls.add(row.id, request, /* isAsync= */ false, isBacklog(run.invocation));
+    calls.add(
+        row.id, request, /* isAsync= */ false, isBacklog(run.invocation), run.getTraceContext());
     keys.save(row);
   }
 
   private void recordFailedRun(Execution run, RunResult.Failed failure) {
+    context.host().getMetrics().countFailedRun();
     int failureCount = run.invocation.failureCount() + 1;
     RunResult.Recovery recovery = failure.recovery();
     if (recovery == RunResult.Recovery.RETRY) {
@@ -183,12 +210,13 @@ final class InvocationRecorder {
       row.isSuspended = true;
       journal.afterCommit(
           () ->
-              LOGGER.warn(
-                  "Paused key {} at invocation {}: {}{}",
-                  run.keyId,
-                  run.invocation.id(),
-                  failure.error(),
-                  failure.formatStackTrace()));
+              KeyLogging.addInvocation(LOGGER.atWarn(), run.keyId, run.invocation)
+                  .log(
+                      "Paused key {} at invocation {}: {}{}",
+                      run.keyId,
+                      run.invocation.id(),
+                      failure.error(),
+                      failure.formatStackTrace()));
     }
     keys.save(row);
   }
@@ -249,6 +277,7 @@ final class InvocationRecorder {
     }
     keys.save(row);
     journal.endRecord();
+    counter.countRecord(invocation.trigger());
   }
 
   private static boolean isBacklog(Invocation invocation) {

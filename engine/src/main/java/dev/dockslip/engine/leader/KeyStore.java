@@ -37,6 +37,9 @@ final class KeyStore {
     timers.updateHint(row);
     updateIndex(Table.RUNNABLE_KEY, row.id, row.wasRunnable, row.isRunnable());
     updateIndex(Table.PAUSED_KEY, row.id, row.wasPaused, row.isPaused());
+    if (row.wasPaused != row.isPaused()) {
+      journal.getHeader().pausedKeyCount += row.wasPaused ? -1 : 1;
+    }
     if (row.isRunnable()) {
       runQueue.add(row.id);
     }

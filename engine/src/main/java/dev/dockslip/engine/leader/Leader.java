@@ -5,6 +5,7 @@ import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.engine.invocation.Trigger;
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.PartitionHeader;
+import dev.dockslip.engine.metrics.LeaderSample;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
@@ -32,6 +33,7 @@ public final class Leader {
   private static final int MAX_DETACHED_RUN_COUNT = 1024;
   private static final long BUSY_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long IDLE_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long PRODUCER_EXPIRY_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final LeaderContext context;
@@ -49,6 +51,7 @@ public final class Leader {
   private final WorkShares shares;
   private int roundStepCount;
   private long lastTickNanos;
+  private long nextSampleNanos;
   private long lastProducerExpiryNanos;
 
   /** Takes over a partition whose committed log {@code journal} fully reflects. */
@@ -108,6 +111,7 @@ public final class Leader {
                 new WorkShares.Share(32, overdue::hasHint, () -> starter.startTimer(overdue))));
     lastTickNanos = clock.getNanoTime();
     lastProducerExpiryNanos = lastTickNanos;
+    nextSampleNanos = lastTickNanos;
   }
 
   /** Handles a request that reached the node at {@code arrivalNanos} in {@code byteCount} bytes. */
@@ -163,6 +167,7 @@ public final class Leader {
     admission.flush();
     producers.flush();
     streams.flush();
+    recorder.flushCounts();
     if (journal.hasOpenEntry()) {
       timers.saveProgress();
       context.host().propose(journal.sealEntry());
@@ -198,6 +203,7 @@ public final class Leader {
   /** Ends the leadership. Nothing that is still uncommitted will take effect through it. */
   public void close() {
     runQueue.getDetachedRuns().forEach(Execution::abandon);
+    context.host().getMetrics().removeLeaderSample(context.partition());
   }
 
   private InputOutcomes getOutcomes(Trigger.Event event) {
@@ -218,6 +224,18 @@ public final class Leader {
     subscriptions.answerWaitingFetches();
     idempotencyKeys.expireEntries(nowNanos);
     streams.getOutboxes().forEach(outbox -> outbox.retryIfDue(nowNanos));
+    if (nowNanos - nextSampleNanos >= 0) {
+      nextSampleNanos = nowNanos + SAMPLE_INTERVAL_NANOS;
+      context
+          .host()
+          .getMetrics()
+          .putLeaderSample(
+              new LeaderSample(
+                  context.partition(),
+                  getQueuedInputBytes(),
+                  journal.getHeader().pausedKeyCount,
+                  getStatus()));
+    }
     if (nowNanos - lastProducerExpiryNanos >= PRODUCER_EXPIRY_INTERVAL_NANOS) {
       lastProducerExpiryNanos = nowNanos;
       producers.expireProducers();

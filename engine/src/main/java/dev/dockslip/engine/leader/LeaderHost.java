@@ -2,6 +2,7 @@ package dev.dockslip.engine.leader;
 
 import dev.dockslip.engine.call.CallOwner;
 import dev.dockslip.engine.call.PendingCall;
+import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.Response;
@@ -51,4 +52,6 @@ public interface LeaderHost extends CallOwner {
 
   /** Returns the nodes whose lack of disk space forbids new input, normally none. */
   List<Integer> getLowDiskNodeIds();
+
+  EngineMetrics getMetrics();
 }

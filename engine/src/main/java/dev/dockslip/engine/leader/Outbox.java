@@ -76,7 +76,8 @@ final class Outbox {
               acknowledgedSequence + inputs.size() + 1,
               message.keyType(),
               message.key(),
-              message.payload()));
+              message.payload(),
+              message.traceContext()));
     }
     Request batch =
         new Request.Produce(

@@ -9,6 +9,7 @@ import dev.dockslip.engine.leader.Caller;
 import dev.dockslip.engine.leader.Leader;
 import dev.dockslip.engine.leader.LeaderHost;
 import dev.dockslip.engine.leader.LogScan;
+import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.replication.ClockBounds;
 import dev.dockslip.engine.replication.ForcedRecovery;
 import dev.dockslip.protocol.Placement;
@@ -67,6 +68,9 @@ final class Leadership implements LeaderHost, RowReader {
 
   @Override
   public Runnable prepareResponse(Caller caller, Response response) {
+    if (response instanceof Response.Failure failure) {
+      services.metrics().countRefusal(failure.code());
+    }
     byte[] frame = caller.encodeResponse(response);
     unsentResponseBytes.addAndGet(frame.length);
     return () ->
@@ -141,6 +145,11 @@ final class Leadership implements LeaderHost, RowReader {
   @Override
   public List<Integer> getLowDiskNodeIds() {
     return partition.getLowDiskNodeIds();
+  }
+
+  @Override
+  public EngineMetrics getMetrics() {
+    return services.metrics();
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.dockslip.engine.NodeEnvironment;
 import dev.dockslip.engine.NodeSettings;
 import dev.dockslip.engine.call.CallScheduler;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
+import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Response;
 import java.util.concurrent.Executor;
@@ -29,5 +30,6 @@ public record NodeServices(
     Executor serialExecutor,
     InvocationEnvironment invocations,
     CallScheduler callScheduler,
+    EngineMetrics metrics,
     BiConsumer<Integer, byte[]> peerSender,
     Consumer<Response.Leader> leaderListener) {}

@@ -64,6 +64,7 @@ public final class Partition implements ReplicaListener {
     if (!isElected) {
       refuseAsFollower(caller);
     } else if (engine.getQueuedBytes() >= maxBytes) {
+      services.metrics().countRefusal(ErrorCode.OVERLOADED);
       caller.respond(
           new Response.Failure(
               ErrorCode.OVERLOADED,
@@ -204,6 +205,7 @@ public final class Partition implements ReplicaListener {
   }
 
   void refuseAsFollower(Caller caller) {
+    services.metrics().countRefusal(ErrorCode.NOT_LEADER);
     caller.respond(
         new Response.Failure(
             ErrorCode.NOT_LEADER,

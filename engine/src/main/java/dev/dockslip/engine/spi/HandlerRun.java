@@ -1,10 +1,17 @@
 package dev.dockslip.engine.spi;
 
+import dev.dockslip.protocol.TraceContext;
+import org.jspecify.annotations.Nullable;
+
 /** One run of application code. */
 public interface HandlerRun {
   String getKeyType();
 
   String getKey();
+
+  long getInvocationId();
+
+  @Nullable TraceContext getTraceContext();
 
   /** Runs the handler, which may block or spin. Whatever it throws is kept as its result. */
   void execute();

@@ -1,7 +1,9 @@
 package dev.dockslip.engine.spi;
 
 import dev.dockslip.api.Application;
+import dev.dockslip.protocol.TraceContext;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Sends single attempts of calls. Retries, limits and timeouts are the engine's. */
 public interface ServiceTransport {
@@ -14,5 +16,6 @@ public interface ServiceTransport {
       Application.ServiceBinding service,
       String callId,
       byte[] request,
+      @Nullable TraceContext traceContext,
       Consumer<AttemptResult> callback);
 }

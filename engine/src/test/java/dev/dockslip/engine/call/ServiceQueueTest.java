@@ -9,6 +9,7 @@ import dev.dockslip.engine.invocation.CallRequest;
 import dev.dockslip.engine.replication.ClockBounds;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.spi.ServiceTransport;
+import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.protocol.transport.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -166,7 +167,8 @@ class ServiceQueueTest {
     for (int index = 0; index < count; index++) {
       CallRequest request =
           new CallRequest((isBacklog ? "backlog" : "live") + index, "name", "service", new byte[0]);
-      queue.submitCall(new PendingCall(host, request, DEADLINE_MILLIS, isBacklog, results::add));
+      queue.submitCall(
+          new PendingCall(host, request, null, DEADLINE_MILLIS, isBacklog, results::add));
     }
   }
 
@@ -221,6 +223,7 @@ class ServiceQueueTest {
         Application.ServiceBinding service,
         String callId,
         byte[] request,
+        TraceContext traceContext,
         Consumer<AttemptResult> callback) {
       attempts.add(new Attempt(callId, nowMillis, callback));
       if (automaticAnswer != null) {

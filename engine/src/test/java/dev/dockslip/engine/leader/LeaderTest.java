@@ -9,6 +9,7 @@ import dev.dockslip.engine.NodeSettings;
 import dev.dockslip.engine.call.PendingCall;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.engine.journal.Journal;
+import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.replication.ClockBounds;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Frame;
@@ -166,6 +167,11 @@ class LeaderTest {
     @Override
     public List<Integer> getLowDiskNodeIds() {
       return List.of();
+    }
+
+    @Override
+    public EngineMetrics getMetrics() {
+      return new EngineMetrics();
     }
 
     @Override

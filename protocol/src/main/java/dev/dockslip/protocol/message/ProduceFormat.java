@@ -3,6 +3,7 @@ package dev.dockslip.protocol.message;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.MalformedDataException;
+import dev.dockslip.protocol.TraceContext;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -10,16 +11,18 @@ import java.util.List;
  * The fields of {@link Request.Produce}. Each input is encoded as
  *
  * <pre>
- * +-------------------------+-------------------------+------------+-----+---------+
- * | position delta (varint) | key type index (varint) | [key type] | key | payload |
- * +-------------------------+-------------------------+------------+-----+---------+
+ * +-------------------------+-------------------------+------------+-----+---------+-------+
+ * | position delta (varint) | key type index (varint) | [key type] | key | payload | trace |
+ * +-------------------------+-------------------------+------------+-----+---------+-------+
  * </pre>
  *
  * <p>Key types are numbered in order of first use in the batch, and only that use has the name.
  */
 final class ProduceFormat {
-  /** A typical size of an input's position delta, key type index and two length prefixes. */
-  private static final int INPUT_HEADER_BYTES = 8;
+  /**
+   * A typical size of an input's position delta, key type index, length prefixes and trace flag.
+   */
+  private static final int INPUT_HEADER_BYTES = 9;
 
   /** Bounds the objects that one frame decodes into. Clients and outboxes send far fewer. */
   private static final int MAX_INPUT_COUNT = 1 << 17;
@@ -55,6 +58,7 @@ final class ProduceFormat {
         keyTypes.add(input.keyType());
       }
       writer.writeString(input.key()).writeBytes(input.payload());
+      TraceContext.writeNullable(input.traceContext(), writer);
     }
   }
 
@@ -96,7 +100,11 @@ final class ProduceFormat {
                 + " defined so far");
       }
       return new Input(
-          position, keyTypes.get(keyTypeIndex), reader.readString(), reader.readBytes());
+          position,
+          keyTypes.get(keyTypeIndex),
+          reader.readString(),
+          reader.readBytes(),
+          TraceContext.readNullable(reader));
     }
   }
 }

@@ -1,7 +1,9 @@
 package dev.dockslip.protocol.message;
 
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.TraceContext;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a client asks of a node. Any request may be answered by {@link Response.Failure}. Every
@@ -95,8 +97,20 @@ public sealed interface Request extends Message {
       String key,
       String idempotencyKey,
       byte[] payload,
-      long maxWaitMillis)
-      implements ToKey {}
+      long maxWaitMillis,
+      @Nullable TraceContext traceContext)
+      implements ToKey {
+    /** Creates a request without trace context. */
+    public SubmitEvent(
+        int partition,
+        String keyType,
+        String key,
+        String idempotencyKey,
+        byte[] payload,
+        long maxWaitMillis) {
+      this(partition, keyType, key, idempotencyKey, payload, maxWaitMillis, null);
+    }
+  }
 
   /**
    * Reads a key linearizably. Answered by {@link Response.KeyState}.

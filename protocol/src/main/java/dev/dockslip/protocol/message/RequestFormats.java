@@ -1,6 +1,7 @@
 package dev.dockslip.protocol.message;
 
 import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.TraceContext;
 import java.util.List;
 
 /** The encoding of each {@link Request}. Tags are between 1 and 127, and are never reused. */
@@ -48,10 +49,12 @@ final class RequestFormats {
               17,
               Request.SubmitEvent.class,
               (request, writer) ->
-                  writeKey(request, writer)
-                      .writeString(request.idempotencyKey())
-                      .writeBytes(request.payload())
-                      .writeVarint(request.maxWaitMillis()),
+                  TraceContext.writeNullable(
+                      request.traceContext(),
+                      writeKey(request, writer)
+                          .writeString(request.idempotencyKey())
+                          .writeBytes(request.payload())
+                          .writeVarint(request.maxWaitMillis())),
               reader ->
                   new Request.SubmitEvent(
                       reader.readVarintAsInt(),
@@ -59,7 +62,8 @@ final class RequestFormats {
                       reader.readString(),
                       reader.readString(),
                       reader.readBytes(),
-                      reader.readVarint())),
+                      reader.readVarint(),
+                      TraceContext.readNullable(reader))),
           new MessageFormat<>(
               6,
               Request.ReadKey.class,

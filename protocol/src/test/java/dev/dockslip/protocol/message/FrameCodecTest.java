@@ -77,11 +77,11 @@ class FrameCodecTest {
     byte[] bytes = FrameCodec.encode(new Frame(7, new Request.Produce(3, "p", 2, 5, 4, inputs)));
 
     assertThat(HexFormat.of().formatHex(bytes))
-        .isEqualTo("010507" + "03017002050402" + "01000161016b0109" + "0200016c00");
+        .isEqualTo("010507" + "03017002050402" + "01000161016b010900" + "0200016c0000");
   }
 
   @Test
-  void addsFiveBytesToEachInput() {
+  void addsSixBytesToEachInput() {
     List<Input> inputs =
         LongStream.rangeClosed(1, 1000)
             .mapToObj(
@@ -94,6 +94,6 @@ class FrameCodecTest {
             .toList();
 
     assertThat(FrameCodec.encode(new Frame(1, new Request.Produce(0, "p", 1, 0, 0, inputs))))
-        .hasSizeLessThan(1000 * (12 + 200 + 5) + 40);
+        .hasSizeLessThan(1000 * (12 + 200 + 6) + 40);
   }
 }

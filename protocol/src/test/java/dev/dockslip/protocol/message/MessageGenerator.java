@@ -1,5 +1,6 @@
 package dev.dockslip.protocol.message;
 
+import dev.dockslip.protocol.TraceContext;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -39,6 +40,12 @@ final class MessageGenerator {
               .toList());
     }
     Class<?> rawType = (Class<?>) type;
+    if (rawType.equals(TraceContext.class)) {
+      return random.nextBoolean()
+          ? null
+          : new TraceContext(
+              "00-%032x-%016x-01".formatted(random.nextLong(), random.nextLong()), "a=b");
+    }
     if (rawType.isRecord()) {
       return createRecord(rawType);
     }

@@ -9,6 +9,7 @@ import dev.dockslip.server.http.ApiResponse;
 import dev.dockslip.server.http.Json;
 import dev.dockslip.server.http.Problem;
 import dev.dockslip.server.http.ProblemType;
+import dev.dockslip.server.journal.PayloadJson;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +42,7 @@ record ApiContext(Application application, CompletableFuture<DockslipClient> con
   Output<Object> getOutput(ApiRequest request) {
     return new Output<>(
         checkName("output", request.getParameter("output"), application.outputs().keySet()),
-        Codec.of(Json::encode, Json::embedPayload));
+        Codec.of(Json::encode, PayloadJson::convertToJson));
   }
 
   static Duration getWait(ApiRequest request, Duration defaultWait) {

@@ -6,12 +6,13 @@ import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.Outcome;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.server.http.ApiRequest;
 import dev.dockslip.server.http.ApiResponse;
 import dev.dockslip.server.http.BodyHandler;
-import dev.dockslip.server.http.Json;
 import dev.dockslip.server.http.Problem;
 import dev.dockslip.server.http.ProblemType;
+import dev.dockslip.server.journal.PayloadJson;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -48,6 +49,7 @@ final class BatchRequest implements BodyHandler {
   private final ProducerSettings settings;
   private final long previousPosition;
   private final BatchParser parser;
+  private final @Nullable TraceContext traceContext;
 
   BatchRequest(ApiContext context, ApiRequest request) {
     client = context.getClient();
@@ -59,6 +61,7 @@ final class BatchRequest implements BodyHandler {
             .withDeliveryTimeout(DELIVERY_TIMEOUT)
             .withMaxBufferedBytes(Long.MAX_VALUE);
     previousPosition = request.getNumber("previous_position", 0, Long.MAX_VALUE, DENSE_POSITIONS);
+    traceContext = request.findTraceContext();
     parser = new BatchParser(context.application().keyTypes().keySet());
   }
 
@@ -86,7 +89,8 @@ final class BatchRequest implements BodyHandler {
     CompletableFuture<Void> closed;
     try {
       checkNoGap(lines, resumePosition);
-      lines.forEach(line -> outcomes.add(producer.submit(line.submission())));
+      lines.forEach(
+          line -> outcomes.add(producer.submit(line.submission().withTraceContext(traceContext))));
     } finally {
       closed = producer.closeAsync();
     }
@@ -149,7 +153,7 @@ final class BatchRequest implements BodyHandler {
                 line.number(),
                 position,
                 outcome.status(),
-                reply == null ? null : Json.embedPayload(reply),
+                reply == null ? null : PayloadJson.convertToJson(reply),
                 outcome.error()));
       }
     }

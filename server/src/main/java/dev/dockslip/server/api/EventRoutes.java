@@ -12,6 +12,7 @@ import dev.dockslip.server.http.Problem;
 import dev.dockslip.server.http.ProblemType;
 import dev.dockslip.server.http.Role;
 import dev.dockslip.server.http.Route;
+import dev.dockslip.server.journal.PayloadJson;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -46,7 +47,8 @@ final class EventRoutes {
   private CompletableFuture<ApiResponse> submitEvent(ApiRequest request, byte[] body) {
     Submission submission =
         Submission.ofBytes(
-            context.getKeyType(request), request.getParameter("key"), readEvent(request, body));
+                context.getKeyType(request), request.getParameter("key"), readEvent(request, body))
+            .withTraceContext(request.findTraceContext());
     return context
         .getClient()
         .submitEvent(
@@ -98,7 +100,8 @@ final class EventRoutes {
     return switch (outcome.status()) {
       case PROCESSED ->
           ApiResponse.ofJson(
-              new EventResult(outcome.status(), reply == null ? null : Json.embedPayload(reply)));
+              new EventResult(
+                  outcome.status(), reply == null ? null : PayloadJson.convertToJson(reply)));
       case ACCEPTED -> ApiResponse.ofJson(202, new EventResult(outcome.status(), null));
       case FAILED -> throw new Problem(ProblemType.EVENT_FAILED, requireNonNull(outcome.error()));
       case NOT_APPLIED ->

@@ -8,6 +8,7 @@ import dev.dockslip.client.netty.NettyNetwork;
 import dev.dockslip.server.http.Authorizer;
 import dev.dockslip.server.http.HttpServer;
 import dev.dockslip.server.http.Route;
+import dev.dockslip.server.metrics.NodeMetrics;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -31,7 +32,8 @@ public final class HttpApi implements AutoCloseable {
   private final List<Route> routes;
 
   /** Creates the routes. {@code isNodeReady} must not block. */
-  public HttpApi(int nodeId, Application application, BooleanSupplier isNodeReady) {
+  public HttpApi(
+      int nodeId, Application application, BooleanSupplier isNodeReady, NodeMetrics metrics) {
     ApiContext context = new ApiContext(application, connection);
     routes =
         Stream.of(
@@ -39,6 +41,7 @@ public final class HttpApi implements AutoCloseable {
                 new KeyRoutes(context).createRoutes(),
                 new OutputRoutes(context).createRoutes(),
                 new OperatorRoutes(context).createRoutes(),
+                new MonitoringRoutes(metrics).createRoutes(),
                 new NodeRoutes(
                         context, nodeId, () -> connection.isDone() && isNodeReady.getAsBoolean())
                     .createRoutes())

@@ -6,9 +6,10 @@ import dev.dockslip.api.MapState;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.server.http.ApiRequest;
 import dev.dockslip.server.http.ApiResponse;
-import dev.dockslip.server.http.Json;
 import dev.dockslip.server.http.Role;
 import dev.dockslip.server.http.Route;
+import dev.dockslip.server.journal.JournalJson;
+import dev.dockslip.server.journal.PayloadJson;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,7 +47,10 @@ final class KeyRoutes {
         Route.get("/v1/keys/{type}/{key}/timers", Role.CONSUME).handleRequest(this::readTimers),
         Route.get("/v1/keys/{type}/{key}/maps/{map}", Role.CONSUME)
             .acceptQuery("first_entry_key", "limit")
-            .handleRequest(this::readMapPage));
+            .handleRequest(this::readMapPage),
+        Route.get("/v1/keys/{type}/{key}/journal", Role.CONSUME)
+            .acceptQuery("page_token", "limit")
+            .handleRequest(this::readJournal));
   }
 
   private CompletableFuture<ApiResponse> readState(ApiRequest request) {
@@ -67,13 +71,30 @@ final class KeyRoutes {
             request.getParameter("key"),
             new MapState<>(request.getParameter("map"), Codec.bytes()),
             request.getParameter("first_entry_key", ""),
-            (int) request.getNumber("limit", 1, MAX_PAGE_SIZE, DEFAULT_PAGE_SIZE))
+            getPageSize(request))
         .thenApply(
             page -> {
               Map<String, Object> entries = new LinkedHashMap<>();
-              page.entries().forEach((name, value) -> entries.put(name, Json.embedPayload(value)));
+              page.entries()
+                  .forEach((name, value) -> entries.put(name, PayloadJson.convertToJson(value)));
               return ApiResponse.ofJson(new MapPage(entries, page.nextEntryKey()));
             });
+  }
+
+  private CompletableFuture<ApiResponse> readJournal(ApiRequest request) {
+    return context
+        .getClient()
+        .getJournalReader()
+        .readJournal(
+            context.getKeyType(request),
+            request.getParameter("key"),
+            JournalJson.parsePageToken(request.getParameter("page_token", "")),
+            getPageSize(request))
+        .thenApply(page -> ApiResponse.ofJson(JournalJson.convertPage(page)));
+  }
+
+  private static int getPageSize(ApiRequest request) {
+    return (int) request.getNumber("limit", 1, MAX_PAGE_SIZE, DEFAULT_PAGE_SIZE);
   }
 
   private CompletableFuture<Response.KeyState> readKey(ApiRequest request) {
@@ -85,7 +106,9 @@ final class KeyRoutes {
 
   private static KeyState convertState(Response.KeyState state) {
     Map<String, Object> values = new LinkedHashMap<>();
-    state.values().forEach(value -> values.put(value.name(), Json.embedPayload(value.value())));
+    state
+        .values()
+        .forEach(value -> values.put(value.name(), PayloadJson.convertToJson(value.value())));
     return new KeyState(
         values,
         convertTimers(state),

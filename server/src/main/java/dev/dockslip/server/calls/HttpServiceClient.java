@@ -3,6 +3,7 @@ package dev.dockslip.server.calls;
 import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.protocol.Limits;
+import dev.dockslip.protocol.TraceContext;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -37,6 +38,7 @@ import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thread, and its HTTP/1.1 keep-alive connections to one service. A connection carries one
@@ -87,13 +89,17 @@ final class HttpServiceClient {
             TimeUnit.SECONDS);
   }
 
-  void send(String callId, byte[] body, Consumer<AttemptResult> callback) {
+  void send(
+      String callId,
+      byte[] body,
+      @Nullable TraceContext traceContext,
+      Consumer<AttemptResult> callback) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     queuedAttemptCount.incrementAndGet();
     eventLoop.execute(
         () -> {
           queuedAttemptCount.decrementAndGet();
-          startAttempt(callId, body, deadlineNanos, callback);
+          startAttempt(callId, body, traceContext, deadlineNanos, callback);
         });
   }
 
@@ -107,10 +113,14 @@ final class HttpServiceClient {
   }
 
   private void startAttempt(
-      String callId, byte[] body, long deadlineNanos, Consumer<AttemptResult> callback) {
+      String callId,
+      byte[] body,
+      @Nullable TraceContext traceContext,
+      long deadlineNanos,
+      Consumer<AttemptResult> callback) {
     FullHttpRequest request;
     try {
-      request = createRequest(callId, body);
+      request = createRequest(callId, body, traceContext);
     } catch (RuntimeException exception) {
       callback.accept(new AttemptResult.Ambiguous("cannot create the headers: " + exception, 0));
       return;
@@ -120,13 +130,20 @@ final class HttpServiceClient {
     connection.send(request, deadlineNanos, callback);
   }
 
-  private FullHttpRequest createRequest(String callId, byte[] body) {
+  private FullHttpRequest createRequest(
+      String callId, byte[] body, @Nullable TraceContext traceContext) {
     FullHttpRequest request =
         new DefaultFullHttpRequest(
             HttpVersion.HTTP_1_1, HttpMethod.POST, requestTarget, Unpooled.wrappedBuffer(body));
     HttpHeaders headers = request.headers();
     headers.set(HttpHeaderNames.HOST, hostHeader);
     headers.set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
+    if (traceContext != null) {
+      headers.set(TraceContext.TRACEPARENT_HEADER, traceContext.traceparent());
+      if (!traceContext.tracestate().isEmpty()) {
+        headers.set(TraceContext.TRACESTATE_HEADER, traceContext.tracestate());
+      }
+    }
     headerSupplier.get().forEach(headers::set);
     // Set last, so that the application cannot change the call's identity or framing.
     headers.remove(HttpHeaderNames.TRANSFER_ENCODING);

@@ -6,6 +6,7 @@ import dev.dockslip.api.Application;
 import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.spi.ServiceTransport;
+import dev.dockslip.protocol.TraceContext;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
@@ -20,6 +21,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Sends HTTP attempts through each service's {@link HttpServiceClient}s, and runs Java ones. */
 public final class ThreadedServiceTransport implements ServiceTransport, AutoCloseable {
@@ -58,9 +60,11 @@ public final class ThreadedServiceTransport implements ServiceTransport, AutoClo
       Application.ServiceBinding service,
       String callId,
       byte[] request,
+      @Nullable TraceContext traceContext,
       Consumer<AttemptResult> callback) {
     switch (service.endpoint()) {
-      case ServiceEndpoint.Http _ -> chooseClient(service.name()).send(callId, request, callback);
+      case ServiceEndpoint.Http _ ->
+          chooseClient(service.name()).send(callId, request, traceContext, callback);
       case ServiceEndpoint.Local endpoint ->
           runInterruptibly(
               service.policy().timeout(),

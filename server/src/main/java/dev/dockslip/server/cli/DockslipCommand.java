@@ -1,6 +1,7 @@
 package dev.dockslip.server.cli;
 
 import dev.dockslip.client.DockslipException;
+import dev.dockslip.server.logging.JsonLogProvider;
 import dev.dockslip.storage.state.StateStoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -41,6 +42,9 @@ public final class DockslipCommand {
   boolean isHelpRequested;
 
   public static void main(String[] arguments) {
+    if (arguments.length > 0 && arguments[0].equals("server")) {
+      JsonLogProvider.install();
+    }
     System.exit(createCommandLine().execute(arguments));
   }
 

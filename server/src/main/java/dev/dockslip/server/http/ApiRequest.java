@@ -1,7 +1,10 @@
 package dev.dockslip.server.http;
 
+import dev.dockslip.protocol.TraceContext;
 import io.netty.handler.codec.http.HttpHeaders;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The head of a request that has matched a route. Invalid values throw {@link
@@ -21,6 +24,15 @@ public record ApiRequest(Map<String, String> parameters, HttpHeaders headers, St
 
   public String getParameter(String name, String defaultValue) {
     return parameters.getOrDefault(name, defaultValue);
+  }
+
+  /** Returns the request's trace context, or null if it has no valid one. */
+  public @Nullable TraceContext findTraceContext() {
+    List<String> parents = headers.getAll(TraceContext.TRACEPARENT_HEADER);
+    return parents.size() != 1
+        ? null
+        : TraceContext.parseHeaders(
+            parents.getFirst(), String.join(",", headers.getAll(TraceContext.TRACESTATE_HEADER)));
   }
 
   /** Returns the integer parameter {@code name}, which must be from {@code min} to {@code max}. */

@@ -1,6 +1,7 @@
 package dev.dockslip.server.http;
 
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
@@ -16,6 +17,7 @@ final class Exchange {
   private final Executor loop;
   private final Runnable responseListener;
   private boolean keepAlive;
+  private boolean isHead;
   private int maxBodyBytes;
   private long bodyBytes;
   private long reservedBytes;
@@ -33,6 +35,7 @@ final class Exchange {
 
   /** Admits the request, or answers it with a problem. Returns whether it was admitted. */
   boolean startRequest(HttpRequest head, RouteTable routes) {
+    isHead = head.method().equals(HttpMethod.HEAD);
     // A refused client that awaits "100 Continue" may or may not send its body.
     keepAlive = HttpUtil.isKeepAlive(head) && !HttpUtil.is100ContinueExpected(head);
     try {
@@ -76,6 +79,10 @@ final class Exchange {
     if (response == null) {
       failRequest(new Problem(ProblemType.INVALID_REQUEST, reason));
     }
+  }
+
+  boolean isHead() {
+    return isHead;
   }
 
   boolean isKeepAlive() {

@@ -20,7 +20,6 @@ import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
@@ -40,9 +39,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** With this many unanswered requests, the connection is not read. */
   private static final int MAX_PIPELINED_COUNT = 256;
 
-  /** Written past the encoder, which would count it as the response to the request. */
-  private static final String CONTINUE_RESPONSE = "HTTP/1.1 100 Continue\r\n\r\n";
-
   private final Channel channel;
   private final RouteTable routes;
   private final RequestMemory memory;
@@ -51,7 +47,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** The exchange whose body is arriving. */
   private @Nullable Exchange incoming;
 
-  /** The exchange whose client waits for {@link #CONTINUE_RESPONSE}. */
+  /** The exchange whose client waits for status 100. */
   private @Nullable Exchange awaitingContinue;
 
   /** Set once the connection's last response has begun. */
@@ -134,8 +130,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       }
       exchanges.remove();
       switch (response) {
-        case ApiResponse.Content content -> writeContent(content, exchange.isKeepAlive());
-        case ApiResponse.EventStream stream -> startEventStream(stream);
+        case ApiResponse.Content content -> writeContent(content, exchange);
+        case ApiResponse.EventStream stream -> startEventStream(stream, exchange);
       }
     }
     updateReading();
@@ -145,19 +141,18 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (exchange.equals(awaitingContinue)) {
       awaitingContinue = null;
       var _ =
-          channel
-              .pipeline()
-              .context(HttpServerCodec.class)
-              .writeAndFlush(Unpooled.copiedBuffer(CONTINUE_RESPONSE, UTF_8));
+          channel.writeAndFlush(
+              new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
     }
   }
 
-  private void writeContent(ApiResponse.Content content, boolean keepAlive) {
+  private void writeContent(ApiResponse.Content content, Exchange exchange) {
+    boolean keepAlive = exchange.isKeepAlive();
     FullHttpResponse response =
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1,
             HttpResponseStatus.valueOf(content.status()),
-            Unpooled.wrappedBuffer(content.body()));
+            exchange.isHead() ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(content.body()));
     setContentHeaders(response, content.contentType());
     response.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, content.body().length);
     response
@@ -178,19 +173,20 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     var _ = ((DuplexChannel) channel).shutdownOutput();
   }
 
-  private void startEventStream(ApiResponse.EventStream stream) {
+  private void startEventStream(ApiResponse.EventStream stream, Exchange exchange) {
     isFinished = true;
     HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
     setContentHeaders(response, "text/event-stream");
     response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
     var _ = channel.writeAndFlush(response);
-    stopEventStream = stream.source().apply(this::writeEvent);
+    if (!exchange.isHead()) {
+      stopEventStream = stream.source().apply(this::writeEvent);
+    }
   }
 
-  /** Line breaks in JSON are insignificant white space, but would end the event's data field. */
   private void writeEvent(Object value) {
     if (channel.isWritable()) {
-      String data = new String(Json.encode(value), UTF_8).replace('\n', ' ').replace('\r', ' ');
+      String data = new String(Json.encode(value), UTF_8);
       writeEventText("data: " + data + "\n\n");
     }
   }

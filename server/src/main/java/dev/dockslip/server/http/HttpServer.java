@@ -3,7 +3,8 @@ package dev.dockslip.server.http;
 import dev.dockslip.client.netty.NettyNetwork;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
@@ -50,7 +51,9 @@ public final class HttpServer implements AutoCloseable {
             new FlushConsolidationHandler(
                 FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true),
             new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
-            new HttpServerCodec(
+            // HttpServerCodec would close a connection whose client pipelines deeply.
+            new HttpResponseEncoder(),
+            new HttpRequestDecoder(
                 new HttpDecoderConfig()
                     .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
                     .setMaxHeaderSize(MAX_HEADER_BYTES)

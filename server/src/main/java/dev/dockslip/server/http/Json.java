@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Arrays;
-import java.util.Base64;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -16,7 +14,6 @@ import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.util.RawValue;
 
 /** The API's JSON: UTF-8, names in snake case, enum constants in lower case, and no nulls. */
 public final class Json {
@@ -80,15 +77,5 @@ public final class Json {
     } catch (JacksonException exception) {
       return exception.getOriginalMessage();
     }
-  }
-
-  /**
-   * Returns a value that encodes as {@code payload} itself if that is JSON, and as {@code
-   * {"base64": ...}} if it comes from another codec.
-   */
-  public static Object embedPayload(byte[] payload) {
-    return findSyntaxError(payload) == null
-        ? new RawValue(new String(payload, UTF_8))
-        : Map.of("base64", Base64.getEncoder().encodeToString(payload));
   }
 }

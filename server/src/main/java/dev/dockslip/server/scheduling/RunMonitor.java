@@ -37,6 +37,8 @@ final class RunMonitor implements AutoCloseable {
   private static final long SLOW_RUN = -1;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
+  private static final ThreadLocal<RunMonitor> OPEN_MONITOR = new ThreadLocal<>();
+
   private final Thread thread = Thread.currentThread();
   private final SlowRunPredictor predictor;
   private final Listener listener;
@@ -62,6 +64,13 @@ final class RunMonitor implements AutoCloseable {
     this.predictor = predictor;
     this.listener = listener;
     this.closeAction = closeAction;
+    OPEN_MONITOR.set(this);
+  }
+
+  /** Returns the run that the calling thread is executing, or null. */
+  static @Nullable HandlerRun findCurrentRun() {
+    RunMonitor monitor = OPEN_MONITOR.get();
+    return monitor == null || monitor.state.get() == NO_RUN ? null : monitor.currentRun;
   }
 
   /** Executes {@code run}. Returns false if it was reported slow; no further run may follow. */
@@ -135,6 +144,7 @@ final class RunMonitor implements AutoCloseable {
 
   @Override
   public void close() {
+    OPEN_MONITOR.remove();
     closeAction.accept(this);
   }
 }

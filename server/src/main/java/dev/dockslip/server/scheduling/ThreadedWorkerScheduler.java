@@ -52,6 +52,11 @@ public final class ThreadedWorkerScheduler implements WorkerScheduler {
     }
   }
 
+  /** Returns the run whose handler is the caller, or null on any other thread. */
+  public static @Nullable HandlerRun findCurrentRun() {
+    return RunMonitor.findCurrentRun();
+  }
+
   @Override
   public Runnable register(PartitionWorker worker) {
     return new Partition(worker)::wake;

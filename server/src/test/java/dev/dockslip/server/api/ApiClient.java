@@ -14,7 +14,7 @@ import java.util.Set;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Sends requests to one node. */
+/** Sends requests to one node, and checks each response against the OpenAPI document. */
 public final class ApiClient {
   public static final JsonMapper JSON = new JsonMapper();
   private static final HttpClient HTTP =
@@ -93,7 +93,9 @@ public final class ApiClient {
     HttpResponse<String> response =
         Conditions.awaitResult(
             HTTP.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()));
-    return new Answer(response.statusCode(), response.headers(), response.body());
+    Answer answer = new Answer(response.statusCode(), response.headers(), response.body());
+    OpenApiDocument.checkResponse(method, path, answer);
+    return answer;
   }
 
   public HttpResponse<InputStream> openStream(String path) {

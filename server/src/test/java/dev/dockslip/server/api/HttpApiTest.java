@@ -197,6 +197,21 @@ class HttpApiTest {
   }
 
   @Test
+  void journalIsReadInPagesNewestFirst() {
+    selectNode().submitScript("journaled", "first", INCREMENT.toStep()).expectStatus(200);
+    selectNode().submitScript("journaled", "second", INCREMENT.toStep()).expectStatus(200);
+    String path = "/v1/keys/script/journaled/journal?limit=1";
+
+    JsonNode page = selectNode().get(path).expectStatus(200);
+    assertThat(page.findValuesAsString("idempotency_key")).containsExactly("second");
+    page =
+        selectNode()
+            .get(path + "&page_token=" + page.get("next_page_token").asString())
+            .expectStatus(200);
+    assertThat(page.findValuesAsString("idempotency_key")).containsExactly("first");
+  }
+
+  @Test
   void batchRetriesAreDeduplicatedByPositionWhateverTheirLines() {
     String first = createLine(1, "batch", RECORD.with("1"));
     String second = createLine(5, "batch", RECORD.with("5"));

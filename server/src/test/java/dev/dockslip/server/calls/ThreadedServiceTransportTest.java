@@ -339,7 +339,7 @@ class ThreadedServiceTransportTest {
 
   private CompletableFuture<AttemptResult> startAttempt(String callId, String body) {
     CompletableFuture<AttemptResult> result = new CompletableFuture<>();
-    transport.send(service, callId, body.getBytes(UTF_8), result::complete);
+    transport.send(service, callId, body.getBytes(UTF_8), null, result::complete);
     return result;
   }
 

@@ -1,7 +1,9 @@
 package dev.dockslip.server.scheduling;
 
 import dev.dockslip.engine.spi.HandlerRun;
+import dev.dockslip.protocol.TraceContext;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A run whose body and progress a test controls. */
 final class FakeRun implements HandlerRun {
@@ -34,6 +36,16 @@ final class FakeRun implements HandlerRun {
   @Override
   public String getKey() {
     return key;
+  }
+
+  @Override
+  public long getInvocationId() {
+    return 1;
+  }
+
+  @Override
+  public @Nullable TraceContext getTraceContext() {
+    return null;
   }
 
   @Override

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -40,11 +41,13 @@ public final class FileDisk implements Disk {
   private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
 
   private final Path directory;
+  private final LongConsumer syncListener;
   private final FileChannel lockChannel;
   private final Set<OpenOption> openOptions;
   private final Set<FileChannel> openChannels = new HashSet<>();
 
-  private FileDisk(Path directory) throws IOException {
+  private FileDisk(Path directory, LongConsumer syncListener) throws IOException {
+    this.syncListener = syncListener;
     this.directory = directory;
     openOptions =
         Files.getFileStore(directory).getBlockSize() <= BLOCK_BYTES
@@ -63,13 +66,20 @@ public final class FileDisk implements Disk {
    * @throws IOException if the directory is already locked
    */
   public static FileDisk open(Path directory) throws IOException {
+    return open(directory, _ -> {});
+  }
+
+  /**
+   * Like {@link #open(Path)}. {@code syncListener} receives the nanoseconds of each file's fsync.
+   */
+  public static FileDisk open(Path directory, LongConsumer syncListener) throws IOException {
     createDirectoriesDurably(directory.toAbsolutePath());
     Path realPath = directory.toRealPath();
     if (!LOCKED_DIRECTORIES.add(realPath)) {
       throw new IOException("directory " + realPath + " is already locked by this process");
     }
     try {
-      return new FileDisk(realPath);
+      return new FileDisk(realPath, syncListener);
     } catch (IOException | RuntimeException e) {
       LOCKED_DIRECTORIES.remove(realPath);
       throw e;
@@ -122,7 +132,7 @@ public final class FileDisk implements Disk {
     FileChannel channel = FileChannel.open(resolvePath(name), openOptions);
     openChannels.removeIf(candidate -> !candidate.isOpen());
     openChannels.add(channel);
-    return new ChannelFile(channel);
+    return new ChannelFile(channel, syncListener);
   }
 
   @Override
@@ -180,7 +190,7 @@ public final class FileDisk implements Disk {
     return directory.resolve(name);
   }
 
-  private record ChannelFile(FileChannel channel) implements DiskFile {
+  private record ChannelFile(FileChannel channel, LongConsumer syncListener) implements DiskFile {
     @Override
     public long getSize() throws IOException {
       return channel.size();
@@ -209,7 +219,9 @@ public final class FileDisk implements Disk {
 
     @Override
     public void sync() throws IOException {
+      long startNanos = System.nanoTime();
       channel.force(false);
+      syncListener.accept(System.nanoTime() - startNanos);
     }
 
     @Override

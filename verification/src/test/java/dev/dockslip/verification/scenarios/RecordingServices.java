@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.dockslip.api.Application;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.spi.ServiceTransport;
+import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.verification.simulation.kernel.Simulator;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +44,7 @@ final class RecordingServices implements ServiceTransport {
       Application.ServiceBinding service,
       String callId,
       byte[] request,
+      @Nullable TraceContext traceContext,
       Consumer<AttemptResult> callback) {
     Attempt attempt =
         new Attempt(

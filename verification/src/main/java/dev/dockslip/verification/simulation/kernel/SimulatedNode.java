@@ -220,13 +220,14 @@ public final class SimulatedNode {
                 process,
                 configuration.workerSettings(),
                 () -> cluster.notifyHandlerRun(this)),
-            (service, callId, request, callback) ->
+            (service, callId, request, traceContext, callback) ->
                 cluster
                     .getServices()
                     .send(
                         service,
                         callId,
                         request,
+                        traceContext,
                         result -> process.execute(() -> callback.accept(result))),
             () -> isDiskSpaceLow,
             this::handleError);

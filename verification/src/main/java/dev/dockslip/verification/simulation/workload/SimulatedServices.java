@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.dockslip.api.Application;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.spi.ServiceTransport;
+import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.verification.simulation.application.ScriptedApplication;
 import dev.dockslip.verification.simulation.history.History;
 import dev.dockslip.verification.simulation.kernel.Simulator;
@@ -60,6 +61,7 @@ public final class SimulatedServices implements ServiceTransport {
       Application.ServiceBinding service,
       String callId,
       byte[] request,
+      @Nullable TraceContext traceContext,
       Consumer<AttemptResult> callback) {
     var attempt =
         new History.CallAttempt(

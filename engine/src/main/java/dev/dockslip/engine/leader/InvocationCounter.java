@@ -1,0 +1,44 @@
+package dev.dockslip.engine.leader;
+
+import dev.dockslip.engine.invocation.Trigger;
+import dev.dockslip.engine.journal.Journal;
+import dev.dockslip.engine.metrics.EngineMetrics;
+import dev.dockslip.engine.metrics.InvocationKind;
+
+/** Counts records in plain fields, and adds them to the node's metrics once per committed entry. */
+final class InvocationCounter {
+  private final Journal journal;
+  private final EngineMetrics metrics;
+  private int eventCount;
+  private int timerCount;
+  private int callResultCount;
+
+  InvocationCounter(LeaderContext context) {
+    journal = context.journal();
+    metrics = context.host().getMetrics();
+  }
+
+  void countRecord(Trigger trigger) {
+    switch (trigger) {
+      case Trigger.Event _ -> eventCount++;
+      case Trigger.Timer _ -> timerCount++;
+      case Trigger.AsyncResult _ -> callResultCount++;
+    }
+  }
+
+  /** Attaches the counts to the open entry. */
+  void flush() {
+    addAfterCommit(InvocationKind.EVENT, eventCount);
+    addAfterCommit(InvocationKind.TIMER, timerCount);
+    addAfterCommit(InvocationKind.CALL_RESULT, callResultCount);
+    eventCount = 0;
+    timerCount = 0;
+    callResultCount = 0;
+  }
+
+  private void addAfterCommit(InvocationKind kind, int count) {
+    if (count > 0) {
+      journal.afterCommit(() -> metrics.addInvocations(kind, count));
+    }
+  }
+}

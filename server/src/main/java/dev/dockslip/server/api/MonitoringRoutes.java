@@ -1,0 +1,57 @@
+package dev.dockslip.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.server.http.ApiResponse;
+import dev.dockslip.server.http.Json;
+import dev.dockslip.server.http.Role;
+import dev.dockslip.server.http.Route;
+import dev.dockslip.server.metrics.NodeMetrics;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The node's metrics, and the description of the API. */
+final class MonitoringRoutes {
+  private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
+
+  private final NodeMetrics metrics;
+
+  /** The latest scrape. Requests that arrive while it runs share it. */
+  private @Nullable CompletableFuture<ApiResponse> scrape;
+
+  MonitoringRoutes(NodeMetrics metrics) {
+    this.metrics = metrics;
+  }
+
+  List<Route> createRoutes() {
+    var document =
+        CompletableFuture.completedFuture(
+            ApiResponse.ofBytes(Json.MEDIA_TYPE, readOpenApiDocument()));
+    return List.of(
+        Route.get("/metrics", Role.CONSUME).handleRequest(_ -> scrapeMetrics()),
+        Route.get("/openapi.json", Role.PUBLIC).handleRequest(_ -> document));
+  }
+
+  private CompletableFuture<ApiResponse> scrapeMetrics() {
+    if (scrape == null || scrape.isDone()) {
+      scrape =
+          CompletableFuture.supplyAsync(
+              () -> ApiResponse.ofBytes(PROMETHEUS_TEXT, metrics.scrapeMetrics().getBytes(UTF_8)),
+              Thread::startVirtualThread);
+    }
+    return scrape;
+  }
+
+  private static byte[] readOpenApiDocument() {
+    try (InputStream stream = MonitoringRoutes.class.getResourceAsStream("openapi.json")) {
+      return requireNonNull(stream, "openapi.json").readAllBytes();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package dev.dockslip.server.api;
+
+import static dev.dockslip.server.Conditions.awaitResult;
+import static dev.dockslip.server.Conditions.waitUntil;
+import static dev.dockslip.server.Step.Action.CALL;
+import static dev.dockslip.server.Step.Action.INCREMENT;
+import static dev.dockslip.server.Step.Action.RECORD;
+import static dev.dockslip.server.api.ApiClient.createLine;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.server.ScriptedCluster;
+import dev.dockslip.server.cluster.LocalNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What an HTTP client is told under overload and failures, and that retries apply events once. */
+class HttpFaultTest {
+  private static ScriptedCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new ScriptedCluster(directory, Map.of("limits.backlog", "1MiB"));
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void restartNodes() {
+    cluster.nodes.start();
+  }
+
+  @Test
+  void fullBacklogRefusesEventUntilItDrains() {
+    ApiClient node = new ApiClient(cluster.nodes.getNode(1).getHttpUrl());
+    node.post("/v1/keys/script/full/pause", "").expectStatus(200);
+    for (String idempotencyKey : List.of("1", "2")) {
+      sendUntilDefinite(
+              () ->
+                  node.submitScript(
+                      "full?wait_ms=0", idempotencyKey, INCREMENT.with("x".repeat(600_000))))
+          .expectStatus(202);
+    }
+
+    assertThat(
+            node.submitScript("full", "3", RECORD.with("x"))
+                .expectProblem(429, "overloaded", "not_applied"))
+        .contains("quota");
+
+    node.post("/v1/keys/script/full/retry", "").expectStatus(200);
+    waitUntil("the inbox is empty", () -> cluster.readKey("full").inboxSize() == 0);
+    assertThat(cluster.readHistory("full")).isEmpty();
+    node.submitScript("full", "3", RECORD.with("x")).expectStatus(200);
+  }
+
+  @Test
+  void lostQuorumTellsUnknownFromNotAppliedAndRetriesApplyOnce() {
+    LocalNode leader = cluster.findLeader("quorum");
+    ApiClient node = new ApiClient(leader.getHttpUrl());
+    node.post("/v1/keys/script/quorum/pause", "").expectStatus(200);
+    var unanswered =
+        CompletableFuture.supplyAsync(
+            () -> node.submitScript("quorum?wait_ms=5000", "1", RECORD.with("1")),
+            Thread::startVirtualThread);
+    waitUntil("the event is in the inbox", () -> cluster.readKey("quorum").inboxSize() == 1);
+    cluster.nodes.getNodes().stream()
+        .filter(other -> !other.equals(leader))
+        .forEach(LocalNode::kill);
+    waitUntil(
+        "the leader has stepped down",
+        () -> node.get("/metrics").text().contains("\ndockslip_leaders 0.0"));
+
+    String line = createLine(1, "quorum", RECORD.with("3"));
+    var batch =
+        CompletableFuture.supplyAsync(
+            () -> node.submitBatch("producer=quorum", line), Thread::startVirtualThread);
+    node.submitScript("quorum?wait_ms=0", "2", RECORD.with("2"))
+        .expectProblem(503, "unavailable", "not_applied");
+    awaitResult(batch).expectProblem(503, "unavailable", "not_applied");
+    awaitResult(unanswered).expectProblem(504, "timeout", "unknown");
+    node.get("/health/ready").expectStatus(503);
+
+    cluster.nodes.start();
+    assertThat(cluster.readKey("quorum").inboxSize()).isEqualTo(1);
+    awaitResult(cluster.admin.retryKey("script", "quorum"));
+    sendUntilDefinite(() -> node.submitScript("quorum", "1", RECORD.with("1"))).expectStatus(200);
+    sendUntilDefinite(() -> node.submitScript("quorum", "2", RECORD.with("2"))).expectStatus(200);
+    sendUntilDefinite(() -> node.submitBatch("producer=quorum", line)).expectStatus(200);
+    assertThat(cluster.readHistory("quorum")).containsExactly("1", "2", "3");
+  }
+
+  @Test
+  void batchWhoseNodeIsKilledMidwayIsCompletedOnceThroughAnother() {
+    LocalNode leader = cluster.findLeader("killed");
+    cluster.service.makeUnavailable("killed");
+    String[] lines = {
+      createLine(1, "killed", RECORD.with("1")),
+      createLine(2, "killed", CALL.with("killed")),
+      createLine(3, "killed", RECORD.with("3"))
+    };
+    var _ =
+        CompletableFuture.runAsync(
+            () -> new ApiClient(leader.getHttpUrl()).submitBatch("producer=killed", lines),
+            Thread::startVirtualThread);
+    waitUntil("the call is attempted", () -> !cluster.service.getAttempts("killed").isEmpty());
+    leader.kill();
+    cluster.service.makeAvailable("killed");
+
+    ApiClient other = new ApiClient(cluster.nodes.getNode(leader.getId() % 3 + 1).getHttpUrl());
+    sendUntilDefinite(() -> other.submitBatch("producer=killed", lines)).expectStatus(200);
+
+    waitUntil("the batch is processed", () -> cluster.readKey("killed").inboxSize() == 0);
+    assertThat(cluster.readHistory("killed")).containsExactly("1", "re: killed", "3");
+    assertThat(Set.copyOf(cluster.service.getAttempts("killed"))).hasSize(1);
+  }
+
+  private static ApiClient.Answer sendUntilDefinite(Supplier<ApiClient.Answer> request) {
+    List<ApiClient.Answer> answers = new ArrayList<>();
+    waitUntil(
+        "a response has no Retry-After",
+        () -> {
+          answers.add(request.get());
+          return answers.getLast().headers().firstValue("Retry-After").isEmpty();
+        });
+    return answers.getLast();
+  }
+}

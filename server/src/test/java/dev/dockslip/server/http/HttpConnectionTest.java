@@ -1,0 +1,216 @@
+package dev.dockslip.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.timeout.IdleStateEvent;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The transport, with the bytes of requests and responses and without a socket. */
+class HttpConnectionTest {
+  private static final String JSON_BODY = "Content-Type: application/json\r\n";
+  private static final int MAX_BODY_BYTES = 100 << 20;
+
+  private final List<CompletableFuture<ApiResponse>> pendingResponses = new ArrayList<>();
+  private final List<Consumer<Object>> eventSinks = new ArrayList<>();
+  private final RequestMemory memory = new RequestMemory();
+  private final RouteTable routes =
+      new RouteTable(
+          List.of(
+              Route.get("/echo/{name}", Role.CONSUME)
+                  .acceptQuery("q")
+                  .handleRequest(
+                      request ->
+                          CompletableFuture.completedFuture(
+                              ApiResponse.ofJson(new TreeMap<>(request.parameters())))),
+              Route.get("/events", Role.CONSUME)
+                  .handleRequest(
+                      _ ->
+                          CompletableFuture.completedFuture(
+                              new ApiResponse.EventStream(this::addSink))),
+              Route.post("/deferred", Role.ADMIN)
+                  .acceptBody(MAX_BODY_BYTES, Json.MEDIA_TYPE)
+                  .handleChunks(_ -> new DeferredHandler())),
+          new LoopbackAuthorizer());
+  private final EmbeddedChannel channel = openChannel();
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      localhost:7401      |                        | 200
+      127.0.0.1           | http://127.0.0.1       | 200
+      [::1]:7401          | http://[::1]:7401      | 200
+      rebound.example     | http://rebound.example | 403
+      127.0.0.1.example   |                        | 403
+      localhost.example   |                        | 403
+      ''                  |                        | 403
+      localhost:7401      | http://localhost:8080  | 403
+      localhost:7401      | null                   | 403
+      """)
+  void foreignHostOrOriginIsRefused(String host, String origin, int expectedStatus) {
+    String request =
+        "GET /echo/a HTTP/1.1\r\nHost: "
+            + host
+            + "\r\n"
+            + (origin == null ? "" : "Origin: " + origin + "\r\n")
+            + "\r\n";
+    assertThat(sendText(channel, request)).startsWith("HTTP/1.1 " + expectedStatus);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      GET /echo/a+b%2F?q=c+d;e | 200 | {"name":"a+b/","q":"c d;e"}
+      GET /echo/%FF            | 400 | not percent-encoded UTF-8
+      GET /echo/%2             | 400 | not percent-encoded UTF-8
+      GET /echo/a?r=1          | 400 | unknown query parameter
+      GET /echo/a?q=1&q=2      | 400 | is repeated
+      GET /echo                | 404 | no route matches
+      OPTIONS /echo/a          | 405 | allow: GET, HEAD
+      """)
+  void requestLineIsDecodedOrRefused(String requestLine, int expectedStatus, String expectedText) {
+    assertThat(sendText(channel, createHead(requestLine, "")))
+        .startsWith("HTTP/1.1 " + expectedStatus)
+        .contains(expectedText);
+  }
+
+  @Test
+  void refusedBodyIsDiscardedAndConnectionStaysUsable() {
+    String refused =
+        createHead("POST /deferred", "Content-Type: text/plain\r\nContent-Length: 2\r\n") + "{}";
+    assertThat(sendText(channel, refused + createHead("GET /echo/a", "")))
+        .containsSubsequence("HTTP/1.1 415", "HTTP/1.1 200");
+    assertThat(pendingResponses).isEmpty();
+  }
+
+  @Test
+  void oversizedBodyIsRefusedBeforeItArrives() {
+    assertThat(
+            sendText(
+                channel,
+                createHead(
+                    "POST /deferred",
+                    JSON_BODY + "Content-Length: " + (MAX_BODY_BYTES + 1) + "\r\n")))
+        .startsWith("HTTP/1.1 413");
+  }
+
+  @Test
+  void responsesKeepOrderOfPipelinedRequests() {
+    assertThat(sendText(channel, createHead("POST /deferred", "").repeat(300))).isEmpty();
+    assertThat(channel.config().isAutoRead()).isFalse();
+
+    for (int index = 299; index >= 0; index--) {
+      pendingResponses.get(index).complete(ApiResponse.ofJson(List.of(index)));
+    }
+
+    assertThat(sendText(channel, "")).containsSubsequence("[0]", "[1]", "[150]", "[299]");
+    assertThat(channel.config().isAutoRead()).isTrue();
+  }
+
+  @Test
+  void continueWaitsForEarlierResponses() {
+    String expecting =
+        createHead("POST /deferred", JSON_BODY + "Content-Length: 2\r\nExpect: 100-continue\r\n");
+    assertThat(sendText(channel, createHead("POST /deferred", "") + expecting)).isEmpty();
+    pendingResponses.getFirst().complete(ApiResponse.ofJson(List.of()));
+    assertThat(sendText(channel, "")).containsSubsequence("HTTP/1.1 200", "HTTP/1.1 100");
+  }
+
+  @Test
+  void headResponseHasNoBody() {
+    assertThat(sendText(channel, createHead("HEAD /echo/a", "")))
+        .contains("content-length: 12")
+        .endsWith("\r\n\r\n");
+  }
+
+  @Test
+  void fullMemoryRefusesRequestsUntilStalledUploadTimesOut() {
+    EmbeddedChannel second = openChannel();
+    assertThat(uploadPartially(channel)).isEmpty();
+    assertThat(uploadPartially(second)).startsWith("HTTP/1.1 429").contains("retry-after: 1");
+
+    channel.pipeline().fireUserEventTriggered(IdleStateEvent.ALL_IDLE_STATE_EVENT);
+
+    assertThat(channel.isOpen()).isFalse();
+    assertThat(uploadPartially(openChannel())).isEmpty();
+    assertThat(pendingResponses).isEmpty();
+  }
+
+  @Test
+  void eventStreamDropsEventsOfSlowClientAndStopsOnDisconnect() {
+    sendText(channel, createHead("GET /events", ""));
+    channel.unsafe().outboundBuffer().setUserDefinedWritability(1, false);
+    eventSinks.getFirst().accept("dropped");
+    channel.unsafe().outboundBuffer().setUserDefinedWritability(1, true);
+    eventSinks.getFirst().accept("a\nb");
+    assertThat(sendText(channel, "")).isEqualTo("data: \"a\\nb\"\n\n");
+
+    channel.close().syncUninterruptibly();
+    assertThat(eventSinks).isEmpty();
+  }
+
+  private String uploadPartially(EmbeddedChannel target) {
+    sendText(
+        target,
+        createHead("POST /deferred", JSON_BODY + "Content-Length: " + MAX_BODY_BYTES + "\r\n"));
+    byte[] chunk = new byte[1 << 20];
+    for (int count = 0; count < 99; count++) {
+      target.writeInbound(Unpooled.wrappedBuffer(chunk));
+    }
+    return sendText(target, "");
+  }
+
+  private Runnable addSink(Consumer<Object> sink) {
+    eventSinks.add(sink);
+    return () -> eventSinks.remove(sink);
+  }
+
+  private EmbeddedChannel openChannel() {
+    EmbeddedChannel opened =
+        new EmbeddedChannel(new HttpResponseEncoder(), new HttpRequestDecoder());
+    opened.pipeline().addLast(new HttpConnection(opened, routes, memory));
+    return opened;
+  }
+
+  private static String createHead(String requestLine, String headers) {
+    return requestLine + " HTTP/1.1\r\nHost: localhost\r\n" + headers + "\r\n";
+  }
+
+  /** Returns what the server has written since the previous call. */
+  private static String sendText(EmbeddedChannel target, String text) {
+    target.writeInbound(Unpooled.copiedBuffer(text, UTF_8));
+    StringBuilder output = new StringBuilder();
+    for (ByteBuf buffer = target.readOutbound(); buffer != null; buffer = target.readOutbound()) {
+      output.append(buffer.toString(UTF_8));
+      buffer.release();
+    }
+    return output.toString();
+  }
+
+  private final class DeferredHandler implements BodyHandler {
+    @Override
+    public void addChunk(ByteBuf chunk) {}
+
+    @Override
+    public CompletableFuture<ApiResponse> finishRequest() {
+      pendingResponses.add(new CompletableFuture<>());
+      return pendingResponses.getLast();
+    }
+  }
+}
