@@ -38,14 +38,12 @@ public final class EntryFormat {
   /** Reused between entries, so that each one allocates only its command. */
   private byte[] buffer = new byte[0];
 
-  /** Returns the command that holds {@code operations}. */
-  byte[] encode(ByteWriter operations) {
-    int length = operations.getSize();
+  /** Returns the command that holds the first {@code length} bytes of {@code operations}. */
+  byte[] encode(byte[] operations, int length) {
     ByteWriter header = new ByteWriter().writeByte(VERSION).writeVarint(length);
     ensureCapacity(MAX_HEADER_BYTES + COMPRESSOR.maxCompressedLength(length));
     System.arraycopy(header.getBuffer(), 0, buffer, 0, header.getSize());
-    int compressedLength =
-        COMPRESSOR.compress(operations.getBuffer(), 0, length, buffer, header.getSize());
+    int compressedLength = COMPRESSOR.compress(operations, 0, length, buffer, header.getSize());
     return Arrays.copyOf(buffer, header.getSize() + compressedLength);
   }
 

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Journal implements RowReader, RowWriter {
   private static final int MAX_ENTRY_BYTES = 512 << 10;
-  private static final int MAX_UNCOMMITTED_BYTES = 8 << 20;
+  private static final int MAX_UNCOMMITTED_BYTES = 16 << 20;
+  private static final int MIN_DEFERRED_COMPRESSION_BYTES = 128 << 10;
   private static final int MAX_UNCOMMITTED_ENTRY_COUNT = 64;
 
   private record UncommittedEntry(int byteCount, List<Runnable> effects) {}
@@ -26,6 +28,7 @@ public final class Journal implements RowReader, RowWriter {
   private final RowCache rows;
   private final PartitionHeader header;
   private final EntryFormat format = new EntryFormat();
+  private final EntryFormat eventLoopFormat = new EntryFormat();
   private final ByteWriter operations = new ByteWriter(1024);
   private final ArrayDeque<UncommittedEntry> uncommittedEntries = new ArrayDeque<>();
   private List<Runnable> effects = new ArrayList<>();
@@ -156,13 +159,25 @@ public final class Journal implements RowReader, RowWriter {
         || uncommittedEntries.size() >= MAX_UNCOMMITTED_ENTRY_COUNT;
   }
 
-  /** Closes the open entry and returns its command, to be proposed. */
-  public byte[] sealEntry() {
+  /**
+   * Closes the open entry and returns the supplier of its command, to be called once on the event
+   * loop. A large entry means that this partition's one thread is the bottleneck, as with a hot
+   * key, so the supplier compresses it.
+   */
+  public Supplier<byte[]> sealEntry() {
     header.save(this);
-    byte[] command = format.encode(operations);
+    int length = operations.getSize();
+    Supplier<byte[]> command;
+    if (length < MIN_DEFERRED_COMPRESSION_BYTES) {
+      byte[] encoded = format.encode(operations.getBuffer(), length);
+      command = () -> encoded;
+    } else {
+      byte[] copy = operations.toByteArray();
+      command = () -> eventLoopFormat.encode(copy, length);
+    }
     operations.clear();
-    uncommittedEntries.add(new UncommittedEntry(command.length, effects));
-    uncommittedBytes += command.length;
+    uncommittedEntries.add(new UncommittedEntry(length, effects));
+    uncommittedBytes += length;
     effects = new ArrayList<>();
     return command;
   }

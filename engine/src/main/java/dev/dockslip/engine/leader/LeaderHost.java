@@ -8,11 +8,12 @@ import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.storage.state.RowReader;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** What a {@link Leader} needs from its partition and node. */
 public interface LeaderHost extends CallOwner {
-  /** Proposes a log entry in the leader's term. */
-  void propose(byte[] command);
+  /** Proposes a log entry in the leader's term. {@code command} is called on the event loop. */
+  void propose(Supplier<byte[]> command);
 
   /** Sends {@code response} at once. Most answers must wait for a commit instead. */
   default void respond(Caller caller, Response response) {

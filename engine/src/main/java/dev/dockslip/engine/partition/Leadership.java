@@ -61,9 +61,9 @@ final class Leadership implements LeaderHost, RowReader {
   }
 
   @Override
-  public void propose(byte[] command) {
+  public void propose(Supplier<byte[]> command) {
     engine.getRows().addSpeculativeEntry(term);
-    engine.runOnLoop(() -> partition.getReplica().propose(term, command));
+    engine.runOnLoop(() -> partition.getReplica().propose(term, command.get()));
   }
 
   @Override

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** Drives one leader directly, for what depends on the exact timing of its worker threads. */
@@ -126,7 +127,8 @@ class LeaderTest {
     }
 
     @Override
-    public void propose(byte[] command) {
+    public void propose(Supplier<byte[]> commandSupplier) {
+      byte[] command = commandSupplier.get();
       proposals.add(command);
     }
 
