@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,6 +65,7 @@ public final class Node {
   private final EngineMetrics metrics = new EngineMetrics();
   private final Map<Integer, Partition> partitions = new LinkedHashMap<>();
   private final Map<Connection, ClientSession> sessions = new LinkedHashMap<>();
+  private final AtomicInteger leaderCount = new AtomicInteger();
   private boolean isClosed;
 
   /** The current placement, with the addresses of this node's configuration. */
@@ -321,6 +323,7 @@ public final class Node {
         Math.ceilDiv(settings.maxDirtyBytes(), partitionCount),
         environment,
         checkpointExecutor,
+        leaderCount,
         new InvocationEnvironment(placement.clusterId(), application, previews),
         callScheduler,
         metrics,

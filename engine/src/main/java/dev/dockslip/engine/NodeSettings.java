@@ -5,8 +5,8 @@ import java.time.Duration;
 /**
  * The limits of one node.
  *
- * @param maxDirtyBytes the uncheckpointed rows in memory, over all partitions. Leaders keep up to
- *     half as much again as a read cache
+ * @param maxDirtyBytes the uncheckpointed rows in memory, over all partitions. Leaders share as
+ *     much again as a read cache
  * @param maxQueuedInputBytes the inputs that wait for one partition; more are refused
  * @param maxBacklogBytes one partition's quota for unacknowledged emits and messages, inboxes, open
  *     calls and dead letters; at the quota, external input is refused

@@ -40,6 +40,7 @@ final class Leadership implements LeaderHost, RowReader {
     this.engine = engine;
     this.partition = partition;
     this.services = services;
+    services.leaderCount().incrementAndGet();
     journal = new Journal(engine.getRows().getCache(), engine.getRows().getAppliedIndex());
     leader =
         new Leader(
@@ -57,6 +58,7 @@ final class Leadership implements LeaderHost, RowReader {
 
   void close() {
     isLeading = false;
+    services.leaderCount().decrementAndGet();
     leader.close();
   }
 

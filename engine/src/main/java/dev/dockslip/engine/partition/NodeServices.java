@@ -8,6 +8,7 @@ import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Response;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -18,6 +19,7 @@ import java.util.function.Supplier;
  * @param placementSupplier returns the current placement; thread-safe
  * @param maxDirtyBytes one partition's share of {@link NodeSettings#maxDirtyBytes}
  * @param serialExecutor runs background tasks one at a time
+ * @param leaderCount the partitions that this node serves
  * @param peerSender sends a message to a node; called on the event loop
  * @param leaderListener told when a partition starts or stops serving; called on the event loop
  */
@@ -28,6 +30,7 @@ public record NodeServices(
     long maxDirtyBytes,
     NodeEnvironment environment,
     Executor serialExecutor,
+    AtomicInteger leaderCount,
     InvocationEnvironment invocations,
     CallScheduler callScheduler,
     EngineMetrics metrics,

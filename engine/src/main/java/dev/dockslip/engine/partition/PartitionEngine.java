@@ -233,6 +233,11 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
     return leadership != null;
   }
 
+  @Override
+  public long getMaxCleanBytes() {
+    return services.settings().maxDirtyBytes() / Math.max(1, services.leaderCount().get());
+  }
+
   private void beginRound() {
     isInRound = true;
     long startNanos = eventLoop.getNanoTime();

@@ -34,6 +34,9 @@ final class ReplicatedRows {
     void runInBackground(boolean isUrgent, Runnable task, Runnable completion);
 
     boolean isLeader();
+
+    /** Returns this partition's share of the memory for the leaders' read caches. */
+    long getMaxCleanBytes();
   }
 
   private final PartitionStore store;
@@ -200,6 +203,7 @@ final class ReplicatedRows {
       store.close();
       return;
     }
+    cache.setMaxCleanBytes(listener.getMaxCleanBytes());
     cache.releaseFrozenChanges(/* keepForReads= */ listener.isLeader());
     listener.notifyReplica(store, replica -> replica.onCheckpointWritten(store));
     applyCommittedEntries();

@@ -157,8 +157,8 @@ final class ConfigurationParser {
 
   private NodeSettings parseNodeSettings() {
     NodeSettings defaults = NodeSettings.DEFAULT;
-    // With the leaders' read caches, rows occupy up to one and a half times this much heap.
-    long dirtyBytes = Math.min(defaults.maxDirtyBytes(), Runtime.getRuntime().maxMemory() / 8 * 3);
+    // With the leaders' read caches, rows occupy up to twice this much heap.
+    long dirtyBytes = Math.min(defaults.maxDirtyBytes(), Runtime.getRuntime().maxMemory() / 32 * 9);
     return new NodeSettings(
         reader.readBytes("limits.dirty-state", 1, dirtyBytes),
         reader.readBytes("limits.queued-input", 1, defaults.maxQueuedInputBytes()),

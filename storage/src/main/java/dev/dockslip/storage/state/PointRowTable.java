@@ -27,6 +27,7 @@ final class PointRowTable {
   private static final long EMPTY_SLOT = NOT_FOUND;
   private static final int MIN_SLOT_COUNT = 16;
   private static final int MIN_SLOTS_PER_ROW = 2;
+  private static final double MAX_MERGE_LOAD = 0.7;
   private static final int VALUE_SLACK_BYTES = 16;
 
   private final RowArena arena = new RowArena();
@@ -106,6 +107,36 @@ final class PointRowTable {
 
   void delete(byte[] key) {
     put(key, 0, key.length, key, 0, RowArena.TOMBSTONE_LENGTH);
+  }
+
+  /**
+   * Makes room for the rows of {@code other}. They arrive in slot order, and would otherwise
+   * overfill one region after another.
+   */
+  void reserveSlots(PointRowTable other) {
+    while (rowCount + other.rowCount > slots.length * MAX_MERGE_LOAD) {
+      growSlots();
+    }
+  }
+
+  /** Copies the rows of {@code count} slots to {@code target}, and returns whether more follow. */
+  boolean copySlotsTo(PointRowTable target, int firstIndex, int count) {
+    int endIndex = Math.min(slots.length, firstIndex + count);
+    int[] hashes = new int[count];
+    int hashCount = 0;
+    for (int index = firstIndex; index < endIndex; index++) {
+      if (slots[index] != EMPTY_SLOT) {
+        hashes[hashCount++] = getHighHalf(slots[index]);
+        prefetchSink += arena.touchRow(getAddress(slots[index]));
+      }
+    }
+    target.prefetchRows(hashes, hashCount);
+    for (int index = firstIndex; index < endIndex; index++) {
+      if (slots[index] != EMPTY_SLOT) {
+        arena.copyRow(getAddress(slots[index]), target);
+      }
+    }
+    return endIndex < slots.length;
   }
 
   long getUsedBytes() {

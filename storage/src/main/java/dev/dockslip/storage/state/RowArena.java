@@ -145,6 +145,19 @@ final class RowArena {
     }
   }
 
+  /** Puts the row or tombstone at {@code address} into {@code target}. */
+  void copyRow(int address, PointRowTable target) {
+    byte[] slab = getSlab(address);
+    int row = getRowOffset(address);
+    target.put(
+        slab,
+        row + HEADER_BYTES,
+        (int) INT.get(slab, row),
+        slab,
+        getValueOffset(slab, row),
+        (int) INT.get(slab, row + VALUE_LENGTH_OFFSET));
+  }
+
   long getUsedBytes() {
     return usedBytes;
   }

@@ -15,10 +15,9 @@ import org.jspecify.annotations.Nullable;
  * in a hash table, and are never scanned or deleted by prefix. All other rows are ordered. A key
  * must not be empty or consist of that tag alone.
  *
- * <p>A read consults the active changes, the frozen changes, the point rows of the last checkpoint
- * if they were kept, and then the store. Each layer is the immediate predecessor of the one before
- * it, so none can be stale. Point row tables rotate through these roles and are then reused, so a
- * cache in a steady state allocates nothing for them and holds three tables at most.
+ * <p>A read consults the active changes, the frozen changes, the {@link CleanRowCache} and then the
+ * store. Point row tables rotate through these roles and are reused, so a cache in a steady state
+ * allocates nothing for them and holds three tables at most.
  */
 public final class RowCache implements RowReader {
   /** The first key byte of point rows. */
@@ -27,14 +26,16 @@ public final class RowCache implements RowReader {
   /** The most rows that one {@link #prefetchBatch} loads. */
   public static final int PREFETCH_BATCH_SIZE = 64;
 
+  private static final int POINT_LAYER_COUNT = 3;
+
   private final int[] prefetchHashes = new int[PREFETCH_BATCH_SIZE];
   private int prefetchCount;
   private final PartitionStore store;
   private final EmptyRangeCache storedRows;
   private RowChanges active = new RowChanges(new PointRowTable());
   private @Nullable RowChanges frozen;
-  private @Nullable PointRowTable keptTable;
-  private @Nullable PointRowTable spareTable;
+  private final CleanRowCache cleanRows = new CleanRowCache();
+  private long maxCleanBytes;
 
   public RowCache(PartitionStore store) {
     this.store = store;
@@ -67,11 +68,11 @@ public final class RowCache implements RowReader {
    */
   public void prefetchBatch(boolean isForReading) {
     int missingCount = active.pointRows.prefetchRows(prefetchHashes, prefetchCount);
-    if (isForReading && frozen != null) {
-      missingCount = frozen.pointRows.prefetchRows(prefetchHashes, missingCount);
-    }
-    if (isForReading && keptTable != null) {
-      keptTable.prefetchRows(prefetchHashes, missingCount);
+    for (int layer = 1; isForReading && layer < POINT_LAYER_COUNT; layer++) {
+      PointRowTable table = getPointLayer(layer);
+      if (table != null) {
+        missingCount = table.prefetchRows(prefetchHashes, missingCount);
+      }
     }
     prefetchCount = 0;
   }
@@ -80,6 +81,7 @@ public final class RowCache implements RowReader {
   public void put(byte[] key, byte[] value) {
     if (RowKeys.isPointKey(key, 0, key.length)) {
       active.pointRows.put(key, 0, key.length, value, 0, value.length);
+      cleanRows.onRowPut();
     } else {
       active.orderedRows.put(key, value, /* isAbsent= */ false);
     }
@@ -91,6 +93,7 @@ public final class RowCache implements RowReader {
     Objects.checkFromIndexSize(valueOffset, valueLength, source.length);
     if (RowKeys.isPointKey(source, keyOffset, keyLength)) {
       active.pointRows.put(source, keyOffset, keyLength, source, valueOffset, valueLength);
+      cleanRows.onRowPut();
     } else {
       active.orderedRows.put(
           Arrays.copyOfRange(source, keyOffset, keyOffset + keyLength),
@@ -132,24 +135,23 @@ public final class RowCache implements RowReader {
   }
 
   /**
-   * Returns the changes since the previous call, in constant time, for another thread to pass to
-   * {@link PartitionStore#writeCheckpoint}. They stay readable here. The previous frozen changes
-   * must have been released.
+   * Returns the changes since the previous call, for another thread to pass to {@link
+   * PartitionStore#writeCheckpoint}. They stay readable here. The previous frozen changes must have
+   * been released.
    */
   public RowChanges freezeChanges() {
     if (frozen != null) {
       throw new IllegalStateException("the previous frozen changes have not been released");
     }
     frozen = active;
-    active = new RowChanges(spareTable != null ? spareTable : new PointRowTable());
-    spareTable = null;
+    active = new RowChanges(cleanRows.takeSpareTable());
     return frozen;
   }
 
   /**
    * Releases the frozen changes once they are checkpointed.
    *
-   * @param keepForReads whether their point rows serve as a read cache until the next checkpoint
+   * @param keepForReads whether their point rows join the read cache; if not, that cache is dropped
    */
   public void releaseFrozenChanges(boolean keepForReads) {
     if (frozen == null) {
@@ -157,27 +159,38 @@ public final class RowCache implements RowReader {
     }
     frozen.release();
     storedRows.clear();
-    spareTable = keepForReads ? keptTable : frozen.pointRows;
-    keptTable = keepForReads ? frozen.pointRows : null;
-    frozen = null;
-    if (spareTable != null) {
-      spareTable.clear();
+    if (keepForReads) {
+      cleanRows.addTable(frozen.pointRows, maxCleanBytes);
+    } else {
+      cleanRows.invalidate(frozen.pointRows);
     }
+    frozen = null;
+  }
+
+  /** Sets the size above which checkpointed rows are dropped, except the latest checkpoint's. */
+  public void setMaxCleanBytes(long maxCleanBytes) {
+    this.maxCleanBytes = maxCleanBytes;
   }
 
   private byte @Nullable [] getPointRow(byte[] key) {
     int hash = PointRowTable.hashKey(key, 0, key.length);
-    PointRowTable table = active.pointRows;
-    long row = table.findRow(key, hash);
-    if (row == PointRowTable.NOT_FOUND && frozen != null) {
-      table = frozen.pointRows;
-      row = table.findRow(key, hash);
+    for (int layer = 0; layer < POINT_LAYER_COUNT; layer++) {
+      PointRowTable table = getPointLayer(layer);
+      long row = table == null ? PointRowTable.NOT_FOUND : table.findRow(key, hash);
+      if (table != null && row != PointRowTable.NOT_FOUND) {
+        return table.copyValue(row);
+      }
     }
-    if (row == PointRowTable.NOT_FOUND && keptTable != null) {
-      table = keptTable;
-      row = table.findRow(key, hash);
-    }
-    return row == PointRowTable.NOT_FOUND ? store.get(key) : table.copyValue(row);
+    return store.get(key);
+  }
+
+  /** Returns a table of point rows, newest first. Nothing is merging while changes are frozen. */
+  private @Nullable PointRowTable getPointLayer(int layer) {
+    return switch (layer) {
+      case 0 -> active.pointRows;
+      case 1 -> frozen != null ? frozen.pointRows : cleanRows.getMergingTable();
+      default -> cleanRows.getMergedTable();
+    };
   }
 
   private byte @Nullable [] getOrderedRow(byte[] key) {

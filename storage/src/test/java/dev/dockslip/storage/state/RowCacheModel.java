@@ -101,7 +101,8 @@ final class RowCacheModel {
       expectedStoredRows = expectedFrozenRows;
       assertThat(readAllRows(store)).as("seed %d", seed).isEqualTo(expectedStoredRows);
     } else {
-      cache.releaseFrozenChanges(random.nextBoolean());
+      cache.setMaxCleanBytes(random.nextInt(4) == 0 ? 0 : Long.MAX_VALUE);
+      cache.releaseFrozenChanges(random.nextInt(4) != 0);
       expectedFrozenRows = null;
     }
   }
