@@ -40,14 +40,22 @@ public final class NettyNetwork implements Network {
    */
   @Override
   public Connection connect(String address, ConnectionListener listener) {
+    InetSocketAddress remoteAddress = parseAddress(address);
     NettyConnection connection = new NettyConnection(eventLoop, listener, address);
+    // While the loop dispatches I/O events, a new socket could reuse the descriptor of one that was
+    // just closed, and would receive that one's remaining events.
+    eventLoop.execute(() -> openChannel(remoteAddress, connection));
+    return connection;
+  }
+
+  private void openChannel(InetSocketAddress remoteAddress, NettyConnection connection) {
     ChannelFuture attempt =
         new Bootstrap()
             .group(eventLoop.getGroup())
             .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .handler(createInitializer(connection::attachChannel))
-            .connect(parseAddress(address));
+            .connect(remoteAddress);
     var unused =
         attempt.addListener(
             result -> {
@@ -55,7 +63,6 @@ public final class NettyNetwork implements Network {
                 connection.closeAfterFailure(result.cause());
               }
             });
-    return connection;
   }
 
   /**

@@ -78,6 +78,53 @@ class NettyNetworkTest {
   }
 
   @Test
+  void connectsFromAListenerThatHasClosedOtherConnections() throws Exception {
+    String address = listen();
+    List<Connection> oldConnections = new ArrayList<>();
+    ConnectionListener reconnecting =
+        new ConnectionListener() {
+          @Override
+          public void onFrame(Connection connection, byte[] frame) {
+            oldConnections.forEach(Connection::close);
+            oldConnections.forEach(
+                unused -> network.connect(address, connecting).send(new byte[] {2}));
+          }
+
+          @Override
+          public void onClose(Connection connection) {}
+        };
+    List<Connection> acceptedConnections = new ArrayList<>();
+    NettyNetwork.Acceptor echo =
+        network.listen(
+            "127.0.0.1:0",
+            new ConnectionListener() {
+              @Override
+              public void onFrame(Connection connection, byte[] frame) {
+                // Answering all at once makes their events arrive in one batch.
+                acceptedConnections.add(connection);
+                if (acceptedConnections.size() == 3) {
+                  acceptedConnections.forEach(accepted -> accepted.send(frame));
+                }
+              }
+
+              @Override
+              public void onClose(Connection connection) {}
+            });
+    loop.execute(
+        () -> {
+          for (int index = 0; index < 3; index++) {
+            oldConnections.add(network.connect("127.0.0.1:" + echo.getPort(), reconnecting));
+          }
+          oldConnections.forEach(connection -> connection.send(new byte[] {1}));
+        });
+
+    for (int index = 0; index < 3; index++) {
+      assertThat(accepting.frames.take()).containsExactly(2);
+    }
+    assertThat(connecting.closures).isEmpty();
+  }
+
+  @Test
   void reportsARefusedConnection() throws Exception {
     NettyNetwork.Acceptor acceptor = network.listen("127.0.0.1:0", accepting);
     String address = "127.0.0.1:" + acceptor.getPort();
