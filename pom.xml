@@ -24,6 +24,7 @@
     <module>raft</module>
     <module>storage</module>
     <module>engine</module>
+    <module>testkit</module>
     <module>server</module>
     <module>examples/freight</module>
     <module>verification</module>
@@ -66,6 +67,11 @@
       <dependency>
         <groupId>dev.dockslip</groupId>
         <artifactId>dockslip-engine</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.dockslip</groupId>
+        <artifactId>dockslip-testkit</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

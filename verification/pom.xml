@@ -27,5 +27,11 @@
       <artifactId>archunit</artifactId>
       <scope>test</scope>
     </dependency>
+    <!-- For the architecture rules. -->
+    <dependency>
+      <groupId>dev.dockslip</groupId>
+      <artifactId>dockslip-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -28,5 +28,10 @@
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.dockslip</groupId>
+      <artifactId>dockslip-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

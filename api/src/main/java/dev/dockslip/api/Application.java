@@ -69,12 +69,7 @@ public record Application(
     /** Adds a service that is implemented in Java. */
     public <Q, R> Builder addService(
         Service<Q, R> service, ServiceFunction<Q, R> function, ServicePolicy policy) {
-      ServiceFunction<byte[], byte[]> encodedFunction =
-          (callId, request) ->
-              service
-                  .responseCodec()
-                  .encode(function.call(callId, service.requestCodec().decode(request)));
-      return addService(service, new ServiceEndpoint.Local(encodedFunction), policy);
+      return addService(service, ServiceEndpoint.Local.of(service, function), policy);
     }
 
     /** Adds a service at {@code endpoint}. */

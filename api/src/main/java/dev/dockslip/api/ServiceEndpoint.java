@@ -27,5 +27,14 @@ public sealed interface ServiceEndpoint {
   }
 
   /** Each attempt runs {@code function} on the encoded request. */
-  record Local(ServiceFunction<byte[], byte[]> function) implements ServiceEndpoint {}
+  record Local(ServiceFunction<byte[], byte[]> function) implements ServiceEndpoint {
+    /** Returns an endpoint that applies the codecs of {@code service} around {@code function}. */
+    public static <Q, R> Local of(Service<Q, R> service, ServiceFunction<Q, R> function) {
+      return new Local(
+          (callId, request) ->
+              service
+                  .responseCodec()
+                  .encode(function.call(callId, service.requestCodec().decode(request))));
+    }
+  }
 }

@@ -1,5 +1,6 @@
 package dev.dockslip.engine;
 
+import dev.dockslip.engine.partition.PartitionEnvironment;
 import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.engine.spi.WorkerScheduler;
 import dev.dockslip.protocol.transport.EventLoop;
@@ -32,4 +33,5 @@ public record NodeEnvironment(
     WorkerScheduler workerScheduler,
     ServiceTransport serviceTransport,
     BooleanSupplier isDiskSpaceLow,
-    Consumer<Throwable> fatalErrorHandler) {}
+    Consumer<Throwable> fatalErrorHandler)
+    implements PartitionEnvironment {}

@@ -44,6 +44,11 @@ public final class CallScheduler {
     queues.values().forEach(queue -> queue.setRateShare(share));
   }
 
+  /** Returns whether any call has no result yet. */
+  public boolean hasCalls() {
+    return queues.values().stream().anyMatch(ServiceQueue::hasCalls);
+  }
+
   /** Handles timeouts, ended backoffs and refilled rate limits. */
   public void tick() {
     queues.values().forEach(ServiceQueue::tick);

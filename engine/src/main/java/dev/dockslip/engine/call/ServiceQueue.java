@@ -87,6 +87,13 @@ final class ServiceQueue {
     limiter.setRateShare(share, eventLoop.getNanoTime());
   }
 
+  boolean hasCalls() {
+    return !(attempts.isEmpty()
+        && liveCalls.isEmpty()
+        && backlogCalls.isEmpty()
+        && delayedCalls.isEmpty());
+  }
+
   void tick() {
     long nowNanos = eventLoop.getNanoTime();
     Duration timeout = service.policy().timeout();

@@ -192,12 +192,16 @@ public final class Leader {
 
   /** Returns the monotonic time at which a round is needed even if nothing arrives. */
   public long getNextRoundNanos() {
+    return clock.getNanoTime() + Math.min(getIdleNanos(), IDLE_TICK_NANOS);
+  }
+
+  /** Returns the time from the last round until a timer or a retry may be due. */
+  public long getIdleNanos() {
     boolean isWaiting =
         runQueue.hasHeldKeys() || streams.getOutboxes().stream().anyMatch(Outbox::isWaiting);
     long timerDelayNanos =
         TimeUnit.MILLISECONDS.toNanos(timers.getFirstHintTime() - clock.getTime());
-    return clock.getNanoTime()
-        + Math.min(timerDelayNanos, isWaiting ? BUSY_TICK_NANOS : IDLE_TICK_NANOS);
+    return isWaiting ? Math.min(timerDelayNanos, BUSY_TICK_NANOS) : timerDelayNanos;
   }
 
   /** Ends the leadership. Nothing that is still uncommitted will take effect through it. */

@@ -1,6 +1,5 @@
 package dev.dockslip.engine.partition;
 
-import dev.dockslip.engine.NodeEnvironment;
 import dev.dockslip.engine.leader.Caller;
 import dev.dockslip.engine.leader.LogScan;
 import dev.dockslip.engine.replication.Replica;
@@ -18,10 +17,10 @@ final class LogScanner {
   private static final long RETRY_AFTER_MILLIS = 10;
 
   private final Replica replica;
-  private final NodeEnvironment environment;
+  private final PartitionEnvironment environment;
   private int scanCount;
 
-  LogScanner(Replica replica, NodeEnvironment environment) {
+  LogScanner(Replica replica, PartitionEnvironment environment) {
     this.replica = replica;
     this.environment = environment;
   }

@@ -1,6 +1,5 @@
 package dev.dockslip.engine.partition;
 
-import dev.dockslip.engine.NodeEnvironment;
 import dev.dockslip.engine.NodeSettings;
 import dev.dockslip.engine.call.CallScheduler;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
@@ -28,7 +27,7 @@ public record NodeServices(
     Supplier<Placement> placementSupplier,
     NodeSettings settings,
     long maxDirtyBytes,
-    NodeEnvironment environment,
+    PartitionEnvironment environment,
     Executor serialExecutor,
     AtomicInteger leaderCount,
     InvocationEnvironment invocations,

@@ -94,6 +94,11 @@ public final class Partition implements ReplicaListener {
     }
   }
 
+  /** Returns how far a virtual clock can jump without passing a timer or a retry. */
+  public long getIdleNanos() {
+    return engine.getIdleNanos();
+  }
+
   /** Returns whether a leader is known and, if it is this replica, serves requests. */
   public boolean isReady() {
     return isElected ? isServing : replica.getLeaderId() != 0;

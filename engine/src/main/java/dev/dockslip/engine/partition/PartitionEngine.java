@@ -98,6 +98,10 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
         });
   }
 
+  synchronized long getIdleNanos() {
+    return leadership == null ? Long.MAX_VALUE : leadership.getLeader().getIdleNanos();
+  }
+
   long getQueuedBytes() {
     return mailboxRequestBytes.get() + leaderQueuedBytes;
   }

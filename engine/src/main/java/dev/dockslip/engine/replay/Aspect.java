@@ -102,7 +102,8 @@ public enum Aspect {
                 formatSuffix(change.payload()));
   }
 
-  private static String formatSuffix(byte @Nullable [] payload) {
+  /** Returns a separator and {@code payload} as text, or nothing if it is absent or empty. */
+  public static String formatSuffix(byte @Nullable [] payload) {
     if (payload == null || payload.length == 0) {
       return "";
     }

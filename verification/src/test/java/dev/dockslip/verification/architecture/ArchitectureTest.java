@@ -60,6 +60,7 @@ class ArchitectureTest {
     "client,   api protocol",
     "storage,  raft",
     "engine,   api protocol raft storage",
+    "testkit,  api protocol raft storage engine",
     "server,   api protocol storage engine client",
     "examples, api protocol client"
   })

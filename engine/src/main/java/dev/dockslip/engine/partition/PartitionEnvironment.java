@@ -1,0 +1,19 @@
+package dev.dockslip.engine.partition;
+
+import dev.dockslip.engine.spi.WorkerScheduler;
+import dev.dockslip.protocol.transport.EventLoop;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** The threads and the clock of a partition. */
+public interface PartitionEnvironment {
+  EventLoop eventLoop();
+
+  /** Runs checkpoints and journal reads. */
+  Executor backgroundExecutor();
+
+  WorkerScheduler workerScheduler();
+
+  /** Must stop the node. Called on any thread. */
+  Consumer<Throwable> fatalErrorHandler();
+}

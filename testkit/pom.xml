@@ -1,0 +1,22 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+         xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>dev.dockslip</groupId>
+    <artifactId>dockslip-parent</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+
+  <artifactId>dockslip-testkit</artifactId>
+  <description>Runs an application on the production engine in unit tests, with virtual time and fake services.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.dockslip</groupId>
+      <artifactId>dockslip-engine</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,63 @@
+package dev.dockslip.testkit;
+
+import dev.dockslip.api.Application;
+import dev.dockslip.api.Service;
+import dev.dockslip.api.ServiceEndpoint;
+import dev.dockslip.api.ServiceFunction;
+import dev.dockslip.engine.spi.AttemptResult;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The outside services of one test. They outlive the node's crashes. */
+final class FakeServices {
+  private record CallKey(String service, String callId) {}
+
+  private final Map<String, ServiceEndpoint.Local> fakes = new HashMap<>();
+  private final Map<CallKey, ServiceCall<byte[]>> calls = new LinkedHashMap<>();
+  private final Map<CallKey, AttemptResult> definiteResults = new HashMap<>();
+
+  <Q, R> void setFake(Service<Q, R> service, ServiceFunction<Q, R> function) {
+    fakes.put(service.name(), ServiceEndpoint.Local.of(service, function));
+  }
+
+  AttemptResult runAttempt(Application.ServiceBinding service, String callId, byte[] request) {
+    CallKey key = new CallKey(service.name(), callId);
+    calls.merge(
+        key,
+        new ServiceCall<>(callId, request, 1),
+        (call, _) -> new ServiceCall<>(callId, request, call.attemptCount() + 1));
+    if (definiteResults.containsKey(key)) {
+      return definiteResults.get(key);
+    }
+    ServiceEndpoint.Local fake = fakes.get(service.name());
+    if (fake != null) {
+      AttemptResult result = AttemptResult.runFunction(fake, callId, request);
+      if (result instanceof AttemptResult.Definite) {
+        definiteResults.put(key, result);
+      }
+      return result;
+    }
+    if (service.endpoint() instanceof ServiceEndpoint.Local function) {
+      return AttemptResult.runFunction(function, callId, request);
+    }
+    throw new AssertionError(
+        "a handler called the HTTP service '"
+            + service.name()
+            + "', which has no fake; pass one to TestRuntime.fakeService first");
+  }
+
+  <Q> List<ServiceCall<Q>> listCalls(Service<Q, ?> service) {
+    return calls.entrySet().stream()
+        .filter(entry -> entry.getKey().service().equals(service.name()))
+        .map(Map.Entry::getValue)
+        .map(
+            call ->
+                new ServiceCall<>(
+                    call.callId(),
+                    service.requestCodec().decode(call.request()),
+                    call.attemptCount()))
+        .toList();
+  }
+}

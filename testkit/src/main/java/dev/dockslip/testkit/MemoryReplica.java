@@ -1,0 +1,80 @@
+package dev.dockslip.testkit;
+
+import dev.dockslip.engine.replication.Replica;
+import dev.dockslip.raft.Entry;
+import dev.dockslip.storage.state.PartitionStore;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** One term of a log with a single replica, whose entries commit when its owner says so. */
+final class MemoryReplica implements Replica {
+
+  private final List<Entry> committedEntries;
+  private final Executor eventLoop;
+  private final long term;
+  private final Queue<byte[]> proposals = new ArrayDeque<>();
+
+  /** Starts a new term in {@code committedEntries}, which outlive it. */
+  MemoryReplica(List<Entry> committedEntries, Executor eventLoop) {
+    this.committedEntries = committedEntries;
+    this.eventLoop = eventLoop;
+    term = committedEntries.isEmpty() ? 1 : committedEntries.getLast().term() + 1;
+    appendEntry(Entry.Type.NO_OP, new byte[0]);
+  }
+
+  boolean hasProposal() {
+    return !proposals.isEmpty();
+  }
+
+  /** Makes the oldest proposal durable, and returns its entry. */
+  Entry commitProposal() {
+    return appendEntry(Entry.Type.COMMAND, proposals.remove());
+  }
+
+  @Override
+  public void propose(long proposalTerm, byte[] command) {
+    proposals.add(command);
+  }
+
+  @Override
+  public void acknowledgeApplied(long index) {}
+
+  @Override
+  public void redeliverAfter(long index) {
+    throw new IllegalStateException("a single replica never overwrites the entries after " + index);
+  }
+
+  @Override
+  public void onCheckpointWritten(PartitionStore store) {}
+
+  @Override
+  public void readCommitted(long firstIndex, int maxBytes, Consumer<List<Entry>> callback) {
+    boolean isCommitted = firstIndex >= 1 && firstIndex <= committedEntries.size();
+    List<Entry> entries =
+        isCommitted ? List.of(committedEntries.get((int) firstIndex - 1)) : List.of();
+    eventLoop.execute(() -> callback.accept(entries));
+  }
+
+  @Override
+  public boolean hasLease(long leaseTerm) {
+    return true;
+  }
+
+  @Override
+  public int getLeaderId() {
+    return VirtualNode.NODE_ID;
+  }
+
+  @Override
+  public long getTerm() {
+    return term;
+  }
+
+  private Entry appendEntry(Entry.Type type, byte[] payload) {
+    committedEntries.add(new Entry(committedEntries.size() + 1, term, type, payload));
+    return committedEntries.getLast();
+  }
+}

@@ -1,0 +1,201 @@
+package dev.dockslip.testkit;
+
+import dev.dockslip.api.Application;
+import dev.dockslip.engine.NodeSettings;
+import dev.dockslip.engine.call.CallScheduler;
+import dev.dockslip.engine.invocation.InvocationEnvironment;
+import dev.dockslip.engine.leader.Caller;
+import dev.dockslip.engine.leader.OutboxRoute;
+import dev.dockslip.engine.leader.Session;
+import dev.dockslip.engine.metrics.EngineMetrics;
+import dev.dockslip.engine.partition.NodeServices;
+import dev.dockslip.engine.partition.Partition;
+import dev.dockslip.engine.replication.ClockBounds;
+import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.TraceContext;
+import dev.dockslip.protocol.message.Frame;
+import dev.dockslip.protocol.message.FrameCodec;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import dev.dockslip.raft.Entry;
+import dev.dockslip.storage.state.InMemoryStateStore;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The production engine of one partition, from its start to its crash. Messages between keys and
+ * calls wait until nothing else can happen, so that a restart does not change their order.
+ */
+final class VirtualNode {
+  static final int PARTITION = 0;
+  static final int NODE_ID = 1;
+
+  private static final Placement PLACEMENT =
+      Placement.createUniform(
+          new UUID(0, 1), List.of(new Placement.Member(NODE_ID, "test:1", "test:2")), 1, 1);
+
+  /** A restart takes no time, so there is no outage that timers should wait out. */
+  private static final NodeSettings SETTINGS =
+      new NodeSettings(
+          NodeSettings.DEFAULT.maxDirtyBytes(),
+          NodeSettings.DEFAULT.maxQueuedInputBytes(),
+          NodeSettings.DEFAULT.maxBacklogBytes(),
+          Duration.ZERO,
+          NodeSettings.DEFAULT.handlerTimeout());
+
+  /** How often calls without a result are checked for the end of their backoff. */
+  private static final long CALL_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private record Attempt(
+      Application.ServiceBinding service,
+      String callId,
+      byte[] request,
+      Consumer<AttemptResult> callback) {}
+
+  private record LocalSession(boolean isPeer, Consumer<Frame> receiver) implements Session {
+    @Override
+    public void sendFrame(byte[] frame) {
+      receiver.accept(FrameCodec.decode(frame));
+    }
+
+    @Override
+    public boolean isOpen() {
+      return true;
+    }
+  }
+
+  private final Application application;
+  private final VirtualProcess process;
+  private final MemoryReplica replica;
+  private final FakeServices services;
+  private final CallScheduler callScheduler;
+  private final Partition partition;
+  private final Queue<byte[]> messageBatches = new ArrayDeque<>();
+  private final SortedMap<String, Queue<Attempt>> attemptsByService = new TreeMap<>();
+
+  /** Recovers from {@code log}. {@code clock} returns nanoseconds since the Unix epoch. */
+  VirtualNode(
+      Application application,
+      List<Entry> log,
+      LongSupplier clock,
+      FakeServices services,
+      InvocationEnvironment.PreviewSink previews) {
+    this.application = application;
+    this.services = services;
+    process = new VirtualProcess(clock);
+    replica = new MemoryReplica(log, process);
+    callScheduler =
+        new CallScheduler(application, process, this::queueAttempt, new SplittableRandom(0));
+    callScheduler.setRateShare(1);
+    partition =
+        new Partition(
+            PARTITION,
+            replica,
+            new NodeServices(
+                NODE_ID,
+                () -> PLACEMENT,
+                SETTINGS,
+                SETTINGS.maxDirtyBytes(),
+                process,
+                process,
+                new AtomicInteger(),
+                new InvocationEnvironment(PLACEMENT.clusterId(), application, previews),
+                callScheduler,
+                new EngineMetrics(),
+                (_, frame) -> messageBatches.add(frame),
+                _ -> {}));
+    partition.onStoreOpened(new InMemoryStateStore().openPartition(PARTITION));
+    partition.onElected(replica.getTerm());
+    partition.onClockUpdated(new ClockBounds(0, 0));
+    partition.onCommitted(List.copyOf(log));
+  }
+
+  Application getApplication() {
+    return application;
+  }
+
+  void sendRequest(Request.ToPartition request, Consumer<Response> receiver) {
+    Session session =
+        new LocalSession(/* isPeer= */ false, frame -> receiver.accept((Response) frame.message()));
+    partition.handleRequest(new Caller(session, 1), request, 0);
+  }
+
+  /** Runs until the node is idle or has an entry to commit, and returns whether it has one. */
+  boolean runUntilProposal() {
+    while (process.runNextTask()
+        || (!replica.hasProposal() && (deliverMessages() || answerAttempt()))) {}
+    return replica.hasProposal();
+  }
+
+  /** Makes the oldest proposal durable. The engine finds out in its next step. */
+  void commitProposal() {
+    partition.onCommitted(List.of(replica.commitProposal()));
+  }
+
+  /** Lets the node notice that the clock has advanced. */
+  void tick() {
+    partition.tick(process.getNanoTime(), List.of());
+    callScheduler.tick();
+  }
+
+  /** Returns for how long the idle node has nothing to do. */
+  long getIdleNanos() {
+    return Math.min(
+        partition.getIdleNanos(), callScheduler.hasCalls() ? CALL_TICK_NANOS : Long.MAX_VALUE);
+  }
+
+  private void queueAttempt(
+      Application.ServiceBinding service,
+      String callId,
+      byte[] request,
+      @Nullable TraceContext traceContext,
+      Consumer<AttemptResult> callback) {
+    attemptsByService
+        .computeIfAbsent(service.name(), _ -> new ArrayDeque<>())
+        .add(new Attempt(service, callId, request, callback));
+  }
+
+  private boolean answerAttempt() {
+    for (Queue<Attempt> attempts : attemptsByService.values()) {
+      Attempt attempt = attempts.poll();
+      if (attempt != null) {
+        attempt
+            .callback()
+            .accept(services.runAttempt(attempt.service(), attempt.callId(), attempt.request()));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean deliverMessages() {
+    byte[] bytes = messageBatches.poll();
+    if (bytes == null) {
+      return false;
+    }
+    Frame frame = FrameCodec.decode(bytes);
+    Session session =
+        new LocalSession(
+            /* isPeer= */ true,
+            answer ->
+                partition.handleOutboxResponse(
+                    OutboxRoute.fromRequestId(answer.requestId()),
+                    NODE_ID,
+                    (Response) answer.message()));
+    partition.handleRequest(
+        new Caller(session, frame.requestId()), (Request.Produce) frame.message(), bytes.length);
+    return true;
+  }
+}
