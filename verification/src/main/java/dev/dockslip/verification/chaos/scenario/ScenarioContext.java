@@ -79,9 +79,7 @@ record ScenarioContext(
     activeFaults.push(description);
     try {
       fault.run();
-      if (activeFaults.size() == 1 && !run.getSettings().isShort()) {
-        workload.awaitCatchUp();
-      }
+      if (activeFaults.size() == 1) { awaitCatchUp(); }
     } finally {
       activeFaults.pop();
       run.getRecorder()
@@ -91,7 +89,10 @@ record ScenarioContext(
     return new Interval(startUs, RunClock.getTimeUs());
   }
 
-  /** Starts the nodes that are down, and waits until all have caught up and lead partitions. */
+  /** Waits until the live load has no backlog, unless the run is short and so requires no speed. */
+ void awaitCatchUp() { if (!run.getSettings().isShort()) { workload.awaitCatchUp(); } }
+
+ /** Starts the nodes that are down, and waits until all have caught up and lead partitions. */
   void recoverCluster() {
     cluster.startNodes();
     cluster.getNodes().forEach(cluster::awaitLeadership);

@@ -74,8 +74,8 @@ final class TimerLoads {
               "drain_ms",
               20_000,
               statistics -> (statistics.findFiringInterval(LOAD_NAME).endUs() - recoveryUs) / 1000);
-          context.sleepScaled(5);
-          // The live load has to outlast the storm. The checkers report timers that never fire.
+          addLatencyAfterCatchUp();
+ // The live load has to outlast the storm. The checkers report timers that never fire.
           HistoryRecorder recorder = context.run().getRecorder();
           var _ =
               RunClock.waitUntil(
@@ -92,7 +92,16 @@ final class TimerLoads {
             statistics.computeP99Ms(Workload.LIVE_LOAD, statistics.findFiringInterval(LOAD_NAME)));
   }
 
-  /** Sets one timer on each of {@code timerCount} keys, and returns their due times. */
+  /** Separates the delay that timers cause from that of the inputs held during the outage. */
+ private void addLatencyAfterCatchUp() {
+   context.sleepScaled(5);
+   context.awaitCatchUp();
+   long startUs = RunClock.getTimeUs();
+   long minEndUs = context.sleepScaled(1).endUs();
+   measurements.addFigure("live_p99_after_catch_up_ms", statistics -> statistics.computeP99Ms(Workload.LIVE_LOAD, new Interval(startUs, Math.max(minEndUs, statistics.findFiringInterval(LOAD_NAME).endUs()))));
+ }
+
+ /** Sets one timer on each of {@code timerCount} keys, and returns their due times. */
   private Interval setTimers(int firstKey, int timerCount, Duration spread, int textInterval) {
     int timersPerSecond = context.chooseBySize(100_000, 3000);
     Duration margin = Duration.ofSeconds(context.chooseBySize(8, 2));
