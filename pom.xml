@@ -26,7 +26,9 @@
     <module>engine</module>
     <module>testkit</module>
     <module>server</module>
+    <module>kafka</module>
     <module>examples/freight</module>
+    <module>examples/jdbc</module>
     <module>verification</module>
     <module>benchmarks</module>
   </modules>
@@ -34,6 +36,7 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
+    <kafka.version>4.4.0</kafka.version>
     <errorprone.options>-XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF</errorprone.options>
   </properties>
 
@@ -93,6 +96,21 @@
         <groupId>dev.dockslip</groupId>
         <artifactId>dockslip-benchmarks</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.dockslip</groupId>
+        <artifactId>dockslip-kafka</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.kafka</groupId>
+        <artifactId>kafka-clients</artifactId>
+        <version>${kafka.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.kafka</groupId>
+        <artifactId>kafka_2.13</artifactId>
+        <version>${kafka.version}</version>
       </dependency>
       <dependency>
         <groupId>io.netty</groupId>

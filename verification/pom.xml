@@ -33,5 +33,10 @@
       <artifactId>dockslip-testkit</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.dockslip</groupId>
+      <artifactId>dockslip-kafka</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -95,6 +95,11 @@ public final class DockslipClient implements AutoCloseable {
     return router.getPlacement();
   }
 
+  /** Throws {@link IllegalArgumentException} if the application has no {@code keyType}. */
+  public void checkKeyType(String keyType) {
+    router.checkKeyType(keyType);
+  }
+
   /** Blocks for {@link #openProducerAsync}. */
   public Producer openProducer(ProducerSettings settings) {
     return loop.awaitOperation(() -> openProducerAsync(settings));

@@ -35,6 +35,28 @@ public final class Producer implements AutoCloseable {
     return session.getIdentity().resumePosition();
   }
 
+  /**
+   * Returns the highest position that the cluster knows from earlier instances, or 0. Inputs
+   * between the resume position and this one may have been applied, and no later one has.
+   */
+  public long getHighestPosition() {
+    return session.getIdentity().getHighestPosition();
+  }
+
+  /**
+   * Declares that the source has no further event up to {@code position}, and stores it as the
+   * resume position of this named producer once every submitted input has its outcome. Otherwise
+   * the resume position advances only with later inputs, and on closing.
+   *
+   * <p>The future fails if the producer does, if it is fenced, or after the delivery timeout.
+   */
+  public CompletableFuture<Void> advancePosition(long position) {
+    buffer.skipPositions(position);
+    return flushAsync()
+        .thenCompose(
+            flushed -> router.getLoop().<Void>startOperation(session::storeSettledPosition));
+  }
+
   /** Submits {@code event} at the next position of the producer's own sequence. */
   public <E> CompletableFuture<Outcome> submit(KeyType<E> keyType, String key, E event) {
     return submit(Submission.of(keyType, key, event));

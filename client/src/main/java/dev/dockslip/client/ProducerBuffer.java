@@ -158,6 +158,16 @@ final class ProducerBuffer {
     }
   }
 
+  /** Makes later inputs take positions above {@code position}. */
+  void skipPositions(long position) {
+    lock.lock();
+    try {
+      lastPosition = Math.max(lastPosition, position);
+    } finally {
+      lock.unlock();
+    }
+  }
+
   /** Returns the position of this instance's latest input, or 0. */
   long getLastPosition() {
     lock.lock();

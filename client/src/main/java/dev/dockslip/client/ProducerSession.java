@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -83,6 +84,11 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
     }
   }
 
+  void storeSettledPosition(CompletableFuture<Void> result) {
+    sendSettledPosition(
+        settings.deliveryTimeout(), () -> result.complete(null), result::completeExceptionally);
+  }
+
   /** Ends the session once its inputs have settled. The buffer must refuse new ones already. */
   void close() {
     if (!closing) {
@@ -160,14 +166,6 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
       termination.complete(null);
       return;
     }
-    var request =
-        new Request.Produce(
-            router.findPartition(identity.name()),
-            identity.name(),
-            identity.epoch(),
-            0,
-            settledPosition,
-            List.of());
     Consumer<DockslipException> onFailure =
         cause -> {
           LOGGER.warn(
@@ -177,13 +175,22 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
               cause.getMessage());
           termination.complete(null);
         };
+    sendSettledPosition(router.getRequestTimeout(), () -> termination.complete(null), onFailure);
+  }
+
+  private void sendSettledPosition(
+      Duration timeout, Runnable onSuccess, Consumer<DockslipException> onFailure) {
+    var request =
+        new Request.Produce(
+            router.findPartition(identity.name()),
+            identity.name(),
+            identity.epoch(),
+            0,
+            settledPosition,
+            List.of());
     new PartitionCall<>(
-            router,
-            request,
-            Response.Produced.class,
-            produced -> termination.complete(null),
-            onFailure)
-        .start(router.getRequestTimeout());
+            router, request, Response.Produced.class, produced -> onSuccess.run(), onFailure)
+        .start(timeout);
   }
 
   private void detachFromRouter() {

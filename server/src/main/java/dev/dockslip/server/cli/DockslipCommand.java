@@ -48,8 +48,13 @@ public final class DockslipCommand {
     System.exit(createCommandLine().execute(arguments));
   }
 
-  static CommandLine createCommandLine() {
-    return new CommandLine(new DockslipCommand())
+  /** Returns the command line, with {@code extraCommands} from other modules. */
+  public static CommandLine createCommandLine(Object... extraCommands) {
+    CommandLine commandLine = new CommandLine(new DockslipCommand());
+    for (Object command : extraCommands) {
+      commandLine.addSubcommand(command);
+    }
+    return commandLine
         .setExpandAtFiles(false) // A key may start with '@'.
         .setExecutionExceptionHandler(DockslipCommand::reportFailure);
   }

@@ -16,7 +16,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Converts settings to typed values, with errors that name the setting. */
-final class SettingsReader {
+public final class SettingsReader {
   private static final Pattern QUANTITY = Pattern.compile("([0-9]{1,18}) *([a-z]*)");
   private static final Map<String, Long> BYTES_BY_UNIT =
       Map.of("", 1L, "b", 1L, "kib", 1L << 10, "mib", 1L << 20, "gib", 1L << 30, "tib", 1L << 40);
@@ -26,12 +26,12 @@ final class SettingsReader {
 
   private final SortedMap<String, String> unreadSettings;
 
-  SettingsReader(Map<String, String> settings) {
+  public SettingsReader(Map<String, String> settings) {
     unreadSettings = new TreeMap<>(settings);
   }
 
   /** Returns the value of {@code name}. {@code parser} rejects it by throwing. */
-  <T> Optional<T> readOptional(String name, Function<String, T> parser) {
+  public <T> Optional<T> readOptional(String name, Function<String, T> parser) {
     String value = unreadSettings.remove(name);
     if (value != null && value.isEmpty()) {
       throw new ConfigurationException("setting " + name + " is empty");
@@ -44,7 +44,7 @@ final class SettingsReader {
     }
   }
 
-  <T> T readRequired(String name, Function<String, T> parser) {
+  public <T> T readRequired(String name, Function<String, T> parser) {
     return readOptional(name, parser)
         .orElseThrow(() -> new ConfigurationException("setting " + name + " is missing"));
   }
@@ -83,7 +83,7 @@ final class SettingsReader {
   }
 
   /** Returns the settings whose name starts with {@code prefix}, by the rest of their name. */
-  Map<String, String> readPrefixed(String prefix) {
+  public Map<String, String> readPrefixed(String prefix) {
     Map<String, String> values = new TreeMap<>();
     for (String name : findNames(prefix)) {
       values.put(name.substring(prefix.length()), requireNonNull(unreadSettings.remove(name)));
@@ -91,18 +91,18 @@ final class SettingsReader {
     return Collections.unmodifiableMap(values);
   }
 
-  List<String> findNames(String prefix) {
+  public List<String> findNames(String prefix) {
     return unreadSettings.keySet().stream().filter(name -> name.startsWith(prefix)).toList();
   }
 
-  void checkAllRead() {
+  public void checkAllRead() {
     if (!unreadSettings.isEmpty()) {
       throw new ConfigurationException(
           "unknown setting " + String.join(", ", unreadSettings.keySet()));
     }
   }
 
-  static Function<String, Integer> createIntegerParser(int minValue, int maxValue) {
+  public static Function<String, Integer> createIntegerParser(int minValue, int maxValue) {
     return text -> {
       long value = text.matches("[0-9]{1,18}") ? Long.parseLong(text) : Long.MIN_VALUE;
       if (value < minValue || value > maxValue) {

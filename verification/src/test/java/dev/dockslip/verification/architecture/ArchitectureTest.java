@@ -62,6 +62,7 @@ class ArchitectureTest {
     "engine,   api protocol raft storage",
     "testkit,  api protocol raft storage engine",
     "server,   api protocol storage engine client",
+    "kafka,    api protocol client server",
     "examples, api protocol client"
   })
   void moduleUsesOnlyItsDependencies(String module, String dependencies) {
@@ -89,6 +90,18 @@ class ArchitectureTest {
   @ValueSource(strings = {"raft", "engine", "protocol"})
   void simulatedModuleUsesNoSystemClockOrUnseededRandomness(String module) {
     createClockRule(module).check(CLASSES);
+  }
+
+  @Test
+  void kafkaConnectorsUseServerOnlyForCommandLineAndSettings() {
+    noClasses()
+        .that()
+        .resideInAPackage("dev.dockslip.kafka")
+        .should()
+        .dependOnClassesThat(
+            resideInAnyPackage("dev.dockslip.server..")
+                .and(resideInAnyPackage("..server.cli", "..server.config").negate()))
+        .check(CLASSES);
   }
 
   @Test

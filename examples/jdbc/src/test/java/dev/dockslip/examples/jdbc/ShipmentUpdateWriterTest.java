@@ -1,0 +1,168 @@
+package dev.dockslip.examples.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.dockslip.client.Cursor;
+import dev.dockslip.client.DockslipClient;
+import dev.dockslip.client.DockslipException;
+import dev.dockslip.client.EmitBatch;
+import dev.dockslip.client.Emitted;
+import dev.dockslip.client.OutputConsumer;
+import dev.dockslip.client.Producer;
+import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.examples.freight.FreightApplication;
+import dev.dockslip.examples.freight.ShipmentEvent;
+import dev.dockslip.examples.freight.ShipmentUpdate;
+import dev.dockslip.server.cluster.LocalCluster;
+import dev.dockslip.server.cluster.LoopbackPorts;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
+import javax.sql.DataSource;
+import org.h2.jdbcx.JdbcDataSource;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class ShipmentUpdateWriterTest {
+  private final JdbcDataSource database = new JdbcDataSource();
+  private Connection connection;
+
+  @BeforeEach
+  void createTables() throws SQLException {
+    database.setURL("jdbc:h2:mem:" + UUID.randomUUID());
+    connection = database.getConnection();
+    try (Statement statement = connection.createStatement()) {
+      statement.execute("RUNSCRIPT FROM 'classpath:/dev/dockslip/examples/jdbc/schema.sql'");
+    }
+  }
+
+  @AfterEach
+  void dropDatabase() throws SQLException {
+    connection.close();
+  }
+
+  @Test
+  void storesEachUpdateOnceWhenCommitsFailBeforeAndAfterTakingEffect(@TempDir Path directory)
+      throws Exception {
+    AtomicInteger commitCount = new AtomicInteger();
+    try (LocalCluster cluster =
+            LocalCluster.builder(directory)
+                .nodeCount(1)
+                .partitionCount(1)
+                .applicationProvider(FreightApplication.class)
+                .applicationProperty(
+                    FreightApplication.SERVICES_URL,
+                    "http://127.0.0.1:" + LoopbackPorts.findFreeRange(1))
+                .setting("log.retention", "8MiB")
+                .setting("limits.min-free-disk", "16MiB")
+                .jvmOptions(List.of("-Xmx256m", "-XX:TieredStopAtLevel=1"))
+                .start();
+        DockslipClient client = DockslipClient.connect(cluster.getClientAddresses());
+        Producer producer = client.openProducer(ProducerSettings.anonymous());
+        OutputConsumer _ =
+            new ShipmentUpdateWriter(createFaultyDatabase(commitCount)).subscribe(client)) {
+      for (int count = 1; count <= 5; count++) {
+        producer
+            .submit(
+                FreightApplication.SHIPMENTS,
+                "SHP-1",
+                new ShipmentEvent.GpsPing("ping-" + count, 1, 2, 3, 4, null, 5))
+            .join();
+        while (!readEventCounts().contains((long) count)) {
+          Thread.sleep(10);
+        }
+      }
+    }
+
+    assertThat(readEventCounts()).containsExactly(1L, 2L, 3L, 4L, 5L);
+    assertThat(commitCount).hasValueGreaterThan(6);
+  }
+
+  @Test
+  void refusesBatchOfSupersededInstance() throws SQLException {
+    ShipmentUpdateWriter writer = new ShipmentUpdateWriter(database);
+    writer.claimPartition(0, new Cursor(1, 0));
+    writer.handleBatch(createBatch(1, 0));
+
+    assertThat(writer.claimPartition(0, new Cursor(2, 0))).isEqualTo(new Cursor(2, 2));
+
+    assertThatThrownBy(() -> writer.handleBatch(createBatch(1, 2)))
+        .isInstanceOf(DockslipException.class);
+    assertThatThrownBy(() -> writer.claimPartition(0, new Cursor(1, 2)))
+        .isInstanceOf(DockslipException.class);
+    writer.handleBatch(createBatch(2, 2));
+    assertThat(readEventCounts()).containsExactly(1L, 2L, 3L, 4L);
+  }
+
+  private static EmitBatch<ShipmentUpdate> createBatch(long epoch, long previousSequence) {
+    return new EmitBatch<>(
+        0,
+        epoch,
+        previousSequence,
+        LongStream.rangeClosed(previousSequence + 1, previousSequence + 2)
+            .mapToObj(
+                sequence ->
+                    new Emitted<>(
+                        0,
+                        sequence,
+                        "shipment",
+                        "SHP-1",
+                        sequence,
+                        new ShipmentUpdate(
+                            "SHP-1", ShipmentUpdate.Cause.EVENT, null, sequence, "new")))
+            .toList());
+  }
+
+  /** The second commit is lost, and the fourth takes effect but loses its answer. */
+  private DataSource createFaultyDatabase(AtomicInteger commitCount) {
+    return createProxy(
+        DataSource.class,
+        (_, _, _) -> {
+          Connection delegate = database.getConnection();
+          return createProxy(
+              Connection.class,
+              (_, method, arguments) -> {
+                int commitNumber =
+                    method.getName().equals("commit") ? commitCount.incrementAndGet() : 0;
+                Object result = commitNumber == 2 ? null : method.invoke(delegate, arguments);
+                if (commitNumber == 2 || commitNumber == 4) {
+                  throw new SQLException("injected failure of commit " + commitNumber);
+                }
+                return result;
+              });
+        });
+  }
+
+  private static <T> T createProxy(Class<T> type, InvocationHandler handler) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            ShipmentUpdateWriterTest.class.getClassLoader(), new Class<?>[] {type}, handler));
+  }
+
+  private List<Long> readEventCounts() throws SQLException {
+    List<Long> counts = new ArrayList<>();
+    try (Statement statement = connection.createStatement();
+        ResultSet rows =
+            statement.executeQuery(
+                "SELECT event_count FROM shipment_update ORDER BY event_count")) {
+      while (rows.next()) {
+        counts.add(rows.getLong(1));
+      }
+    }
+    return counts;
+  }
+}

@@ -1,0 +1,40 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+         xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>dev.dockslip</groupId>
+    <artifactId>dockslip-parent</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+
+  <artifactId>dockslip-kafka</artifactId>
+  <description>Exactly-once connectors from and to Kafka.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.dockslip</groupId>
+      <artifactId>dockslip-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.dockslip</groupId>
+      <artifactId>dockslip-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka-clients</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka_2.13</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.dockslip</groupId>
+      <artifactId>dockslip-freight</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,117 @@
+package dev.dockslip.kafka;
+
+import dev.dockslip.server.config.ConfigurationException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.AdminClient;
+import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.jspecify.annotations.Nullable;
+
+/** Creates Kafka clients from the user's properties, and those that exactly-once depends on. */
+public final class KafkaClients {
+  private static final Map<String, String> CONSUMER_REQUIREMENTS =
+      Map.of(
+          ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed",
+          ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none",
+          ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, "false",
+          ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, "false",
+          ConsumerConfig.KEY_DESERIALIZER_CLASS_CONFIG, ByteArrayDeserializer.class.getName(),
+          ConsumerConfig.VALUE_DESERIALIZER_CLASS_CONFIG, ByteArrayDeserializer.class.getName());
+  private static final Map<String, String> PRODUCER_REQUIREMENTS =
+      Map.of(
+          ProducerConfig.ACKS_CONFIG, "all",
+          ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, "true",
+          ProducerConfig.PARTITIONER_IGNORE_KEYS_CONFIG, "false",
+          ProducerConfig.KEY_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class.getName(),
+          ProducerConfig.VALUE_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class.getName());
+
+  /** A source checks the topic's id once per poll, so polls are large. */
+  private static final Map<String, String> CONSUMER_DEFAULTS =
+      Map.of(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, "20000");
+
+  /** A request holds an emit of the largest size. The topic's own limit still applies. */
+  private static final Map<String, String> PRODUCER_DEFAULTS =
+      Map.of(
+          ProducerConfig.BATCH_SIZE_CONFIG, Integer.toString(256 << 10),
+          ProducerConfig.MAX_REQUEST_SIZE_CONFIG, Integer.toString(16 << 20),
+          ProducerConfig.COMPRESSION_TYPE_CONFIG, "lz4");
+
+  private final Map<String, String> properties;
+
+  /** Throws {@link ConfigurationException} if a property is unknown, invalid or reserved. */
+  public KafkaClients(Map<String, String> properties) {
+    properties.forEach(KafkaClients::checkProperty);
+    if (properties.getOrDefault(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, "").isEmpty()) {
+      throw new ConfigurationException("setting kafka.bootstrap.servers is missing");
+    }
+    this.properties = Map.copyOf(properties);
+  }
+
+  public AdminClient createAdmin() {
+    return AdminClient.create(mergeProperties(AdminClientConfig.configNames(), Map.of(), Map.of()));
+  }
+
+  /** Returns a consumer of committed records, which belongs to no group and never resets. */
+  public KafkaConsumer<byte[], byte[]> createConsumer() {
+    return new KafkaConsumer<>(
+        mergeProperties(ConsumerConfig.configNames(), CONSUMER_DEFAULTS, CONSUMER_REQUIREMENTS));
+  }
+
+  /** Returns an idempotent producer, which is transactional if it has a {@code transactionalId}. */
+  public KafkaProducer<byte[], byte[]> createProducer(@Nullable String transactionalId) {
+    Map<String, Object> merged =
+        mergeProperties(ProducerConfig.configNames(), PRODUCER_DEFAULTS, PRODUCER_REQUIREMENTS);
+    if (transactionalId != null) {
+      merged.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);
+    }
+    return new KafkaProducer<>(merged);
+  }
+
+  private Map<String, Object> mergeProperties(
+      Set<String> knownNames, Map<String, String> defaults, Map<String, String> requirements) {
+    Map<String, Object> merged = new HashMap<>(defaults);
+    merged.putAll(properties);
+    merged.putAll(requirements);
+    merged.keySet().retainAll(knownNames);
+    return merged;
+  }
+
+  private static void checkProperty(String name, String value) {
+    if (CONSUMER_REQUIREMENTS.containsKey(name)
+        || PRODUCER_REQUIREMENTS.containsKey(name)
+        || name.equals(ProducerConfig.TRANSACTIONAL_ID_CONFIG)
+        || name.startsWith("group.")) {
+      throw new ConfigurationException(
+          "setting kafka."
+              + name
+              + " is reserved: the connectors manage it for exactly-once delivery");
+    }
+    ConfigDef.ConfigKey key =
+        Stream.of(
+                ConsumerConfig.configDef(),
+                ProducerConfig.configDef(),
+                AdminClientConfig.configDef())
+            .flatMap(definition -> Stream.ofNullable(definition.configKeys().get(name)))
+            .findFirst()
+            .orElseThrow(() -> new ConfigurationException("unknown setting kafka." + name));
+    try {
+      Object parsedValue = ConfigDef.parseType(name, value, key.type);
+      if (key.validator != null) {
+        key.validator.ensureValid(name, parsedValue);
+      }
+    } catch (ConfigException exception) {
+      throw new ConfigurationException(
+          "setting kafka." + name + ": " + exception.getMessage(), exception);
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package dev.dockslip.kafka;
+
+import dev.dockslip.api.Codec;
+import dev.dockslip.api.Output;
+import dev.dockslip.client.ConsumerSettings;
+import dev.dockslip.client.Cursor;
+import dev.dockslip.client.DockslipClient;
+import dev.dockslip.client.EmitBatch;
+import dev.dockslip.client.OutputConsumer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes an output's emits to a topic exactly once. Each partition's handler waits on a virtual
+ * thread, while the connector's thread commits all waiting batches in one transaction.
+ */
+final class KafkaSink implements Connector {
+  private static final Logger LOGGER = LoggerFactory.getLogger(KafkaSink.class);
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
+
+  /** Bounds a transaction, with batches of 512 KiB, well within Kafka's transaction timeout. */
+  private static final int MAX_TRANSACTION_BATCH_COUNT = 64;
+
+  private record PendingBatch(EmitBatch<byte[]> batch, CompletableFuture<Void> commit) {}
+
+  private final SinkSettings settings;
+  private final DockslipClient client;
+  private final CompletableFuture<Void> stopRequest;
+  private final TransactionWriter writer;
+  private final ExecutorService handlerThreads = Executors.newVirtualThreadPerTaskExecutor();
+
+  /** Holds at most one batch per partition. */
+  private final BlockingQueue<PendingBatch> pendingBatches = new LinkedBlockingQueue<>();
+
+  private volatile Map<Integer, Long> storedSequences = Map.of();
+
+  KafkaSink(
+      SinkSettings settings,
+      DockslipClient client,
+      KafkaClients clients,
+      CompletableFuture<Void> stopRequest) {
+    this.settings = settings;
+    this.client = client;
+    this.stopRequest = stopRequest;
+    writer =
+        new TransactionWriter(settings, client.getPlacement().clusterId(), clients, stopRequest);
+  }
+
+  @Override
+  public void copyRecords() throws InterruptedException {
+    storedSequences = writer.claimSink();
+    OutputConsumer consumer =
+        client.subscribe(
+            new Output<>(settings.output(), Codec.bytes()),
+            ConsumerSettings.named(settings.name()).withExecutor(handlerThreads),
+            (partition, offered) ->
+                new Cursor(
+                    offered.epoch(), storedSequences.getOrDefault(partition, offered.sequence())),
+            this::awaitCommit);
+    LOGGER.info(
+        "Sink {} writes output {} to topic {}",
+        settings.name(),
+        settings.output(),
+        settings.topic());
+    CompletableFuture<Void> termination = consumer.getTermination();
+    try {
+      while (!termination.isDone()) {
+        if (stopRequest.isDone()) {
+          var _ = consumer.closeAsync();
+        }
+        commitPendingBatches();
+      }
+    } finally {
+      var _ = consumer.closeAsync();
+    }
+    if (termination.isCompletedExceptionally()) {
+      // A successor's acknowledgements delete the emits that follow this instance's cursors.
+      writer.checkNotSuperseded();
+    }
+    termination.join();
+  }
+
+  private void awaitCommit(EmitBatch<byte[]> batch)
+      throws InterruptedException, ExecutionException {
+    PendingBatch pending = new PendingBatch(batch, new CompletableFuture<>());
+    pendingBatches.add(pending);
+    pending.commit().get();
+  }
+
+  private void commitPendingBatches() throws InterruptedException {
+    PendingBatch first = pendingBatches.poll(POLL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    if (first != null) {
+      List<PendingBatch> group = new ArrayList<>(List.of(first));
+      pendingBatches.drainTo(group, MAX_TRANSACTION_BATCH_COUNT - 1);
+      storedSequences = writer.writeBatches(group.stream().map(PendingBatch::batch).toList());
+      group.forEach(pending -> pending.commit().complete(null));
+    }
+  }
+
+  /** Interrupts the handlers whose batches were not committed, so that none is acknowledged. */
+  @Override
+  public void close() {
+    handlerThreads.shutdownNow();
+    writer.close();
+  }
+}

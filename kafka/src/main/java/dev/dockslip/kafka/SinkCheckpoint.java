@@ -1,0 +1,41 @@
+package dev.dockslip.kafka;
+
+import java.util.Collections;
+import java.util.SortedMap;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The value that a sink writes to its cursor topic in every transaction.
+ *
+ * @param epoch counts the instances that have claimed the sink
+ * @param sequences by Dockslip partition, the last emit that is in the sink's topic
+ */
+record SinkCheckpoint(int version, long epoch, SortedMap<Integer, Long> sequences) {
+  private static final int VERSION = 1;
+
+  /** What a sink has before its first transaction. */
+  static final SinkCheckpoint ABSENT = new SinkCheckpoint(0, Collections.emptySortedMap());
+
+  SinkCheckpoint(long epoch, SortedMap<Integer, Long> sequences) {
+    this(VERSION, epoch, sequences);
+  }
+
+  byte[] encode() {
+    return JsonMapper.shared().writeValueAsBytes(this);
+  }
+
+  static SinkCheckpoint decode(byte[] bytes) {
+    try {
+      int version = JsonMapper.shared().readTree(bytes).path("version").asInt(0);
+      if (version != VERSION) {
+        throw new IllegalStateException(
+            "the stored cursor has version " + version + "; expected " + VERSION);
+      }
+      return JsonMapper.shared().readValue(bytes, SinkCheckpoint.class);
+    } catch (JacksonException exception) {
+      throw new IllegalStateException(
+          "the stored cursor is malformed: " + exception.getOriginalMessage(), exception);
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package dev.dockslip.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.client.Outcome;
+import dev.dockslip.client.Producer;
+import dev.dockslip.client.Submission;
+import dev.dockslip.protocol.Limits;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Submits the records of one topic partition through a named producer. A record's position is its
+ * offset plus 1, so the producer's resume position is the next offset to read.
+ */
+final class SourcePartition {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SourcePartition.class);
+
+  private final TopicPartition topicPartition;
+  private final String keyType;
+  private final Producer producer;
+  private final InvalidRecordPolicy invalidRecordPolicy;
+  private CompletableFuture<Void> positionUpdate = CompletableFuture.completedFuture(null);
+  private long storedOffset;
+  private long nextOffset;
+
+  SourcePartition(
+      TopicPartition topicPartition,
+      String keyType,
+      Producer producer,
+      InvalidRecordPolicy invalidRecordPolicy) {
+    this.topicPartition = topicPartition;
+    this.keyType = keyType;
+    this.producer = producer;
+    this.invalidRecordPolicy = invalidRecordPolicy;
+    storedOffset = producer.getResumePosition();
+    nextOffset = storedOffset;
+  }
+
+  TopicPartition getTopicPartition() {
+    return topicPartition;
+  }
+
+  long getNextOffset() {
+    return nextOffset;
+  }
+
+  /** Blocks while the cluster applies backpressure. */
+  void submitRecord(ConsumerRecord<byte[], byte[]> record) throws InterruptedException {
+    long offset = record.offset();
+    Submission submission;
+    try {
+      submission =
+          Submission.ofBytes(keyType, decodeKey(record.key()), requireValue(record.value()));
+    } catch (IllegalArgumentException exception) {
+      invalidRecordPolicy.handleRecord(record, requireNonNull(exception.getMessage()));
+      skipTo(offset + 1);
+      return;
+    }
+    var _ =
+        producer
+            .submit(submission.withPosition(offset + 1))
+            .thenAccept(outcome -> logFailure(offset, outcome));
+    nextOffset = offset + 1;
+  }
+
+  /** Passes offsets that hold no event, such as transaction markers and aborted records. */
+  void skipTo(long offset) {
+    nextOffset = Math.max(nextOffset, offset);
+  }
+
+  /**
+   * Starts to store the next offset in the cluster, unless an update is under way. Without this,
+   * the stored position of an idle partition would lag, and retention could appear to pass it.
+   */
+  void updatePosition() {
+    if (positionUpdate.isDone()) {
+      positionUpdate.join();
+      if (nextOffset > storedOffset) {
+        storedOffset = nextOffset;
+        positionUpdate = producer.advancePosition(nextOffset);
+      }
+    }
+  }
+
+  /** Completes once every submitted record is durable, and the next offset is stored. */
+  CompletableFuture<Void> storePosition() {
+    return producer.advancePosition(nextOffset);
+  }
+
+  private void logFailure(long offset, Outcome outcome) {
+    if (outcome.status() == Outcome.Status.FAILED) {
+      LOGGER.warn(
+          "Offset {} of {} failed in its handler, and is among the cluster's dead letters",
+          offset,
+          topicPartition);
+    }
+  }
+
+  private static String decodeKey(byte @Nullable [] bytes) {
+    if (bytes == null) {
+      throw new IllegalArgumentException("key is null");
+    }
+    try {
+      String key = UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+      Limits.checkKey("key", key);
+      return key;
+    } catch (CharacterCodingException _) {
+      throw new IllegalArgumentException("key is not UTF-8");
+    }
+  }
+
+  private static byte[] requireValue(byte @Nullable [] value) {
+    if (value == null) {
+      throw new IllegalArgumentException("value is null (a tombstone)");
+    }
+    return value;
+  }
+}

@@ -1,0 +1,169 @@
+package dev.dockslip.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.dockslip.client.EmitBatch;
+import dev.dockslip.client.Emitted;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.admin.AdminClient;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes emits and the cursors that follow them in one Kafka transaction. Not thread-safe.
+ *
+ * <p>{@code initTransactions} fences every earlier producer with the sink's transactional id, and
+ * completes its transaction. The checkpoint that is read afterwards is therefore final, and stays
+ * current for as long as this producer can commit. Any failure discards the producer, so the
+ * outcome of an unanswered commit is learned in the same way.
+ */
+final class TransactionWriter implements AutoCloseable {
+  private final SinkSettings settings;
+  private final String transactionalId;
+  private final KafkaClients clients;
+  private final Future<?> stopRequest;
+  private final AdminClient admin;
+  private final CursorTopic cursorTopic;
+  private boolean hasCommitted;
+  private SinkCheckpoint checkpoint = SinkCheckpoint.ABSENT;
+  private @Nullable KafkaProducer<byte[], byte[]> producer;
+
+  TransactionWriter(
+      SinkSettings settings, UUID clusterId, KafkaClients clients, Future<?> stopRequest) {
+    this.settings = settings;
+    this.clients = clients;
+    this.stopRequest = stopRequest;
+    transactionalId = "dockslip/" + clusterId + "/" + settings.output() + "/" + settings.name();
+    admin = clients.createAdmin();
+    cursorTopic = new CursorTopic(settings.cursorTopic(), transactionalId, clients, admin);
+  }
+
+  /** Supersedes earlier instances, and returns the stored sequences by partition. */
+  Map<Integer, Long> claimSink() throws InterruptedException {
+    KafkaRequests.retryRequest(
+        "prepare the topics of sink " + settings.name(),
+        stopRequest,
+        () -> {
+          cursorTopic.prepareTopic();
+          return KafkaRequests.describeTopic(admin, settings.topic());
+        });
+    return writeBatches(List.of());
+  }
+
+  /** Commits those of {@code batches} that are not in Kafka, and returns the stored sequences. */
+  Map<Integer, Long> writeBatches(List<EmitBatch<byte[]>> batches) throws InterruptedException {
+    return KafkaRequests.retryRequest(
+        "commit a transaction of sink " + settings.name(),
+        stopRequest,
+        () -> {
+          try {
+            commitBatches(producer != null ? producer : openProducer(), batches);
+            return checkpoint.sequences();
+          } catch (KafkaException exception) {
+            closeProducer();
+            throw exception;
+          }
+        });
+  }
+
+  /** Throws {@link IllegalStateException} if a later instance is known to have claimed the sink. */
+  void checkNotSuperseded() throws InterruptedException {
+    checkEpoch(cursorTopic.readStableCheckpoint());
+  }
+
+  private void checkEpoch(SinkCheckpoint stored) {
+    if (stored.epoch() > checkpoint.epoch()) {
+      throw new IllegalStateException(
+          "superseded by a later instance with transactional id " + transactionalId);
+    }
+  }
+
+  private KafkaProducer<byte[], byte[]> openProducer() throws InterruptedException {
+    if (hasCommitted) {
+      // Initializing would abort the successor's transaction.
+      checkNotSuperseded();
+    }
+    KafkaProducer<byte[], byte[]> newProducer = clients.createProducer(transactionalId);
+    producer = newProducer;
+    newProducer.initTransactions();
+    SinkCheckpoint stored = cursorTopic.readLatestCheckpoint();
+    if (!hasCommitted) {
+      checkpoint = new SinkCheckpoint(stored.epoch() + 1, stored.sequences());
+    } else if (stored.epoch() < checkpoint.epoch()) {
+      throw new IllegalStateException(
+          "topic " + settings.cursorTopic() + " has lost the record with key " + transactionalId);
+    } else {
+      checkEpoch(stored);
+      checkpoint = stored;
+    }
+    return newProducer;
+  }
+
+  private void commitBatches(
+      KafkaProducer<byte[], byte[]> transaction, List<EmitBatch<byte[]>> batches)
+      throws InterruptedException {
+    SortedMap<Integer, Long> nextSequences = new TreeMap<>(checkpoint.sequences());
+    transaction.beginTransaction();
+    for (EmitBatch<byte[]> batch : batches) {
+      long lastSequence = batch.getNextCursor().sequence();
+      long storedSequence = nextSequences.getOrDefault(batch.partition(), batch.previousSequence());
+      if (storedSequence == batch.previousSequence()) {
+        for (Emitted<byte[]> emit : batch.emits()) {
+          sendRecord(transaction, createRecord(emit));
+        }
+        nextSequences.put(batch.partition(), lastSequence);
+      } else if (storedSequence != lastSequence) {
+        throw new IllegalStateException(
+            "a batch of partition %d follows sequence %d, but Kafka holds sequence %d"
+                .formatted(batch.partition(), batch.previousSequence(), storedSequence));
+      }
+    }
+    SinkCheckpoint nextCheckpoint = new SinkCheckpoint(checkpoint.epoch(), nextSequences);
+    sendRecord(transaction, cursorTopic.createRecord(nextCheckpoint));
+    transaction.commitTransaction();
+    checkpoint = nextCheckpoint;
+    hasCommitted = true;
+  }
+
+  /**
+   * A send that fails later also fails the commit. One that fails at once may have blocked long.
+   */
+  private static void sendRecord(
+      KafkaProducer<byte[], byte[]> transaction, ProducerRecord<byte[], byte[]> record)
+      throws InterruptedException {
+    Future<?> result = transaction.send(record);
+    if (result.isDone()) {
+      KafkaRequests.awaitResult(result);
+    }
+  }
+
+  private ProducerRecord<byte[], byte[]> createRecord(Emitted<byte[]> emit) {
+    var record = new ProducerRecord<>(settings.topic(), emit.key().getBytes(UTF_8), emit.value());
+    record
+        .headers()
+        .add("dockslip-key-type", emit.keyType().getBytes(UTF_8))
+        .add("dockslip-emit", (emit.partition() + "-" + emit.sequence()).getBytes(UTF_8));
+    return record;
+  }
+
+  private void closeProducer() {
+    if (producer != null) {
+      producer.close(Duration.ZERO);
+      producer = null;
+    }
+  }
+
+  @Override
+  public void close() {
+    closeProducer();
+    admin.close(Duration.ZERO);
+  }
+}

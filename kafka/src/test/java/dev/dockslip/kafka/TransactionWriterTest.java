@@ -1,0 +1,106 @@
+package dev.dockslip.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.dockslip.client.EmitBatch;
+import dev.dockslip.client.Emitted;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+@ExtendWith(KafkaFixture.Resolver.class)
+@Timeout(120)
+class TransactionWriterTest {
+  private final KafkaFixture fixture;
+  private final UUID clusterId = UUID.randomUUID();
+  private final String topic = "sink-" + clusterId;
+
+  TransactionWriterTest(KafkaFixture fixture) throws InterruptedException {
+    this.fixture = fixture;
+    fixture.broker.createTopic(topic, 1);
+  }
+
+  @Test
+  void fencesSupersededInstanceAndResumesAfterItsLastCommit() throws InterruptedException {
+    try (TransactionWriter first = createWriter("cursors");
+        TransactionWriter second = createWriter("cursors")) {
+      assertThat(first.claimSink()).isEmpty();
+      first.writeBatches(List.of(createBatch(1, "one")));
+
+      assertThat(second.claimSink()).isEqualTo(Map.of(0, 1L));
+
+      assertThatThrownBy(() -> first.writeBatches(List.of(createBatch(2, "stale"))))
+          .hasMessageContaining("superseded");
+      second.writeBatches(List.of(createBatch(2, "two")));
+    }
+    assertThat(fixture.readValuesUntil(topic, "two")).containsExactly("one", "two");
+  }
+
+  @Test
+  void recoversFromFencingWithoutSuccessorAndWritesNoBatchTwice() throws Exception {
+    try (TransactionWriter writer = createWriter("cursors")) {
+      writer.claimSink();
+      writer.writeBatches(List.of(createBatch(1, "one")));
+      fixture.admin.fenceProducers(List.of("dockslip/" + clusterId + "/output/name")).all().get();
+
+      writer.writeBatches(List.of(createBatch(1, "one")));
+      writer.writeBatches(List.of(createBatch(2, "two")));
+
+      assertThatThrownBy(() -> writer.writeBatches(List.of(createBatch(4, "four"))))
+          .hasMessageContaining("follows sequence 3, but Kafka holds sequence 2");
+    }
+    assertThat(fixture.readValuesUntil(topic, "two")).containsExactly("one", "two");
+  }
+
+  @Test
+  void stopsAtEmitThatTopicRefusesWithoutAdvancingCursor() throws InterruptedException {
+    byte[] randomBytes = new byte[1 << 20];
+    new SplittableRandom(1).nextBytes(randomBytes);
+    var batch =
+        new EmitBatch<>(0, 1, 0, List.of(new Emitted<>(0, 1, "type", "key", 1, randomBytes)));
+    try (TransactionWriter first = createWriter("cursors");
+        TransactionWriter second = createWriter("cursors")) {
+      first.claimSink();
+
+      assertThatThrownBy(() -> first.writeBatches(List.of(batch)))
+          .satisfiesAnyOf(
+              failure -> assertThat(failure).isInstanceOf(RecordTooLargeException.class),
+              failure -> assertThat(failure).hasRootCauseInstanceOf(RecordTooLargeException.class));
+
+      assertThat(second.claimSink()).isEmpty();
+    }
+  }
+
+  @Test
+  void refusesCursorTopicThatIsNotCompacted() throws InterruptedException {
+    fixture.broker.createTopic("expiring", 1);
+    try (TransactionWriter writer = createWriter("expiring")) {
+      assertThatThrownBy(writer::claimSink)
+          .hasMessageContaining("cleanup.policy=delete; expected compact");
+    }
+  }
+
+  private TransactionWriter createWriter(String cursorTopic) {
+    return new TransactionWriter(
+        new SinkSettings("name", "output", topic, cursorTopic),
+        clusterId,
+        fixture.broker.getClients(),
+        new CompletableFuture<>());
+  }
+
+  private static EmitBatch<byte[]> createBatch(long sequence, String value) {
+    return new EmitBatch<>(
+        0,
+        1,
+        sequence - 1,
+        List.of(new Emitted<>(0, sequence, "type", "key", sequence, value.getBytes(UTF_8))));
+  }
+}
