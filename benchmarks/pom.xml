@@ -23,6 +23,15 @@
       <artifactId>dockslip-freight</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.dockslip</groupId>
+      <artifactId>dockslip-kafka</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka_2.13</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
     </dependency>

@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.benchmarks.http.BatchSubmitter;
 import dev.dockslip.benchmarks.http.SingleEventSubmitter;
+import dev.dockslip.benchmarks.kafka.KafkaPipeline;
 import dev.dockslip.benchmarks.load.EventSubmitter;
 import dev.dockslip.benchmarks.load.LoadGenerator;
 import dev.dockslip.benchmarks.load.Measurement;
 import dev.dockslip.benchmarks.load.ProducerSubmitter;
 import dev.dockslip.benchmarks.load.Rate;
+import dev.dockslip.benchmarks.load.SubscriptionReader;
 import dev.dockslip.benchmarks.verify.EmitChecker;
 import dev.dockslip.benchmarks.verify.ExpectedResults;
 import dev.dockslip.benchmarks.verify.RunVerifier;
@@ -128,15 +130,23 @@ final class Bench {
       }
       EmitChecker emitChecker = new EmitChecker(workload, violations);
       int sentCount;
-      try (LoadGenerator generator =
-          new LoadGenerator(
-              addresses,
-              senderIndex -> createSubmitter(addresses, cluster, senderIndex),
-              workload,
-              emitChecker,
-              violations,
-              options.senderCount,
-              options.inFlightCount)) {
+      try (KafkaPipeline kafka =
+              options.clientInterface == BenchOptions.ClientInterface.KAFKA
+                  ? new KafkaPipeline(directory.getKafkaDirectory(), addresses, workload)
+                  : null;
+          LoadGenerator generator =
+              new LoadGenerator(
+                  client.getPlacement(),
+                  senderIndex -> createSubmitter(addresses, cluster, kafka, senderIndex),
+                  listener ->
+                      kafka == null
+                          ? new SubscriptionReader(addresses, listener)
+                          : kafka.createReader(listener),
+                  workload,
+                  emitChecker,
+                  violations,
+                  options.senderCount,
+                  options.inFlightCount)) {
         progress.printf("Preloading %,d keys%n", workload.getKeyCount());
         generator.preloadKeys();
         CompletableFuture<Void> restart = scheduleRestart(cluster);
@@ -161,7 +171,10 @@ final class Bench {
   }
 
   private EventSubmitter createSubmitter(
-      List<String> addresses, @Nullable LocalCluster cluster, int senderIndex) {
+      List<String> addresses,
+      @Nullable LocalCluster cluster,
+      @Nullable KafkaPipeline kafka,
+      int senderIndex) {
     List<URI> httpUrls =
         cluster == null
             ? requireNonNull(options.remote).httpUrls
@@ -169,6 +182,7 @@ final class Bench {
     return switch (options.clientInterface) {
       case JAVA -> new ProducerSubmitter(addresses, senderIndex);
       case HTTP -> new SingleEventSubmitter(httpUrls);
+      case KAFKA -> requireNonNull(kafka).createSubmitter();
       case NDJSON -> new BatchSubmitter(httpUrls, senderIndex);
     };
   }

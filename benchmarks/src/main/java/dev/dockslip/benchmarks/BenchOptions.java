@@ -24,7 +24,8 @@ final class BenchOptions {
   enum ClientInterface {
     JAVA,
     HTTP,
-    NDJSON
+    NDJSON,
+    KAFKA
   }
 
   /** A cluster that already runs the workload's application. */
@@ -34,8 +35,7 @@ final class BenchOptions {
         required = true,
         split = ",",
         paramLabel = "HOST:PORT",
-        description =
-            "Client addresses of an empty cluster that runs dev.dockslip.benchmarks.workload.WorkloadApplication.")
+        description = "Client addresses of an empty cluster that runs WorkloadApplication.")
     List<String> addresses = List.of();
 
     @Option(
@@ -105,7 +105,7 @@ final class BenchOptions {
   @Option(
       names = "--interface",
       description =
-          "How events are submitted: java (the default), http for a request each, or ndjson for batches.")
+          "How events are submitted: java (the default), http for a request each, ndjson for batches, or kafka from topic to topic.")
   ClientInterface clientInterface = ClientInterface.JAVA;
 
   @Option(

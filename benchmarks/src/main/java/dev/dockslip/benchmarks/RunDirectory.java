@@ -12,7 +12,8 @@ import java.util.regex.Pattern;
  * the JVM is terminated, except that a run which did not succeed keeps its logs.
  */
 public final class RunDirectory implements AutoCloseable {
-  private static final Pattern LOG_FILE_NAME = Pattern.compile("node-\\d+\\.log|.*\\.jsonl");
+  private static final Pattern LOG_FILE_NAME =
+      Pattern.compile("(node-\\d+|broker|connectors)\\.log|.*\\.jsonl");
 
   private final Path path;
   private final Thread shutdownHook = new Thread(this::abortRun, "run-cleanup");
@@ -30,6 +31,10 @@ public final class RunDirectory implements AutoCloseable {
 
   public Path getServiceLogDirectory() {
     return path.resolve("services");
+  }
+
+  public Path getKafkaDirectory() {
+    return path.resolve("kafka");
   }
 
   /** Lets {@link #close} delete the logs too. */

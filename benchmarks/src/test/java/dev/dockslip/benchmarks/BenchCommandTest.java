@@ -69,8 +69,8 @@ class BenchCommandTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"http", "ndjson"})
-  void httpInterfacesKeepOrderOfEachKey(String clientInterface) {
+  @ValueSource(strings = {"http", "ndjson", "kafka"})
+  void otherInterfacesKeepOrderOfEachKey(String clientInterface) {
     CommandRun run = runBench("--rate=max", "--interface=" + clientInterface);
 
     assertThat(run.exitStatus()).as(run.toString()).isZero();

@@ -3,19 +3,16 @@ package dev.dockslip.benchmarks.load;
 import dev.dockslip.benchmarks.verify.EmitChecker;
 import dev.dockslip.benchmarks.verify.Violations;
 import dev.dockslip.benchmarks.workload.Workload;
-import dev.dockslip.benchmarks.workload.WorkloadApplication;
 import dev.dockslip.benchmarks.workload.WorkloadApplication.Progress;
-import dev.dockslip.client.ConsumerSettings;
-import dev.dockslip.client.DockslipClient;
-import dev.dockslip.client.EmitBatch;
-import dev.dockslip.client.Emitted;
-import dev.dockslip.client.OutputConsumer;
+import dev.dockslip.protocol.Placement;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  * acknowledged and their emits consumed, so that no phase inherits a backlog.
  */
 public final class LoadGenerator implements AutoCloseable {
-  private static final int CONSUMER_THREAD_COUNT = 3;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
 
@@ -35,16 +31,15 @@ public final class LoadGenerator implements AutoCloseable {
   private final int maxRateInFlightCount;
   private final List<Sender> senders;
   private final ExecutorService senderThreads;
-  private final ExecutorService consumerThreads;
-  private final DockslipClient consumerClient;
-  private final OutputConsumer consumer;
+  private final EmitReader emitReader;
   private volatile @Nullable Phase currentPhase;
   private int sentCount;
 
   /** Connects. {@code maxRateInFlightCount} events are kept in flight at {@link Rate#MAX}. */
   public LoadGenerator(
-      List<String> addresses,
+      Placement placement,
       IntFunction<EventSubmitter> submitterFactory,
+      Function<Consumer<Progress>, EmitReader> readerFactory,
       Workload workload,
       EmitChecker emitChecker,
       Violations violations,
@@ -54,27 +49,20 @@ public final class LoadGenerator implements AutoCloseable {
     this.emitChecker = emitChecker;
     this.violations = violations;
     this.maxRateInFlightCount = maxRateInFlightCount;
-    consumerClient = DockslipClient.connect(addresses);
     senders =
         IntStream.range(0, senderCount)
             .mapToObj(
                 index ->
                     new Sender(
                         submitterFactory.apply(index),
-                        consumerClient.getPlacement(),
+                        placement,
                         workload,
                         violations,
                         index,
                         senderCount))
             .toList();
     senderThreads = createThreads("bench-sender-", senderCount);
-    consumerThreads = createThreads("bench-consumer-", CONSUMER_THREAD_COUNT);
-
-    consumer =
-        consumerClient.subscribe(
-            WorkloadApplication.PROGRESS,
-            ConsumerSettings.named(WorkloadApplication.SUBSCRIPTION).withExecutor(consumerThreads),
-            this::consumeEmits);
+    emitReader = readerFactory.apply(this::consumeEmit);
   }
 
   /** Returns the number of events that the finished phases have sent. */
@@ -135,7 +123,7 @@ public final class LoadGenerator implements AutoCloseable {
     long progressCount = 0;
     long progressNanos = phase.getElapsedNanos();
     while (true) {
-      checkRunning(consumer.getTermination());
+      checkRunning(emitReader.getTermination());
       sendings.forEach(LoadGenerator::checkRunning);
       long acknowledgedCount = phase.acknowledgedCount.sum();
       long emitCount = phase.emitCount.sum();
@@ -155,15 +143,13 @@ public final class LoadGenerator implements AutoCloseable {
     }
   }
 
-  private void consumeEmits(EmitBatch<Progress> batch) {
+  private void consumeEmit(Progress emit) {
     Phase phase = currentPhase;
-    for (Emitted<Progress> emit : batch.emits()) {
-      int sequence = emitChecker.checkEmit(emit.value());
-      if (phase != null && sequence >= phase.firstSequence) {
-        phase.recordEmit(sequence);
-      } else if (sequence >= 0) {
-        violations.add("emit " + emit.value() + " arrived outside its phase");
-      }
+    int sequence = emitChecker.checkEmit(emit);
+    if (phase != null && sequence >= phase.firstSequence) {
+      phase.recordEmit(sequence);
+    } else if (sequence >= 0) {
+      violations.add("emit " + emit + " arrived outside its phase");
     }
   }
 
@@ -174,7 +160,7 @@ public final class LoadGenerator implements AutoCloseable {
     }
   }
 
-  private static ExecutorService createThreads(String namePrefix, int threadCount) {
+  static ExecutorService createThreads(String namePrefix, int threadCount) {
     return Executors.newFixedThreadPool(
         threadCount, Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
   }
@@ -184,7 +170,6 @@ public final class LoadGenerator implements AutoCloseable {
   public void close() {
     senders.forEach(Sender::close);
     senderThreads.shutdownNow();
-    consumerClient.close();
-    consumerThreads.close();
+    emitReader.close();
   }
 }
