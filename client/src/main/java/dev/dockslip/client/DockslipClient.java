@@ -5,6 +5,8 @@ import dev.dockslip.client.netty.NettyEventLoop;
 import dev.dockslip.client.netty.NettyNetwork;
 import dev.dockslip.protocol.Limits;
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.Emit;
+import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.transport.EventLoop;
 import dev.dockslip.protocol.transport.Network;
@@ -152,6 +154,33 @@ public final class DockslipClient implements AutoCloseable {
       CursorStore cursorStore,
       BatchHandler<T> handler) {
     return startConsumer(new Delivery<>(output, settings, cursorStore, handler));
+  }
+
+  /**
+   * Reads the next emits of {@code partition} without a subscription, and waits up to {@code
+   * maxWait} for the first. Emits that every subscription has acknowledged may be gone.
+   *
+   * @param afterSequence 0 for the oldest emit that is kept, or {@link Long#MAX_VALUE} for new ones
+   */
+  public <T> CompletableFuture<EmitPage<T>> peekEmits(
+      Output<T> output, int partition, long afterSequence, Duration maxWait) {
+    router.checkPartition(partition);
+    Ranges.checkRange("afterSequence", afterSequence, 0L, Long.MAX_VALUE);
+    Ranges.checkRange("maxWait", maxWait, Duration.ZERO, MAX_WAIT);
+    return router
+        .call(
+            new Request.PeekEmits(partition, output.name(), afterSequence, maxWait.toMillis()),
+            Response.PeekedEmits.class,
+            router.getRequestTimeout().plus(maxWait))
+        .thenApply(
+            page ->
+                new EmitPage<>(
+                    page.previousSequence(),
+                    Emitted.decodeEmits(
+                        partition,
+                        page.previousSequence(),
+                        Emit.readBlock(page.block()),
+                        output.codec())));
   }
 
   /** Passes the previews of all keys to {@code listener}, on the event loop. */

@@ -65,7 +65,7 @@ class TransactionWriterTest {
     byte[] randomBytes = new byte[1 << 20];
     new SplittableRandom(1).nextBytes(randomBytes);
     var batch =
-        new EmitBatch<>(0, 1, 0, List.of(new Emitted<>(0, 1, "type", "key", 1, randomBytes)));
+        new EmitBatch<>(0, 1, 0, List.of(new Emitted<>(0, 1, "type", "key", 1, randomBytes, null)));
     try (TransactionWriter first = createWriter("cursors");
         TransactionWriter second = createWriter("cursors")) {
       first.claimSink();
@@ -101,6 +101,6 @@ class TransactionWriterTest {
         0,
         1,
         sequence - 1,
-        List.of(new Emitted<>(0, sequence, "type", "key", sequence, value.getBytes(UTF_8))));
+        List.of(new Emitted<>(0, sequence, "type", "key", sequence, value.getBytes(UTF_8), null)));
   }
 }

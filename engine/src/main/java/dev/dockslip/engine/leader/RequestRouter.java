@@ -47,6 +47,7 @@ final class RequestRouter {
         case Request.Produce _, Request.SubmitEvent _, Request.OpenProducer _ ->
             admission.enqueueRequest(caller, request, arrivalNanos, byteCount);
         case Request.Fetch fetch -> subscriptions.fetchEmits(caller, fetch);
+        case Request.PeekEmits peek -> subscriptions.peekEmits(caller, peek);
         case Request.JoinSubscription join ->
             context.host().respond(caller, consumerGroups.joinSubscription(join));
         case Request.Claim claim ->
@@ -80,6 +81,7 @@ final class RequestRouter {
 
   private static boolean isBulkRead(Request request) {
     return request instanceof Request.Fetch
+        || request instanceof Request.PeekEmits
         || request instanceof Request.ReadKey
         || request instanceof Request.ReadMapEntries
         || request instanceof Request.ListFailures;

@@ -5,24 +5,32 @@ import dev.dockslip.protocol.Limits;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
-/** Serves consumers: claims, long-polling fetches and acknowledgements. */
+/** Serves consumers: claims, long-polling fetches and peeks, and acknowledgements. */
 final class Subscriptions {
   private static final int MAX_SUBSCRIPTIONS_PER_OUTPUT = 256;
   private static final int MAX_FETCH_BYTES = 4 << 20;
+  private static final int MAX_PEEK_BYTES = 256 << 10;
+  private static final int MAX_WAITING_PEEK_COUNT = 64;
   private static final long MAX_WAIT_MILLIS = 60_000;
 
   private record WaitingFetch(Caller caller, Request.Fetch request, long deadlineNanos) {}
+
+  private record WaitingPeek(
+      Caller caller, EmitStream output, long afterSequence, long deadlineNanos) {}
 
   private final LeaderContext context;
   private final Streams streams;
 
   /** At most one fetch per output and subscription. */
   private final Map<List<String>, WaitingFetch> waitingFetches = new LinkedHashMap<>();
+
+  private final List<WaitingPeek> waitingPeeks = new ArrayList<>();
 
   Subscriptions(LeaderContext context, Streams streams) {
     this.context = context;
@@ -62,12 +70,29 @@ final class Subscriptions {
                   output.getTrimmedSequence()));
     }
     endWaitingFetch(request);
-    long waitNanos =
-        TimeUnit.MILLISECONDS.toNanos(Math.clamp(request.maxWaitMillis(), 0, MAX_WAIT_MILLIS));
     WaitingFetch fetch =
-        new WaitingFetch(caller, request, context.clock().getNanoTime() + waitNanos);
+        new WaitingFetch(caller, request, computeDeadline(request.maxWaitMillis()));
     if (!answerIfReady(fetch)) {
       waitingFetches.put(createFetchKey(request), fetch);
+      output.setCommitListener(this::answerWaitingFetches);
+    }
+  }
+
+  void peekEmits(Caller caller, Request.PeekEmits request) {
+    EmitStream output = streams.getOutput(request.output());
+    if (waitingPeeks.size() >= MAX_WAITING_PEEK_COUNT) {
+      throw new RequestException(
+          ErrorCode.OVERLOADED,
+          "partition %d has %d waiting peeks".formatted(context.partition(), waitingPeeks.size()));
+    }
+    WaitingPeek peek =
+        new WaitingPeek(
+            caller,
+            output,
+            Math.min(request.afterSequence(), output.getCommittedSequence()),
+            computeDeadline(request.maxWaitMillis()));
+    if (!answerIfReady(peek)) {
+      waitingPeeks.add(peek);
       output.setCommitListener(this::answerWaitingFetches);
     }
   }
@@ -96,6 +121,7 @@ final class Subscriptions {
   /** Answers the fetches that have emits or have waited long enough. */
   void answerWaitingFetches() {
     waitingFetches.values().removeIf(this::answerIfReady);
+    waitingPeeks.removeIf(this::answerIfReady);
   }
 
   /** Emits are read only once committed, so the answer needs no further commit. */
@@ -111,6 +137,27 @@ final class Subscriptions {
             request.afterSequence(), Math.clamp(request.maxBytes(), 1, MAX_FETCH_BYTES));
     context.host().respond(fetch.caller(), new Response.Emits(emits));
     return true;
+  }
+
+  private boolean answerIfReady(WaitingPeek peek) {
+    EmitStream output = peek.output();
+    long previousSequence = Math.max(peek.afterSequence(), output.getTrimmedSequence());
+    if (previousSequence == output.getCommittedSequence()
+        && context.clock().getNanoTime() - peek.deadlineNanos() < 0) {
+      return false;
+    }
+    context
+        .host()
+        .respond(
+            peek.caller(),
+            new Response.PeekedEmits(
+                previousSequence, output.readEmits(previousSequence, MAX_PEEK_BYTES)));
+    return true;
+  }
+
+  private long computeDeadline(long maxWaitMillis) {
+    return context.clock().getNanoTime()
+        + TimeUnit.MILLISECONDS.toNanos(Math.clamp(maxWaitMillis, 0, MAX_WAIT_MILLIS));
   }
 
   private void endWaitingFetch(Request.ToSubscription request) {

@@ -221,6 +221,13 @@ public sealed interface Request extends Message {
       implements ToSubscription {}
 
   /**
+   * Like {@link Fetch}, but without a subscription, so it neither keeps nor releases emits. {@code
+   * afterSequence} is clamped to the emits that are kept. Answered by {@link Response.PeekedEmits}.
+   */
+  record PeekEmits(int partition, String output, long afterSequence, long maxWaitMillis)
+      implements ToPartition {}
+
+  /**
    * Advances the subscription's cursor, so that emits up to {@code sequence} can be deleted.
    * Answered by {@link Response.Done}.
    */

@@ -190,6 +190,21 @@ final class RequestFormats {
                       reader.readVarint(),
                       reader.readVarint())),
           new MessageFormat<>(
+              90,
+              Request.PeekEmits.class,
+              (request, writer) ->
+                  writer
+                      .writeVarint(request.partition())
+                      .writeString(request.output())
+                      .writeVarint(request.afterSequence())
+                      .writeVarint(request.maxWaitMillis()),
+              reader ->
+                  new Request.PeekEmits(
+                      reader.readVarintAsInt(),
+                      reader.readString(),
+                      reader.readVarint(),
+                      reader.readVarint())),
+          new MessageFormat<>(
               16,
               Request.DeleteSubscription.class,
               RequestFormats::writeSubscription,

@@ -116,7 +116,10 @@ public sealed interface Response extends Message {
   record Failures(List<FailedInvocation> failures, byte[] nextPageToken) implements Response {}
 
   /** A paused key or dead letter. {@code invocationId} is 0 if no invocation is open. */
-  record FailedInvocation(String keyType, String key, long invocationId, String error) {}
+  record FailedInvocation(String keyType, String key, long invocationId, String error) {
+    /** The {@code error} of a key that was paused on request, and has not failed. */
+    public static final String OPERATOR_PAUSE = "paused by an operator";
+  }
 
   /**
    * A partition's load, as its leader sees it.
@@ -150,6 +153,11 @@ public sealed interface Response extends Message {
 
   /** A node's repeated notice to its peers that its free disk space is below the reserve. */
   record DiskSpaceLow() implements Response {}
+
+  /**
+   * A block of consecutive {@link Emit}s, starting after {@code previousSequence}. May be empty.
+   */
+  record PeekedEmits(long previousSequence, byte[] block) implements Response {}
 
   /** A notification for {@link Request.WatchPreviews}. */
   record Preview(String output, String keyType, String key, byte[] payload) implements Response {}

@@ -142,6 +142,12 @@ final class ResponseFormats {
               (response, writer) -> writer.writeBytes(response.block()),
               reader -> new Response.Emits(reader.readBytes())),
           new MessageFormat<>(
+              220,
+              Response.PeekedEmits.class,
+              (response, writer) ->
+                  writer.writeVarint(response.previousSequence()).writeBytes(response.block()),
+              reader -> new Response.PeekedEmits(reader.readVarint(), reader.readBytes())),
+          new MessageFormat<>(
               142,
               Response.Preview.class,
               (response, writer) ->

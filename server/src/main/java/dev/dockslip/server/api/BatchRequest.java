@@ -13,6 +13,7 @@ import dev.dockslip.server.http.BodyHandler;
 import dev.dockslip.server.http.Problem;
 import dev.dockslip.server.http.ProblemType;
 import dev.dockslip.server.journal.PayloadJson;
+import dev.dockslip.server.ndjson.EventLineParser.Line;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -72,7 +73,7 @@ final class BatchRequest implements BodyHandler {
 
   @Override
   public CompletableFuture<ApiResponse> finishRequest() {
-    List<BatchParser.Line> lines = parser.finishBatch();
+    List<Line> lines = parser.finishBatch();
     return client
         .openProducerAsync(settings)
         .exceptionally(
@@ -82,8 +83,7 @@ final class BatchRequest implements BodyHandler {
         .thenCompose(producer -> submitLines(producer, lines));
   }
 
-  private CompletableFuture<ApiResponse> submitLines(
-      Producer producer, List<BatchParser.Line> lines) {
+  private CompletableFuture<ApiResponse> submitLines(Producer producer, List<Line> lines) {
     long resumePosition = producer.getResumePosition();
     List<CompletableFuture<Outcome>> outcomes = new ArrayList<>(lines.size());
     CompletableFuture<Void> closed;
@@ -108,7 +108,7 @@ final class BatchRequest implements BodyHandler {
   }
 
   /** Once a later position is accepted, the missing events would be dropped as duplicates. */
-  private void checkNoGap(List<BatchParser.Line> lines, long resumePosition) {
+  private void checkNoGap(List<Line> lines, long resumePosition) {
     if (lines.isEmpty()) {
       return;
     }
@@ -126,7 +126,7 @@ final class BatchRequest implements BodyHandler {
   }
 
   private ApiResponse describeSuccess(
-      List<BatchParser.Line> lines, List<Outcome> outcomes, long resumePosition) {
+      List<Line> lines, List<Outcome> outcomes, long resumePosition) {
     boolean awaitsProcessing =
         settings.acknowledgement() == ProducerSettings.Acknowledgement.PROCESSED;
     List<LineResult> results = new ArrayList<>();
@@ -135,7 +135,7 @@ final class BatchRequest implements BodyHandler {
     boolean isProcessed = true;
     long lastPosition = resumePosition;
     for (int index = 0; index < lines.size(); index++) {
-      BatchParser.Line line = lines.get(index);
+      Line line = lines.get(index);
       Outcome outcome = outcomes.get(index);
       long position = line.submission().position();
       boolean isWaiting = outcome.status() == Outcome.Status.ACCEPTED;

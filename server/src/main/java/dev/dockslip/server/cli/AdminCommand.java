@@ -11,11 +11,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A command that connects to a running cluster. */
-abstract class AdminCommand implements Runnable {
+abstract class AdminCommand implements Runnable, CommandLine.IExitCodeGenerator {
   @Option(
       names = "--address",
       split = ",",
@@ -40,6 +42,8 @@ abstract class AdminCommand implements Runnable {
 
   @Mixin OutputFormat output = new OutputFormat();
 
+  private int exitCode = CommandLine.ExitCode.OK;
+
   abstract void execute(DockslipClient client);
 
   @Override
@@ -48,6 +52,21 @@ abstract class AdminCommand implements Runnable {
         ClientSettings.DEFAULTS.withRequestTimeout(Duration.ofSeconds(timeoutSeconds));
     try (DockslipClient client = DockslipClient.connect(findAddresses(), settings)) {
       execute(client);
+    }
+  }
+
+  @Override
+  public int getExitCode() {
+    return exitCode;
+  }
+
+  /** Prints the {@code result} of work that has failed in part if {@code error} is not null. */
+  void printOutcome(Object result, List<String> lines, @Nullable String error) {
+    ObjectNode fields = OutputFormat.JSON.valueToTree(result);
+    output.printResult(error == null ? fields : fields.put("error", error), lines);
+    if (error != null) {
+      output.printProgress("error: " + error);
+      exitCode = CommandLine.ExitCode.SOFTWARE;
     }
   }
 

@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       DeadLetterCommands.ListAll.class,
       DeadLetterCommands.Redrive.class,
+      DeadLetterCommands.RedriveAll.class,
       DeadLetterCommands.Discard.class
     })
 final class DeadLetterCommands {
@@ -37,6 +38,21 @@ final class DeadLetterCommands {
       awaitCommand(
           client.getAdmin().redriveDeadLetter(keyType, key, invocationId),
           "Queued " + describeInvocation());
+    }
+  }
+
+  @Command(
+      name = "redrive-all",
+      description = "Run dead letters again, each key's in their original order.")
+  static final class RedriveAll extends BulkRepairCommand {
+    @Override
+    List<Response.FailedInvocation> listFailures(Admin admin, int maxCount) {
+      return admin.listDeadLetters(maxCount).join();
+    }
+
+    @Override
+    CompletableFuture<Void> repairFailure(Admin admin, Response.FailedInvocation failure) {
+      return admin.redriveDeadLetter(failure.keyType(), failure.key(), failure.invocationId());
     }
   }
 

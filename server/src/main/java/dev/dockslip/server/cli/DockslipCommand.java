@@ -5,6 +5,7 @@ import dev.dockslip.server.logging.JsonLogProvider;
 import dev.dockslip.storage.state.StateStoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
@@ -17,16 +18,22 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "dockslip",
     description = "Runs and operates Dockslip clusters.",
-    footer = "%n'bin/dockslip demo' runs the freight example through the loss of a node.",
+    footer = {
+      "%n'dockslip demo' runs the freight example through the loss of a node.",
+      "'dockslip kafka' runs connectors from and to Kafka."
+    },
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       ClusterCommand.class,
       StatusCommand.class,
       MemberCommands.class,
+      SubmitCommand.class,
+      TailCommand.class,
       KeyCommands.class,
       ReplayCommand.class,
       DeadLetterCommands.class,
       SubscriptionCommands.class,
+      CompletionCommand.class,
       NodeCommands.Server.class,
       NodeCommands.Bootstrap.class,
       NodeCommands.TrustDataDirectory.class,
@@ -54,7 +61,18 @@ public final class DockslipCommand {
     for (Object command : extraCommands) {
       commandLine.addSubcommand(command);
     }
+    CommandLine.IParameterExceptionHandler usagePrinter =
+        commandLine.getParameterExceptionHandler();
     return commandLine
+        .setParameterExceptionHandler(
+            (exception, arguments) -> {
+              if (List.of(arguments).contains(OutputFormat.JSON_OPTION)) {
+                OutputFormat.printJson(
+                    exception.getCommandLine(),
+                    Map.of("error", String.valueOf(exception.getMessage())));
+              }
+              return usagePrinter.handleParseException(exception, arguments);
+            })
         .setExpandAtFiles(false) // A key may start with '@'.
         .setExecutionExceptionHandler(DockslipCommand::reportFailure);
   }

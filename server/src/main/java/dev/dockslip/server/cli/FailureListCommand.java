@@ -10,7 +10,7 @@ import picocli.CommandLine.Option;
 
 /** Lists paused keys or dead letters. */
 abstract class FailureListCommand extends AdminCommand {
-  private static final int MAX_LIMIT = 1_000_000;
+  static final int MAX_LIMIT = 1_000_000;
 
   record Result(List<Response.FailedInvocation> entries, boolean hasMore) {}
 
@@ -30,19 +30,19 @@ abstract class FailureListCommand extends AdminCommand {
     }
     List<Response.FailedInvocation> failures = listFailures(client.getAdmin(), limit + 1).join();
     Result result = new Result(failures.stream().limit(limit).toList(), failures.size() > limit);
-    List<String> lines =
-        new ArrayList<>(
-            OutputFormat.formatTable(
-                List.of("TYPE", "KEY", "INVOCATION", "ERROR"),
-                result.entries().stream()
-                    .map(
-                        entry ->
-                            List.of(
-                                entry.keyType(), entry.key(), entry.invocationId(), entry.error()))
-                    .toList()));
+    List<String> lines = new ArrayList<>(formatFailures(result.entries()));
     if (result.hasMore()) {
       lines.add("There are more; raise --limit.");
     }
     output.printResult(result, lines);
+  }
+
+  static List<String> formatFailures(List<Response.FailedInvocation> failures) {
+    return OutputFormat.formatTable(
+        List.of("TYPE", "KEY", "INVOCATION", "ERROR"),
+        failures.stream()
+            .map(
+                entry -> List.of(entry.keyType(), entry.key(), entry.invocationId(), entry.error()))
+            .toList());
   }
 }

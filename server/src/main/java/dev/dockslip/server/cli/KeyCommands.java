@@ -24,6 +24,7 @@ import picocli.CommandLine.Parameters;
       KeyCommands.ListPaused.class,
       KeyCommands.Pause.class,
       KeyCommands.Retry.class,
+      KeyCommands.RetryAll.class,
       KeyCommands.Skip.class,
       KeyCommands.ResolveCall.class
     })
@@ -51,6 +52,25 @@ final class KeyCommands {
     @Override
     void execute(DockslipClient client) {
       awaitCommand(client.getAdmin().retryKey(keyType, key), "Resumed " + describeKey());
+    }
+  }
+
+  @Command(name = "retry-all", description = "Resume the keys that a failure has paused.")
+  static final class RetryAll extends BulkRepairCommand {
+    @Override
+    List<Response.FailedInvocation> listFailures(Admin admin, int maxCount) {
+      return admin.listPausedKeys(maxCount).join();
+    }
+
+    @Override
+    boolean isSelected(Response.FailedInvocation failure) {
+      return !failure.error().equals(Response.FailedInvocation.OPERATOR_PAUSE)
+          && super.isSelected(failure);
+    }
+
+    @Override
+    CompletableFuture<Void> repairFailure(Admin admin, Response.FailedInvocation failure) {
+      return admin.retryKey(failure.keyType(), failure.key());
     }
   }
 

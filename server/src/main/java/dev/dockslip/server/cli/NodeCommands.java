@@ -4,7 +4,10 @@ import dev.dockslip.server.DockslipServer;
 import dev.dockslip.server.config.ServerConfiguration;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -19,6 +22,12 @@ final class NodeCommands {
         paramLabel = "FILE",
         description = "The node's configuration file.")
     Path configurationFile = Path.of("");
+
+    @CommandLine.Mixin OutputFormat output = new OutputFormat();
+
+    void printResult(String message) {
+      output.printResult(Map.of("result", message), List.of(message));
+    }
 
     abstract void run(ServerConfiguration configuration) throws IOException, InterruptedException;
 
@@ -36,6 +45,7 @@ final class NodeCommands {
       DockslipServer server =
           DockslipServer.start(configuration, configuration.application().loadApplication());
       Runtime.getRuntime().addShutdownHook(new Thread(server::close, "shutdown"));
+      printResult("Started the node of " + configurationFile);
       Thread.currentThread().join();
     }
   }
@@ -50,6 +60,7 @@ final class NodeCommands {
     @Override
     void run(ServerConfiguration configuration) throws IOException {
       DockslipServer.bootstrap(configuration);
+      printResult("Bootstrapped the data directory of " + configurationFile);
     }
   }
 
@@ -63,6 +74,7 @@ final class NodeCommands {
     @Override
     void run(ServerConfiguration configuration) throws IOException {
       DockslipServer.trustDataDirectory(configuration);
+      printResult("Trusted the data directory of " + configurationFile);
     }
   }
 }

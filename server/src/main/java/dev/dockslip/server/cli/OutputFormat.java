@@ -33,9 +33,9 @@ final class OutputFormat {
     }
   }
 
-  /** Prints {@code line} to standard error. */
+  /** Prints {@code line} to standard error, with control characters escaped. */
   void printProgress(String line) {
-    command.commandLine().getErr().println(line);
+    command.commandLine().getErr().println(escapeControlCharacters(line));
   }
 
   static void printJson(CommandLine command, Object result) {
@@ -57,7 +57,7 @@ final class OutputFormat {
     return allRows.stream().map(row -> (format + "%s").formatted(row.toArray())).toList();
   }
 
-  private static String escapeControlCharacters(String line) {
+  static String escapeControlCharacters(String line) {
     return CONTROL_CHARACTER
         .matcher(line)
         .replaceAll(match -> "\\\\u%04x".formatted((int) match.group().charAt(0)));

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The commands for partitions that have lost a majority of their replicas for good. */
@@ -32,8 +31,6 @@ final class RecoveryCommands {
         paramLabel = "NODE_ID",
         description = "The nodes whose data is lost.")
     Set<Integer> lostIds = new TreeSet<>();
-
-    @Mixin OutputFormat output = new OutputFormat();
 
     @Override
     void run(ServerConfiguration configuration) throws IOException {

@@ -15,7 +15,6 @@ import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.IExitCodeGenerator;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
@@ -24,7 +23,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "replay",
     description = "Run a jar's handlers over recorded invocations, and show the first difference.")
-final class ReplayCommand extends AdminCommand implements IExitCodeGenerator {
+final class ReplayCommand extends AdminCommand {
   private static final int DIFFERENCE_EXIT_CODE = 3;
 
   record Difference(

@@ -16,14 +16,13 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.IExitCodeGenerator;
 
 /** Reports every partition, including those that do not answer. */
 @Command(
     name = "status",
     description =
         "Show the nodes, each partition's leader, lag and backlog, and the hottest keys. Fails if a partition does not serve.")
-final class StatusCommand extends AdminCommand implements IExitCodeGenerator {
+final class StatusCommand extends AdminCommand {
   /**
    * A partition that answered has {@code leaderId} and {@code status}; any other has {@code error}.
    */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dockslip.server.http.Problem;
+import dev.dockslip.server.ndjson.EventLineParser;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
@@ -35,12 +36,12 @@ class BatchParserTest {
       parser.addChunk(body.readSlice(Math.min(chunkBytes, body.readableBytes())));
     }
 
-    List<BatchParser.Line> lines = parser.finishBatch();
+    List<EventLineParser.Line> lines = parser.finishBatch();
 
     assertThat(lines)
         .extracting(line -> new String(line.submission().payload(), UTF_8))
         .isEqualTo(events);
-    assertThat(lines).extracting(BatchParser.Line::number).containsExactly(3, 5, 7, 9, 11);
+    assertThat(lines).extracting(EventLineParser.Line::number).containsExactly(3, 5, 7, 9, 11);
     assertThat(lines).allMatch(line -> line.submission().key().equals("ü"));
   }
 
@@ -86,7 +87,7 @@ class BatchParserTest {
 
   @Test
   void lineIsRefusedAtItsLimitBeforeItEnds() {
-    addText(" ".repeat(BatchParser.MAX_LINE_BYTES));
+    addText(" ".repeat(EventLineParser.MAX_LINE_BYTES));
     assertThatThrownBy(() -> addText(" ")).hasMessageContaining("line 1: the line exceeds");
   }
 

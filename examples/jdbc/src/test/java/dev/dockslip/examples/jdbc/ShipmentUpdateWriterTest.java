@@ -123,7 +123,7 @@ class ShipmentUpdateWriterTest {
                         "SHP-1",
                         sequence,
                         new ShipmentUpdate(
-                            "SHP-1", ShipmentUpdate.Cause.EVENT, null, sequence, "new")))
+                            "SHP-1", ShipmentUpdate.Cause.EVENT, null, sequence, "new"), null))
             .toList());
   }
 

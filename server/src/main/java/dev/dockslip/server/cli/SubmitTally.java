@@ -1,0 +1,90 @@
+package dev.dockslip.server.cli;
+
+import dev.dockslip.client.Outcome;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Counts the outcomes of a submission. Thread-safe. */
+final class SubmitTally {
+  private static final int MAX_LISTED_FAILURE_COUNT = 100;
+
+  /**
+   * The counts add up to {@code eventCount}.
+   *
+   * @param duplicateCount the events that an earlier run is known to have submitted
+   * @param acceptedCount durable, but still waiting for a call or for their key
+   * @param unconfirmedCount not sent, or not answered
+   * @param failures the first of the events that became dead letters
+   */
+  record Result(
+      String name,
+      int eventCount,
+      int duplicateCount,
+      int processedCount,
+      int acceptedCount,
+      int failedCount,
+      int unconfirmedCount,
+      List<FailedLine> failures) {
+    String formatCounts() {
+      return "%d events: %d processed, %d accepted, %d failed, %d submitted earlier, %d unconfirmed"
+          .formatted(
+              eventCount,
+              processedCount,
+              acceptedCount,
+              failedCount,
+              duplicateCount,
+              unconfirmedCount);
+    }
+  }
+
+  record FailedLine(int line, @Nullable String error) {}
+
+  private final String name;
+  private final int eventCount;
+  private final TreeSet<FailedLine> failures =
+      new TreeSet<>(Comparator.comparingInt(FailedLine::line));
+  private int duplicateCount;
+  private int processedCount;
+  private int acceptedCount;
+  private int failedCount;
+
+  SubmitTally(String name, int eventCount) {
+    this.name = name;
+    this.eventCount = eventCount;
+  }
+
+  synchronized void addDuplicate() {
+    duplicateCount++;
+  }
+
+  synchronized void addOutcome(int lineNumber, Outcome outcome) {
+    switch (outcome.status()) {
+      case PROCESSED -> processedCount++;
+      case ACCEPTED -> acceptedCount++;
+      case FAILED -> {
+        failedCount++;
+        failures.add(new FailedLine(lineNumber, outcome.error()));
+        if (failures.size() > MAX_LISTED_FAILURE_COUNT) {
+          failures.removeLast();
+        }
+      }
+      case UNKNOWN, NOT_APPLIED -> {}
+    }
+  }
+
+  synchronized Result getResult() {
+    int unconfirmedCount =
+        eventCount - duplicateCount - processedCount - acceptedCount - failedCount;
+    return new Result(
+        name,
+        eventCount,
+        duplicateCount,
+        processedCount,
+        acceptedCount,
+        failedCount,
+        unconfirmedCount,
+        List.copyOf(failures));
+  }
+}

@@ -1,0 +1,119 @@
+package dev.dockslip.server.cli;
+
+import dev.dockslip.api.Codec;
+import dev.dockslip.api.Output;
+import dev.dockslip.client.DockslipClient;
+import dev.dockslip.client.EmitPage;
+import dev.dockslip.client.Emitted;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.server.journal.PayloadJson;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Prints emits as they commit. It has no subscription: one that outlived a killed process would
+ * keep emits until the cluster refused input, and the only one of an output would release them.
+ */
+@Command(
+    name = "tail",
+    description = "Print an output's emits, without affecting its subscriptions.")
+final class TailCommand extends AdminCommand {
+  private static final Duration MAX_WAIT = Duration.ofSeconds(5);
+  private static final long END_OF_OUTPUT = Long.MAX_VALUE;
+
+  record PrintedEmit(
+      int partition,
+      long sequence,
+      String keyType,
+      String key,
+      long invocationId,
+      JsonNode value) {}
+
+  private record Read(
+      int partition, long afterSequence, CompletableFuture<EmitPage<byte[]>> page) {}
+
+  @Parameters(paramLabel = "OUTPUT", description = "The output's name, or dead-letters.")
+  String outputName = "";
+
+  @Option(
+      names = "--from-start",
+      description = "Start with the oldest emits that the cluster keeps.")
+  boolean readsFromStart;
+
+  @Option(names = "--key", paramLabel = "KEY", description = "Only the emits of this key.")
+  @Nullable String key;
+
+  @Option(names = "--limit", paramLabel = "N", description = "Exit after this many emits.")
+  long remainingCount = Long.MAX_VALUE;
+
+  /** Holds at most one read per partition. */
+  private final BlockingQueue<Read> finishedReads = new LinkedBlockingQueue<>();
+
+  @Override
+  void execute(DockslipClient client) {
+    if (remainingCount < 1) {
+      throw new IllegalArgumentException("--limit " + remainingCount + " must be at least 1");
+    }
+    Placement placement = client.getPlacement();
+    for (Placement.Partition partition :
+        key == null ? placement.partitions() : List.of(placement.findPartition(key))) {
+      // A position that is fixed at once survives a failover of the first waiting read.
+      startRead(client, partition.id(), readsFromStart ? 0 : END_OF_OUTPUT, Duration.ZERO);
+    }
+    // System.out hides a closed pipe until it is asked.
+    while (remainingCount > 0 && !System.out.checkError()) {
+      Read read = takeRead();
+      EmitPage<byte[]> page = read.page().join();
+      startRead(client, read.partition(), page.getLastSequence(), MAX_WAIT);
+      if (read.afterSequence() > 0 && page.previousSequence() > read.afterSequence()) {
+        output.printProgress(
+            "warning: emits %d to %d of partition %d were acknowledged and deleted before they could be printed"
+                .formatted(read.afterSequence() + 1, page.previousSequence(), read.partition()));
+      }
+      page.emits().stream()
+          .filter(emit -> key == null || key.equals(emit.key()))
+          .limit(remainingCount)
+          .forEach(this::printEmit);
+    }
+  }
+
+  private void startRead(
+      DockslipClient client, int partition, long afterSequence, Duration maxWait) {
+    var page =
+        client.peekEmits(
+            new Output<>(outputName, Codec.bytes()), partition, afterSequence, maxWait);
+    var _ =
+        page.whenComplete((_, _) -> finishedReads.add(new Read(partition, afterSequence, page)));
+  }
+
+  private Read takeRead() {
+    try {
+      return finishedReads.take();
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("interrupted while waiting for emits", exception);
+    }
+  }
+
+  private void printEmit(Emitted<byte[]> emit) {
+    JsonNode value = PayloadJson.convertToJson(emit.value());
+    output.printResult(
+        new PrintedEmit(
+            emit.partition(),
+            emit.sequence(),
+            emit.keyType(),
+            emit.key(),
+            emit.invocationId(),
+            value),
+        List.of(emit.keyType() + "/" + emit.key() + " " + value));
+    remainingCount--;
+  }
+}

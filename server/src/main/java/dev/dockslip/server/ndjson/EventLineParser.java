@@ -1,0 +1,167 @@
+package dev.dockslip.server.ndjson;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.client.Submission;
+import dev.dockslip.protocol.Limits;
+import dev.dockslip.server.http.Json;
+import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/**
+ * Parses one event per line, as the bytes arrive. Blank lines are skipped. The first invalid line
+ * throws {@link InvalidLineException}.
+ */
+public final class EventLineParser {
+  /** Room for an event of the largest size in Base64, and for the other fields. */
+  public static final int MAX_LINE_BYTES = 2 * Limits.MAX_PAYLOAD_BYTES;
+
+  /**
+   * An event, and the number of its line, from 1.
+   *
+   * @param submission has {@link Submission#NEXT_POSITION} if the line names no position
+   */
+  public record Line(int number, Submission submission) {}
+
+  private final Consumer<Line> listener;
+  private final ByteArrayOutputStream openLine = new ByteArrayOutputStream();
+  private int lineNumber = 1;
+  private long lastPosition;
+
+  /** {@code listener} refuses a line by throwing {@link IllegalArgumentException}. */
+  public EventLineParser(Consumer<Line> listener) {
+    this.listener = listener;
+  }
+
+  public void addBytes(byte[] bytes) {
+    int start = 0;
+    for (int index = 0; index < bytes.length; index++) {
+      if (bytes[index] == '\n') {
+        extendLine(bytes, start, index);
+        finishLine();
+        start = index + 1;
+      }
+    }
+    extendLine(bytes, start, bytes.length);
+  }
+
+  /** Parses the last line, which needs no line break. */
+  public void finishInput() {
+    finishLine();
+  }
+
+  private void extendLine(byte[] bytes, int start, int end) {
+    if (openLine.size() + end - start > MAX_LINE_BYTES) {
+      throw new InvalidLineException(
+          lineNumber, "the line exceeds " + MAX_LINE_BYTES + " bytes", /* isTooLong= */ true);
+    }
+    openLine.write(bytes, start, end - start);
+  }
+
+  private void finishLine() {
+    // Files that were concatenated have a byte order mark on later lines too.
+    byte[] line = Json.removeByteOrderMark(openLine.toByteArray());
+    openLine.reset();
+    try (JsonParser parser = Json.createParser(line)) {
+      if (parser.nextToken() != null) {
+        acceptSubmission(parseSubmission(parser, line));
+      }
+    } catch (JacksonException exception) {
+      throw new InvalidLineException(
+          lineNumber,
+          "expected one JSON object in UTF-8: " + exception.getOriginalMessage(),
+          /* isTooLong= */ false);
+    } catch (IllegalArgumentException exception) {
+      throw new InvalidLineException(
+          lineNumber, requireNonNull(exception.getMessage()), /* isTooLong= */ false);
+    }
+    lineNumber = Math.incrementExact(lineNumber);
+  }
+
+  private void acceptSubmission(Submission submission) {
+    Limits.checkKey("key", submission.key());
+    if (submission.position() != Submission.NEXT_POSITION) {
+      if (submission.position() <= lastPosition) {
+        throw new IllegalArgumentException(
+            "position " + submission.position() + " must exceed the previous one, " + lastPosition);
+      }
+      lastPosition = submission.position();
+    }
+    listener.accept(new Line(lineNumber, submission));
+  }
+
+  private static Submission parseSubmission(JsonParser parser, byte[] line) {
+    if (!parser.isExpectedStartObjectToken()) {
+      throw new IllegalArgumentException("expected one JSON object on each line");
+    }
+    Long position = null;
+    String keyType = null;
+    String key = null;
+
+    byte[] event = null;
+    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+      parser.nextToken();
+      switch (name) {
+        case "position" -> position = setOnce(name, position, readInteger(parser));
+        case "key_type" -> keyType = setOnce(name, keyType, readString(parser));
+        case "key" -> key = setOnce(name, key, readString(parser));
+        case "event" -> event = setOnce("event", event, copyValue(parser, line));
+        case "event_base64" ->
+            event = setOnce("event", event, Base64.getDecoder().decode(readString(parser)));
+        default ->
+            throw new IllegalArgumentException(
+                "unknown field '" + name + "'; expected position, key_type, key and event");
+      }
+    }
+    if (parser.nextToken() != null) {
+      throw new IllegalArgumentException("the line has more than one JSON value");
+    }
+    Submission submission =
+        Submission.ofBytes(
+            requireField("key_type", keyType),
+            requireField("key", key),
+            requireField("event", event));
+    return position == null ? submission : submission.withPosition(position);
+  }
+
+  /** Returns the bytes of the current value as they were sent, so that no number is rounded. */
+  private static byte[] copyValue(JsonParser parser, byte[] line) {
+    int start = (int) parser.currentTokenLocation().getByteOffset();
+    parser.skipChildren().finishToken();
+    return Arrays.copyOfRange(line, start, (int) parser.currentLocation().getByteOffset());
+  }
+
+  private static long readInteger(JsonParser parser) {
+    if (!parser.hasToken(JsonToken.VALUE_NUMBER_INT)) {
+      throw new IllegalArgumentException("field '" + parser.currentName() + "' must be an integer");
+    }
+    return parser.getLongValue();
+  }
+
+  private static String readString(JsonParser parser) {
+    if (!parser.hasToken(JsonToken.VALUE_STRING)) {
+      throw new IllegalArgumentException("field '" + parser.currentName() + "' must be a string");
+    }
+    return parser.getString();
+  }
+
+  private static <T> T setOnce(String name, @Nullable T previous, T value) {
+    if (previous != null) {
+      throw new IllegalArgumentException("field '" + name + "' is repeated");
+    }
+    return value;
+  }
+
+  private static <T> T requireField(String name, @Nullable T value) {
+    if (value == null) {
+      throw new IllegalArgumentException("field '" + name + "' is missing");
+    }
+    return value;
+  }
+}
