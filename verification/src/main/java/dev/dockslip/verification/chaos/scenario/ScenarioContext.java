@@ -79,7 +79,9 @@ record ScenarioContext(
     activeFaults.push(description);
     try {
       fault.run();
-      if (activeFaults.size() == 1) { awaitCatchUp(); }
+      if (activeFaults.size() == 1) {
+        awaitCatchUp();
+      }
     } finally {
       activeFaults.pop();
       run.getRecorder()
@@ -90,9 +92,13 @@ record ScenarioContext(
   }
 
   /** Waits until the live load has no backlog, unless the run is short and so requires no speed. */
- void awaitCatchUp() { if (!run.getSettings().isShort()) { workload.awaitCatchUp(); } }
+  void awaitCatchUp() {
+    if (!run.getSettings().isShort()) {
+      workload.awaitCatchUp();
+    }
+  }
 
- /** Starts the nodes that are down, and waits until all have caught up and lead partitions. */
+  /** Starts the nodes that are down, and waits until all have caught up and lead partitions. */
   void recoverCluster() {
     cluster.startNodes();
     cluster.getNodes().forEach(cluster::awaitLeadership);

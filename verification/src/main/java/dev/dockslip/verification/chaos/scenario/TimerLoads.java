@@ -75,7 +75,7 @@ final class TimerLoads {
               20_000,
               statistics -> (statistics.findFiringInterval(LOAD_NAME).endUs() - recoveryUs) / 1000);
           addLatencyAfterCatchUp();
- // The live load has to outlast the storm. The checkers report timers that never fire.
+          // The live load has to outlast the storm. The checkers report timers that never fire.
           HistoryRecorder recorder = context.run().getRecorder();
           var _ =
               RunClock.waitUntil(
@@ -93,15 +93,22 @@ final class TimerLoads {
   }
 
   /** Separates the delay that timers cause from that of the inputs held during the outage. */
- private void addLatencyAfterCatchUp() {
-   context.sleepScaled(5);
-   context.awaitCatchUp();
-   long startUs = RunClock.getTimeUs();
-   long minEndUs = context.sleepScaled(1).endUs();
-   measurements.addFigure("live_p99_after_catch_up_ms", statistics -> statistics.computeP99Ms(Workload.LIVE_LOAD, new Interval(startUs, Math.max(minEndUs, statistics.findFiringInterval(LOAD_NAME).endUs()))));
- }
+  private void addLatencyAfterCatchUp() {
+    context.sleepScaled(5);
+    context.awaitCatchUp();
+    long startUs = RunClock.getTimeUs();
+    long minEndUs = context.sleepScaled(1).endUs();
+    measurements.addFigure(
+        "live_p99_after_catch_up_ms",
+        statistics ->
+            statistics.computeP99Ms(
+                Workload.LIVE_LOAD,
+                new Interval(
+                    startUs,
+                    Math.max(minEndUs, statistics.findFiringInterval(LOAD_NAME).endUs()))));
+  }
 
- /** Sets one timer on each of {@code timerCount} keys, and returns their due times. */
+  /** Sets one timer on each of {@code timerCount} keys, and returns their due times. */
   private Interval setTimers(int firstKey, int timerCount, Duration spread, int textInterval) {
     int timersPerSecond = context.chooseBySize(100_000, 3000);
     Duration margin = Duration.ofSeconds(context.chooseBySize(8, 2));

@@ -1,37 +1,55 @@
 package dev.dockslip.verification.chaos.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import dev.dockslip.server.cluster.LoopbackPorts;
+import dev.dockslip.verification.chaos.fault.DataDirectories;
 import dev.dockslip.verification.chaos.run.Report;
 import dev.dockslip.verification.chaos.run.RunSettings;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 @EnabledOnOs(OS.LINUX)
 class ScenarioTest {
-  @ParameterizedTest
-  @EnumSource
-  void keepsEveryPromiseInShortRun(
-      Scenario scenario, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
-      throws IOException {
-    var settings =
-        new RunSettings(directory.toRealPath(), 1, RunSettings.SHORT_RATE, /* isShort= */ true);
+  /** A short run mostly waits for elections and timers, so two fit on two cores. */
+  @AutoClose private final ExecutorService executor = Executors.newFixedThreadPool(2);
 
-    Report report =
-        scenario.runScenario(settings, LoopbackPorts.findFreeRange(Scenario.PORT_COUNT));
+  @TestFactory
+  List<DynamicTest> keepsEveryPromiseInShortRuns(
+      @TempDir(cleanup = CleanupMode.NEVER) Path parentDirectory) throws IOException {
+    int firstPort = LoopbackPorts.findFreeRange(Scenario.values().length * Scenario.PORT_COUNT);
+    List<DynamicTest> tests = new ArrayList<>();
+    for (Scenario scenario : Scenario.values()) {
+      Path directory =
+          Files.createDirectory(parentDirectory.toRealPath().resolve(scenario.toString()));
+      var settings = new RunSettings(directory, 1, RunSettings.SHORT_RATE, /* isShort= */ true);
+      int basePort = firstPort + scenario.ordinal() * Scenario.PORT_COUNT;
+      Future<Report> report = executor.submit(() -> scenario.runScenario(settings, basePort));
+      tests.add(dynamicTest(scenario.toString(), () -> checkReport(report.get(), directory)));
+    }
+    return tests;
+  }
 
+  private static void checkReport(Report report, Path directory) {
     assertThat(report.examples()).as("violations; the logs are in %s", directory).isEmpty();
     for (String figure :
         List.of("acknowledged_count", "read_count", "call_attempt_count", "fired_timer_count")) {
       assertThat(report.figures().get(figure)).as(figure).isPositive();
     }
+    DataDirectories.deleteDirectory(directory);
   }
 }
