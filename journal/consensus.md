@@ -48,4 +48,4 @@ Real bugs found:
 2. An uncommitted promotion of a learner plus a wiped leader blocked all elections (3 seeds in about 7,000): the learner had the newest log, refused its vote, and never campaigned. The usual rule, that a voter whose removal is uncommitted may campaign, was too narrow. Now any non-voter that refuses a candidate for its log campaigns itself.
 
 ## Limits
-The host's placement is static, so only the core's tests use membership changes. Heartbeats share a connection with entries: on a link too slow to drain its write buffer within the election timeout, a follower can time out.
+Heartbeats share a connection with entries: on a link too slow to drain its write buffer within the election timeout, a follower can time out.

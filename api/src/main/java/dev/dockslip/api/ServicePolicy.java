@@ -9,8 +9,8 @@ import java.time.Duration;
  * @param idempotencyWindow how long the service remembers a call id. Sending stops after nine
  *     tenths of it, and the key pauses until an operator resolves the call
  * @param maxConcurrency the attempts in flight on one node
- * @param maxRatePerSecond the attempts that the cluster starts per second, shared equally by its
- *     nodes
+ * @param maxRatePerSecond the attempts that the cluster starts per second, shared by its nodes in
+ *     proportion to the partitions that they lead
  */
 public record ServicePolicy(
     Duration timeout, Duration idempotencyWindow, int maxConcurrency, double maxRatePerSecond) {

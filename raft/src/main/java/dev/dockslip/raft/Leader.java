@@ -124,6 +124,19 @@ final class Leader implements Role {
     return ids;
   }
 
+  /** Returns the followers in sync. One that has only just caught up is the last resort. */
+  List<Integer> listSuccessors() {
+    List<Integer> inSync = listInSyncVoters().stream().skip(1).toList();
+    List<Integer> stable =
+        inSync.stream()
+            .filter(
+                id ->
+                    requireNonNull(findReplicator(id)).getReadyDuration()
+                        >= Timeouts.PREFERRED_LEADER_DELAY)
+            .toList();
+    return stable.isEmpty() ? inSync : stable;
+  }
+
   boolean hasLease() {
     return getQuorumValue(Timeouts.LEASE, Replicator::getRemainingLease) > 0;
   }

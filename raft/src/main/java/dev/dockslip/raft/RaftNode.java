@@ -170,6 +170,11 @@ public final class RaftNode {
     return context.getRole() instanceof Leader leader ? leader.listInSyncVoters() : List.of();
   }
 
+  /** Returns the best voters to hand over to, or none unless this replica leads. */
+  public List<Integer> listSuccessors() {
+    return context.getRole() instanceof Leader leader ? leader.listSuccessors() : List.of();
+  }
+
   public boolean isMembershipCommitted() {
     return context.log.isMembershipCommitted();
   }

@@ -60,7 +60,7 @@ public final class DockslipServer implements AutoCloseable {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
 
-  /** The time in which a successor collects its votes, and clients learn of it. */
+  /** Also the time in which clients learn of the last handover. */
   private static final Duration HANDOVER_POLL_INTERVAL = Duration.ofMillis(100);
 
   private static final Duration DISK_SPACE_INTERVAL = Duration.ofSeconds(1);

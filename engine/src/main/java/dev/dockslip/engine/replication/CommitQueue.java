@@ -85,6 +85,11 @@ final class CommitQueue {
     return lagTicks > MAX_LAG_TICKS;
   }
 
+  /** Returns whether what was committed at an earlier tick had been applied at the last one. */
+  boolean isKeepingUp() {
+    return lagTicks == 0 && appliedIndex > 0;
+  }
+
   long getDeliveredIndex() {
     return deliveredIndex;
   }

@@ -55,6 +55,8 @@ final class PartitionReplica implements Replica, RaftTransport {
   private boolean isClockUpdateDue;
   private boolean isFlushScheduled;
   private boolean isClosed;
+  private boolean hasReplayedLog;
+  private boolean hasStartedHandover;
   private @Nullable AppendAccepted lastAcceptance;
 
   PartitionReplica(
@@ -106,9 +108,14 @@ final class PartitionReplica implements Replica, RaftTransport {
     if (raft.isLeader()) {
       raft.reconfigure(partition.getTarget(), partition.generation());
     }
-    if (host.isHandingOver && hasSuccessor()) {
-      List<Integer> voters = raft.listInSyncVoters();
-      raft.transferLeadership(voters.get(1 + partition.id() % (voters.size() - 1)));
+    if (!hasReplayedLog && raft.getLeaderId() != 0 && commitQueue.isKeepingUp()) {
+      long commitIndex = Math.max(raft.getCommitIndex(), log.getBaseIndex());
+      hasReplayedLog = log.getTerm(commitIndex) == raft.getTerm();
+    }
+    if (host.isHandingOver && !raft.listSuccessors().isEmpty()) {
+      List<Integer> successors = raft.listSuccessors();
+      raft.transferLeadership(successors.get(partition.id() % successors.size()));
+      hasStartedHandover = true;
     }
     if (snapshotReceiver != null) {
       snapshotReceiver.tick();
@@ -145,9 +152,18 @@ final class PartitionReplica implements Replica, RaftTransport {
     listener.onRemoved();
   }
 
-  /** Returns whether this replica leads, and another voter could take over. */
-  boolean hasSuccessor() {
-    return raft.listInSyncVoters().size() > 1;
+  /**
+   * Returns whether a successor leads, or none can. Until then, its election may need this vote.
+   */
+  boolean isHandoverComplete() {
+    return raft.listSuccessors().isEmpty() && !(hasStartedHandover && raft.getLeaderId() == 0);
+  }
+
+  /**
+   * Returns whether the replica has, at some time since it was opened, applied a current commit.
+   */
+  boolean hasReplayedLog() {
+    return hasReplayedLog;
   }
 
   /** Returns the group's progress, or null unless this replica leads. */

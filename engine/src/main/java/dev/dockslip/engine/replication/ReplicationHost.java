@@ -219,9 +219,9 @@ public final class ReplicationHost {
     host.isHandingOver = true;
   }
 
-  /** Returns whether this node leads no group that another node could take over. */
+  /** Returns whether other nodes have taken over every group that they can. */
   public boolean isHandoverComplete() {
-    return host.replicas.values().stream().noneMatch(PartitionReplica::hasSuccessor);
+    return host.replicas.values().stream().allMatch(PartitionReplica::isHandoverComplete);
   }
 
   /** Returns the listener for accepted peer connections. */
@@ -270,10 +270,19 @@ public final class ReplicationHost {
         || !listRecoveringGroups(/* includesJoining= */ true).isEmpty();
   }
 
-  /** Returns whether every local replica votes, except those that a move is still adding. */
+  /**
+   * Returns whether every local replica votes and has replayed its log, unless a move is still
+   * adding it.
+   */
   public boolean isCaughtUp() {
     return host.placement.version() > 0
-        && listRecoveringGroups(/* includesJoining= */ false).isEmpty();
+        && listRecoveringGroups(/* includesJoining= */ false).isEmpty()
+        && host.replicas.entrySet().stream()
+            .allMatch(
+                entry ->
+                    entry.getValue().hasReplayedLog()
+                        || entry.getKey() == Placement.CONTROL_GROUP_ID
+                        || host.placement.getGroup(entry.getKey()).isMoving());
   }
 
   /** Closes the connections and stops calling listeners. The caller closes the stores. */
@@ -344,7 +353,7 @@ public final class ReplicationHost {
           "Node {} has no data, and waits for a placement from one of {}",
           host.nodeId,
           seedAddresses);
-    } else if (!isCaughtUp()) {
+    } else if (!listRecoveringGroups(/* includesJoining= */ false).isEmpty()) {
       LOGGER.warn(
           "Node {} may have lost data and does not vote in partitions {}. Recovery needs every other replica to be reachable, and a majority of the replicas to be intact",
           host.nodeId,

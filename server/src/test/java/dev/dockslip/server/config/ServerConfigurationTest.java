@@ -47,6 +47,19 @@ class ServerConfigurationTest {
   }
 
   @Test
+  void nodeWithSeedsFoundsNothing() throws IOException {
+    ServerConfiguration configuration =
+        loadText(
+            MINIMAL_FILE
+                + "cluster.seeds = 127.0.0.1:7408 , 127.0.0.1:7411\nmember.2.zone = east\n");
+
+    assertThat(configuration.clusterSettings().seeds())
+        .containsExactly("127.0.0.1:7408", "127.0.0.1:7411");
+    assertThat(configuration.placement().partitions()).isEmpty();
+    assertThat(configuration.placement().findMember(2).zone()).isEqualTo("east");
+  }
+
+  @Test
   void readsUnitsAndApplicationProperties() throws IOException {
     ServerConfiguration configuration =
         loadText(

@@ -1,0 +1,35 @@
+# Placement and leader balancing
+
+## Problem
+Replication is batched per pair of nodes, and a frame costs about the same CPU whatever its size. A node that spreads its traffic over 20 peers sends ten times the frames of one with two. Placement must also spread replicas over zones, and move little data when nodes are added.
+
+## Options
+| option | peers per node with 12 replicas | verdict |
+| --- | --- | --- |
+| Random or rendezvous hashing | up to 24 | Minimal moves, small batches. Any two failures in different zones are likely to stop some partition. |
+| Consecutive nodes on a ring (the first version) | 4 | Inserting nodes relieves only their neighbours, unless most partitions shift. |
+| Disjoint copysets of three | 2 | Chosen for founding, and as the planner's preference. |
+
+The price is that a failed node's leaders go to two nodes, whose leader load rises by half, and that a hot key's node can shed to those two only.
+
+## Planner
+Copysets alone cannot express 61 nodes or a dead one, so the planner is greedy over single replicas. It accepts replica counts within 25% of the average in exchange for fewer peers, and after giving a replica to a new node it moves the partition's other replicas to that node's new peers. From `ReplicaPlannerTest`, with three zones and four partitions per founding node:
+
+| change | replicas moved | most peers of any node |
+| --- | --- | --- |
+| 60 to 75 nodes, and 801 to 999 | 17 to 20% | 2 |
+| 60 to 61 | at most 1/61 | at most 10 |
+| 60 to 62 | at most 2/62 | 12 |
+| one of 60 dies | its own | at most 5 |
+| it returns | the same ones, back | |
+
+The guess for 62 nodes was 10. Nodes should be added a zone's worth at a time.
+
+The plan is computed whole and then started under the limit of two moves per node. Planning only for nodes with free capacity would split a new copyset whenever one of its nodes is busy.
+
+Four partitions per node keep the three-node default at 12. More would balance more finely, but each partition is a separate batch in every producer and log.
+
+## Leaders
+Load is handler runs per second, sampled at one run in 32, with a floor of 100 per partition so that idle clusters even out by count. The balancer changes only the preferred leader; Raft's own handover does the rest, once the receiver has been in sync for 3 s.
+
+A transfer needs a load ratio above 1.25, and a difference of 1.9 times the partition's load. With a factor of 1.5, the two nodes that took over from a hot node passed their odd partition between them four times in a simulated hour of ±30% noise. With 1.9 they did not. Runs are a proxy: a partition with slow handlers weighs no more than one with fast ones.
