@@ -152,6 +152,13 @@ public final class Statistics {
         : Math.ceilDiv(sortedUs[(int) (sortedUs.length * 0.99)], 1000);
   }
 
+  /** Counts the inputs that ended as unknown or not applied in {@code interval}. */
+  public long countErrors(Interval interval) {
+    return history.acknowledgements().stream()
+        .filter(outcome -> !outcome.isDurable() && interval.contains(outcome.timeUs()))
+        .count();
+  }
+
   public long countOutcomes(Outcome.Status status) {
     return getHistory().acknowledgements().stream()
         .filter(outcome -> outcome.status() == status)

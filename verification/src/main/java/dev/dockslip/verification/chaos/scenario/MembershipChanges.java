@@ -2,7 +2,6 @@ package dev.dockslip.verification.chaos.scenario;
 
 import dev.dockslip.client.ClusterAdmin;
 import dev.dockslip.client.ClusterStatus;
-import dev.dockslip.client.Outcome;
 import dev.dockslip.protocol.Placement.MemberState;
 import dev.dockslip.server.cluster.LocalNode;
 import dev.dockslip.verification.chaos.fault.FaultyCluster;
@@ -85,6 +84,8 @@ final class MembershipChanges {
                 cluster.startNodes();
               }));
     }
+    requireNoDisruption(
+        context.injectFault("the nodes take their partitions back", context::recoverCluster));
   }
 
   private void requireNoDisruption(Interval interval) {
@@ -96,11 +97,7 @@ final class MembershipChanges {
             statistics -> statistics.computeMaxUnavailableMs(interval));
     context
         .getMeasurements()
-        .requireZero(
-            "client_error_count",
-            statistics ->
-                statistics.countOutcomes(Outcome.Status.UNKNOWN)
-                    + statistics.countOutcomes(Outcome.Status.NOT_APPLIED));
+        .requireAtMost("client_error_count", 0, statistics -> statistics.countErrors(interval));
   }
 
   private void awaitEvacuation(LocalNode node) {
