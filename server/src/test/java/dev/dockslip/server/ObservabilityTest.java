@@ -34,11 +34,15 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** Metrics, logs and trace context, as an operator sees them on node processes. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ObservabilityTest {
   private static final String TRACE_ID = "1234567890abcdef1234567890abcdef";
   private static final TraceContext TRACE =
@@ -55,7 +59,9 @@ class ObservabilityTest {
     cluster.close();
   }
 
+  /** Runs before the failovers, because a handover of leadership may repeat an attempt. */
   @Test
+  @Order(1)
   void countersFollowCommittedWork() {
     Map<String, Integer> expectedIncreases =
         Map.of(

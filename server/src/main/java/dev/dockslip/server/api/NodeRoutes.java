@@ -2,45 +2,26 @@ package dev.dockslip.server.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.dockslip.api.Application;
-import dev.dockslip.client.Admin;
-import dev.dockslip.client.DockslipClient;
-import dev.dockslip.protocol.Placement;
-import dev.dockslip.protocol.message.Response;
 import dev.dockslip.server.http.ApiResponse;
 import dev.dockslip.server.http.HttpServer;
 import dev.dockslip.server.http.Problem;
 import dev.dockslip.server.http.ProblemType;
 import dev.dockslip.server.http.Role;
 import dev.dockslip.server.http.Route;
+import dev.dockslip.server.status.ClusterReport;
 import java.util.List;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /** Describes the node, its application and its cluster. */
 final class NodeRoutes {
   private record ApplicationSummary(
       Set<String> keyTypes, Set<String> outputs, Set<String> services) {}
 
-  /**
-   * A partition that answered has {@code leaderId} and {@code status}; any other has {@code error}.
-   */
-  private record PartitionSummary(
-      int id,
-      List<Integer> replicas,
-      @Nullable Integer leaderId,
-      Response.@Nullable PartitionStatus status,
-      @Nullable String error) {}
-
-  private record ClusterSummary(
-      UUID clusterId,
-      int nodeId,
-      boolean serving,
-      List<Placement.Member> nodes,
-      List<PartitionSummary> partitions) {}
+  private record ClusterSummary(int nodeId, @JsonUnwrapped ClusterReport report) {}
 
   private final ApiContext context;
   private final int nodeId;
@@ -80,37 +61,7 @@ final class NodeRoutes {
   }
 
   private CompletableFuture<ApiResponse> describeCluster() {
-    DockslipClient client = context.getClient();
-    Placement placement = client.getPlacement();
-    return ApiContext.collectResults(
-            placement.partitions().stream()
-                .map(partition -> describePartition(client.getAdmin(), partition))
-                .toList())
-        .thenApply(
-            partitions -> {
-              boolean isServing =
-                  partitions.stream().allMatch(partition -> partition.status() != null);
-              return ApiResponse.ofJson(
-                  new ClusterSummary(
-                      placement.clusterId(), nodeId, isServing, placement.members(), partitions));
-            });
-  }
-
-  private static CompletableFuture<PartitionSummary> describePartition(
-      Admin admin, Placement.Partition partition) {
-    return admin
-        .findLeaderId(partition.id())
-        .thenCombine(
-            admin.getPartitionStatus(partition.id()),
-            (leaderId, status) ->
-                new PartitionSummary(partition.id(), partition.replicas(), leaderId, status, null))
-        .exceptionally(
-            failure ->
-                new PartitionSummary(
-                    partition.id(),
-                    partition.replicas(),
-                    null,
-                    null,
-                    Problem.fromFailure(failure).getMessage()));
+    return ClusterReport.readReport(context.getClient())
+        .thenApply(report -> ApiResponse.ofJson(new ClusterSummary(nodeId, report)));
   }
 }

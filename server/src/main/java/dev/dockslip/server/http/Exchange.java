@@ -1,5 +1,8 @@
 package dev.dockslip.server.http;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.client.Outcome;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -81,6 +84,12 @@ final class Exchange {
     }
   }
 
+  /** To be called once the response has been sent or dropped. */
+  void releaseMemory() {
+    memory.releaseBytes(reservedBytes);
+    reservedBytes = 0;
+  }
+
   boolean isHead() {
     return isHead;
   }
@@ -111,10 +120,24 @@ final class Exchange {
   }
 
   private void completeRequest(@Nullable ApiResponse result, @Nullable Throwable failure) {
-    memory.releaseBytes(reservedBytes);
-    reservedBytes = 0;
+    releaseMemory();
     bodyHandler = null;
-    response = failure == null ? result : Problem.fromFailure(failure).toResponse();
+    response =
+        reserveResponse(
+            failure == null ? requireNonNull(result) : Problem.fromFailure(failure).toResponse());
     responseListener.run();
+  }
+
+  /** Replaces a large response that does not fit. Every request is safe to repeat. */
+  private ApiResponse reserveResponse(ApiResponse candidate) {
+    if (candidate instanceof ApiResponse.Content content
+        && content.body().length > OVERHEAD_BYTES) {
+      try {
+        reserveBytes(content.body().length);
+      } catch (Problem problem) {
+        return problem.addMember("outcome", Outcome.Status.UNKNOWN).toResponse();
+      }
+    }
+    return candidate;
   }
 }

@@ -53,6 +53,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** Set once the connection's last response has begun. */
   private boolean isFinished;
 
+  /** Set once a request that asks to close the connection has arrived. */
+  private boolean hasLastRequest;
+
   private @Nullable Runnable stopEventStream;
 
   HttpConnection(Channel channel, RouteTable routes, RequestMemory memory) {
@@ -63,7 +66,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
-    if (isFinished) {
+    if (isFinished || hasLastRequest) {
       return;
     }
     if (message instanceof HttpRequest) {
@@ -80,6 +83,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     } else if (message instanceof HttpContent content) {
       if (content instanceof LastHttpContent) {
         incoming = null;
+        hasLastRequest = !exchange.isKeepAlive();
       }
       exchange.addContent(content);
     }
@@ -109,6 +113,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (incoming != null) {
       incoming.abortRequest("the connection is closed");
     }
+    writeResponses();
     if (stopEventStream != null) {
       stopEventStream.run();
     }
@@ -121,7 +126,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void writeResponses() {
-    while (!isFinished && !exchanges.isEmpty()) {
+    while (!exchanges.isEmpty()) {
       Exchange exchange = exchanges.element();
       ApiResponse response = exchange.getResponse();
       if (response == null) {
@@ -129,6 +134,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         break;
       }
       exchanges.remove();
+      if (isFinished) {
+        exchange.releaseMemory();
+        continue;
+      }
       switch (response) {
         case ApiResponse.Content content -> writeContent(content, exchange);
         case ApiResponse.EventStream stream -> startEventStream(stream, exchange);
@@ -138,7 +147,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void writeContinueIfAwaited(Exchange exchange) {
-    if (exchange.equals(awaitingContinue)) {
+    if (exchange.equals(awaitingContinue) && !isFinished) {
       awaitingContinue = null;
       var _ =
           channel.writeAndFlush(
@@ -162,7 +171,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             keepAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
     content.headers().forEach(response.headers()::set);
     isFinished = !keepAlive;
-    ChannelFuture write = channel.writeAndFlush(response);
+    ChannelFuture write =
+        channel.writeAndFlush(response).addListener(_ -> exchange.releaseMemory());
     if (isFinished) {
       // A full close with unread input would reset the connection, and could discard the response.
       var _ = write.addListener(_ -> shutDownOutput());

@@ -1,6 +1,9 @@
 package dev.dockslip.server.http;
 
-/** Bounds the memory of the unanswered requests of all connections. Used on the HTTP loop only. */
+/**
+ * Bounds the memory of requests and unsent responses over all connections. Used on the HTTP loop
+ * only.
+ */
 final class RequestMemory {
   private static final long MAX_BYTES = 128 << 20;
 
@@ -11,7 +14,7 @@ final class RequestMemory {
     if (usedBytes + byteCount > MAX_BYTES) {
       throw new Problem(
           ProblemType.OVERLOADED,
-          "the node holds %d bytes of unanswered HTTP requests; the limit is %d"
+          "the node holds %d bytes of HTTP requests and responses; the limit is %d"
               .formatted(usedBytes, MAX_BYTES));
     }
     usedBytes += byteCount;

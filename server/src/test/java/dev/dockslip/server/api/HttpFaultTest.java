@@ -73,7 +73,7 @@ class HttpFaultTest {
     node.post("/v1/keys/script/quorum/pause", "").expectStatus(200);
     var unanswered =
         CompletableFuture.supplyAsync(
-            () -> node.submitScript("quorum?wait_ms=5000", "1", RECORD.with("1")),
+            () -> node.submitScript("quorum?wait_ms=8000", "1", RECORD.with("1")),
             Thread::startVirtualThread);
     waitUntil("the event is in the inbox", () -> cluster.readKey("quorum").inboxSize() == 1);
     cluster.nodes.getNodes().stream()
@@ -81,7 +81,9 @@ class HttpFaultTest {
         .forEach(LocalNode::kill);
     waitUntil(
         "the leader has stepped down",
-        () -> node.get("/metrics").text().contains("\ndockslip_leaders 0.0"));
+        () ->
+            node.get("/metrics").text().contains("\ndockslip_leaders 0.0")
+                && node.get("/health/ready").status() == 503);
 
     String line = createLine(1, "quorum", RECORD.with("3"));
     var batch =
@@ -91,7 +93,6 @@ class HttpFaultTest {
         .expectProblem(503, "unavailable", "not_applied");
     awaitResult(batch).expectProblem(503, "unavailable", "not_applied");
     awaitResult(unanswered).expectProblem(504, "timeout", "unknown");
-    node.get("/health/ready").expectStatus(503);
 
     cluster.nodes.start();
     assertThat(cluster.readKey("quorum").inboxSize()).isEqualTo(1);

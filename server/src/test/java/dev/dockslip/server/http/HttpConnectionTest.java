@@ -153,6 +153,33 @@ class HttpConnectionTest {
   }
 
   @Test
+  void queuedResponsesAreBoundedAndReleasedOnDisconnect() {
+    ApiResponse large = ApiResponse.ofBytes("text/plain", new byte[50 << 20]);
+    sendText(channel, createHead("POST /deferred", "").repeat(3));
+    pendingResponses.get(1).complete(large);
+    pendingResponses.get(2).complete(large);
+    channel.runPendingTasks();
+    EmbeddedChannel second = openChannel();
+    sendText(second, createHead("POST /deferred", ""));
+    pendingResponses.get(3).complete(large);
+    assertThat(sendText(second, "")).startsWith("HTTP/1.1 429").contains("\"outcome\":\"unknown\"");
+
+    channel.close().syncUninterruptibly();
+    pendingResponses.getFirst().complete(large);
+    channel.runPendingTasks();
+
+    assertThat(uploadPartially(second)).isEmpty();
+  }
+
+  @Test
+  void requestAfterConnectionCloseIsNotStarted() {
+    sendText(
+        channel,
+        createHead("POST /deferred", "Connection: close\r\n") + createHead("POST /deferred", ""));
+    assertThat(pendingResponses).hasSize(1);
+  }
+
+  @Test
   void eventStreamDropsEventsOfSlowClientAndStopsOnDisconnect() {
     sendText(channel, createHead("GET /events", ""));
     channel.unsafe().outboundBuffer().setUserDefinedWritability(1, false);

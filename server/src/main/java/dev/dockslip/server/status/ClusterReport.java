@@ -1,0 +1,116 @@
+package dev.dockslip.server.status;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.client.Admin;
+import dev.dockslip.client.ClusterStatus;
+import dev.dockslip.client.DockslipClient;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.Response;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The state of every node and partition, including those that do not answer. */
+public record ClusterReport(
+    UUID clusterId,
+    boolean serving,
+    long placementVersion,
+    int controllerId,
+    List<Integer> controlGroup,
+    List<ClusterStatus.NodeState> nodes,
+    List<PartitionReport> partitions,
+    List<Integer> underReplicatedPartitions,
+    List<Integer> movingPartitions,
+    List<Integer> partitionsWithCallsSuspended,
+    List<Response.HotKey> hotKeys,
+    long oldestOverdueTimerMillis) {
+  /**
+   * A partition that answered has {@code leaderId} and {@code status}; any other has {@code error}.
+   */
+  public record PartitionReport(
+      int id,
+      List<Integer> replicas,
+      @Nullable Integer leaderId,
+      Response.@Nullable PartitionStatus status,
+      Response.@Nullable GroupStatus replication,
+      @Nullable String error) {}
+
+  /** Asks every node, and then every partition's leader. */
+  public static CompletableFuture<ClusterReport> readReport(DockslipClient client) {
+    return client
+        .getClusterAdmin()
+        .getStatus()
+        .thenCompose(
+            cluster -> {
+              List<CompletableFuture<PartitionReport>> reads =
+                  listPartitionGroups(cluster).stream()
+                      .map(group -> readPartition(client.getAdmin(), group))
+                      .toList();
+              return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
+                  .thenApply(
+                      _ ->
+                          createReport(
+                              client.getPlacement().clusterId(),
+                              cluster,
+                              reads.stream().map(CompletableFuture::resultNow).toList()));
+            });
+  }
+
+  private static ClusterReport createReport(
+      UUID clusterId, ClusterStatus cluster, List<PartitionReport> partitions) {
+    ClusterStatus.GroupState controlGroup = cluster.groups().getLast();
+    return new ClusterReport(
+        clusterId,
+        partitions.stream().allMatch(partition -> partition.status() != null),
+        cluster.placementVersion(),
+        controlGroup.leaderId(),
+        controlGroup.assignment().replicas(),
+        cluster.nodes(),
+        partitions,
+        listIds(cluster, ClusterStatus.GroupState::underReplicated),
+        listIds(cluster, group -> group.assignment().isMoving()),
+        listIds(cluster, group -> group.status() != null && group.status().callsSuspended()),
+        cluster.hotKeys(),
+        partitions.stream()
+            .mapToLong(
+                partition -> partition.status() == null ? 0 : partition.status().timerLagMillis())
+            .max()
+            .orElse(0));
+  }
+
+  private static List<ClusterStatus.GroupState> listPartitionGroups(ClusterStatus cluster) {
+    return cluster.groups().subList(0, cluster.groups().size() - 1);
+  }
+
+  private static List<Integer> listIds(
+      ClusterStatus cluster, Predicate<ClusterStatus.GroupState> filter) {
+    return listPartitionGroups(cluster).stream()
+        .filter(filter)
+        .map(group -> group.assignment().id())
+        .toList();
+  }
+
+  private static CompletableFuture<PartitionReport> readPartition(
+      Admin admin, ClusterStatus.GroupState group) {
+    Placement.Partition partition = group.assignment();
+    return admin
+        .findLeaderId(partition.id())
+        .thenCombine(
+            admin.getPartitionStatus(partition.id()),
+            (leaderId, status) ->
+                new PartitionReport(
+                    partition.id(), partition.replicas(), leaderId, status, group.status(), null))
+        .exceptionally(
+            failure ->
+                new PartitionReport(
+                    partition.id(),
+                    partition.replicas(),
+                    null,
+                    null,
+                    group.status(),
+                    requireNonNull(failure.getCause()).getMessage()));
+  }
+}
