@@ -17,6 +17,8 @@ import dev.dockslip.benchmarks.verify.RunVerifier;
 import dev.dockslip.benchmarks.verify.Violations;
 import dev.dockslip.benchmarks.workload.Workload;
 import dev.dockslip.benchmarks.workload.WorkloadApplication;
+import dev.dockslip.client.ClientConfiguration;
+import dev.dockslip.client.ClientSettings;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.examples.freight.FreightApplication;
 import dev.dockslip.examples.freight.mock.Behavior;
@@ -74,10 +76,14 @@ final class Bench {
     try (RunDirectory directory = new RunDirectory(options.dataDirectory, "bench-");
         MockProcess services = startServices(directory)) {
       if (options.remote != null) {
-        measureAndVerify(options.remote.addresses, null, directory);
+        measureAndVerify(
+            options.remote.requireConfiguration(options.remote.addresses), null, directory);
       } else {
         try (LocalCluster cluster = startCluster(directory, services.getUri())) {
-          measureAndVerify(cluster.getClientAddresses(), cluster, directory);
+          measureAndVerify(
+              new ClientConfiguration(cluster.getClientAddresses(), ClientSettings.DEFAULTS),
+              cluster,
+              directory);
           // A profiler writes its output when its JVM exits normally.
           cluster.getNodes().parallelStream().forEach(LocalNode::stop);
         }
@@ -121,9 +127,11 @@ final class Bench {
   }
 
   private void measureAndVerify(
-      List<String> addresses, @Nullable LocalCluster cluster, RunDirectory directory)
+      ClientConfiguration clientConfiguration,
+      @Nullable LocalCluster cluster,
+      RunDirectory directory)
       throws IOException, InterruptedException {
-    try (DockslipClient client = DockslipClient.connect(addresses)) {
+    try (DockslipClient client = DockslipClient.connect(clientConfiguration)) {
       if (RunVerifier.readState(client.getStateReader(), 0).join().isPresent()) {
         throw new IllegalStateException(
             "key " + Workload.formatKey(0) + " already has state; a run needs an empty cluster");
@@ -132,15 +140,16 @@ final class Bench {
       int sentCount;
       try (KafkaPipeline kafka =
               options.clientInterface == BenchOptions.ClientInterface.KAFKA
-                  ? new KafkaPipeline(directory.getKafkaDirectory(), addresses, workload)
+                  ? new KafkaPipeline(
+                      directory.getKafkaDirectory(), clientConfiguration.addresses(), workload)
                   : null;
           LoadGenerator generator =
               new LoadGenerator(
                   client.getPlacement(),
-                  senderIndex -> createSubmitter(addresses, cluster, kafka, senderIndex),
+                  senderIndex -> createSubmitter(clientConfiguration, cluster, kafka, senderIndex),
                   listener ->
                       kafka == null
-                          ? new SubscriptionReader(addresses, listener)
+                          ? new SubscriptionReader(clientConfiguration, listener)
                           : kafka.createReader(listener),
                   workload,
                   emitChecker,
@@ -171,7 +180,7 @@ final class Bench {
   }
 
   private EventSubmitter createSubmitter(
-      List<String> addresses,
+      ClientConfiguration clientConfiguration,
       @Nullable LocalCluster cluster,
       @Nullable KafkaPipeline kafka,
       int senderIndex) {
@@ -180,7 +189,7 @@ final class Bench {
             ? requireNonNull(options.remote).httpUrls
             : cluster.getNodes().stream().map(LocalNode::getHttpUrl).toList();
     return switch (options.clientInterface) {
-      case JAVA -> new ProducerSubmitter(addresses, senderIndex);
+      case JAVA -> new ProducerSubmitter(clientConfiguration, senderIndex);
       case HTTP -> new SingleEventSubmitter(httpUrls);
       case KAFKA -> requireNonNull(kafka).createSubmitter();
       case NDJSON -> new BatchSubmitter(httpUrls, senderIndex);

@@ -4,6 +4,7 @@ import dev.dockslip.benchmarks.load.Rate;
 import dev.dockslip.benchmarks.workload.Distribution;
 import dev.dockslip.benchmarks.workload.Variation;
 import dev.dockslip.benchmarks.workload.Workload;
+import dev.dockslip.server.cli.ClientOptions;
 import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Path;
@@ -29,10 +30,9 @@ final class BenchOptions {
   }
 
   /** A cluster that already runs the workload's application. */
-  static final class Remote {
+  static final class Remote extends ClientOptions {
     @Option(
         names = "--addresses",
-        required = true,
         split = ",",
         paramLabel = "HOST:PORT",
         description = "Client addresses of an empty cluster that runs WorkloadApplication.")

@@ -3,7 +3,9 @@ package dev.dockslip.client;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.transport.Network;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -14,6 +16,7 @@ final class Discovery implements NodeLink.Listener, ClientLoop.Activity {
   private final Consumer<Response.Metadata> onSuccess;
   private final Consumer<DockslipException> onFailure;
   private final List<NodeLink> links = new ArrayList<>();
+  private final Set<NodeLink> deniedLinks = new HashSet<>();
   private final long deadlineNanos;
 
   Discovery(
@@ -42,17 +45,19 @@ final class Discovery implements NodeLink.Listener, ClientLoop.Activity {
     onSuccess.accept(metadata);
   }
 
+  /** One refusal is not final, because nodes learn a new token one by one. */
+  @Override
+  public void onAccessDenied(NodeLink link) {
+    deniedLinks.add(link);
+    if (deniedLinks.size() == links.size()) {
+      failWithStates("no node accepts the token");
+    }
+  }
+
   @Override
   public void onTick(long nowNanos) {
     if (nowNanos - deadlineNanos >= 0) {
-      String states = links.stream().map(NodeLink::describeState).collect(Collectors.joining("; "));
-      onClientClose(
-          new DockslipException(
-              DockslipException.Reason.TIMEOUT,
-              "no node answered within "
-                  + settings.requestTimeout().toMillis()
-                  + " ms: "
-                  + states));
+      failWithStates("no node answered within " + settings.requestTimeout().toMillis() + " ms");
     }
   }
 
@@ -60,6 +65,16 @@ final class Discovery implements NodeLink.Listener, ClientLoop.Activity {
   public void onClientClose(DockslipException cause) {
     stop();
     onFailure.accept(cause);
+  }
+
+  private void failWithStates(String problem) {
+    String states = links.stream().map(NodeLink::describeState).collect(Collectors.joining("; "));
+    onClientClose(
+        new DockslipException(
+            deniedLinks.isEmpty()
+                ? DockslipException.Reason.TIMEOUT
+                : DockslipException.Reason.ACCESS_DENIED,
+            problem + ": " + states));
   }
 
   private void stop() {

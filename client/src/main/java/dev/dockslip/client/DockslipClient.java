@@ -47,6 +47,11 @@ public final class DockslipClient implements AutoCloseable {
     router.addObserver(previewWatches);
   }
 
+  /** Connects as {@code configuration} says, which usually comes from a file. */
+  public static DockslipClient connect(ClientConfiguration configuration) {
+    return connect(configuration.addresses(), configuration.settings());
+  }
+
   /** Connects with {@link ClientSettings#DEFAULTS}. */
   public static DockslipClient connect(List<String> addresses) {
     return connect(addresses, ClientSettings.DEFAULTS);
@@ -56,7 +61,8 @@ public final class DockslipClient implements AutoCloseable {
    * Starts an event loop thread and waits until one of {@code addresses} ({@code host:port})
    * answers. The client learns the other nodes from it, and refuses nodes of any other cluster.
    *
-   * @throws DockslipException if no node answers within the request timeout
+   * @throws DockslipException if no node answers within the request timeout, or all refuse the
+   *     token
    */
   public static DockslipClient connect(List<String> addresses, ClientSettings settings) {
     addresses.forEach(NettyNetwork::parseAddress);
@@ -67,7 +73,9 @@ public final class DockslipClient implements AutoCloseable {
               addresses,
               settings,
               new ClientLoop(eventLoop, new SecureRandom()),
-              new NettyNetwork(eventLoop),
+              settings.credentials() == null
+                  ? new NettyNetwork(eventLoop)
+                  : settings.credentials().createNetwork(eventLoop),
               eventLoop::close));
     } catch (RuntimeException exception) {
       eventLoop.close();
@@ -78,7 +86,7 @@ public final class DockslipClient implements AutoCloseable {
   /**
    * Connects on the caller's event loop, which {@link #close} leaves running. Such a client takes
    * all time, I/O and randomness from the arguments, and starts no thread if its consumers are
-   * given an executor.
+   * given an executor. {@code network} takes the place of the credentials in {@code settings}.
    *
    * @param random used on the loop only. It names anonymous producers, so clients must not share a
    *     seed

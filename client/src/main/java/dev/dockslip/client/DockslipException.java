@@ -25,6 +25,8 @@ public final class DockslipException extends RuntimeException {
     INVALID_REQUEST,
     /** The key, call, position or cursor is not in the state that the request requires. */
     CONFLICT,
+    /** The token is unknown, or lacks the role that the request requires. */
+    ACCESS_DENIED,
     /** A node's answer does not match the request. */
     PROTOCOL_ERROR
   }
@@ -62,6 +64,7 @@ public final class DockslipException extends RuntimeException {
     Reason reason =
         switch (failure.code()) {
           case FENCED -> Reason.FENCED;
+          case UNAUTHENTICATED, FORBIDDEN -> Reason.ACCESS_DENIED;
           case UNKNOWN_PRODUCER -> Reason.EXPIRED;
           case INVALID_REQUEST -> Reason.INVALID_REQUEST;
           case CONFLICT, POSITION_GAP -> Reason.CONFLICT;

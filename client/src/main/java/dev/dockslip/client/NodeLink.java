@@ -3,6 +3,7 @@ package dev.dockslip.client;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.protocol.MalformedDataException;
+import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.FrameCodec;
 import dev.dockslip.protocol.message.Request;
@@ -41,6 +42,9 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
 
     /** The link has become ready, or has answered {@link #requestMetadata}. */
     void onMetadata(NodeLink link, Response.Metadata metadata, boolean handshake);
+
+    /** The node has refused the token. The link tries again later. */
+    default void onAccessDenied(NodeLink link) {}
 
     default void onNotification(NodeLink link, Response notification) {}
 
@@ -182,7 +186,12 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
         pending.callback().accept(response);
       }
     } else if (response instanceof Response.Failure failure) {
-      disconnect("refused a frame: " + failure.message());
+      if (failure.code() == ErrorCode.UNAUTHENTICATED) {
+        disconnect("denied access: " + failure.message());
+        listener.onAccessDenied(this);
+      } else {
+        disconnect("refused a frame: " + failure.message());
+      }
     } else if (ready) {
       listener.onNotification(this, response);
     }
@@ -191,7 +200,9 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
   @Override
   public void onClose(Connection source) {
     if (source.equals(connection)) {
-      disconnect("refused or closed the connection");
+      String tlsFailure = source.getTlsFailure();
+      disconnect(
+          tlsFailure == null ? "refused or closed the connection" : "failed in TLS: " + tlsFailure);
     }
   }
 

@@ -12,9 +12,9 @@ import dev.dockslip.server.calls.ThreadedServiceTransport;
 import dev.dockslip.server.config.ConfigurationException;
 import dev.dockslip.server.config.ListenAddresses;
 import dev.dockslip.server.config.ServerConfiguration;
-import dev.dockslip.server.http.LoopbackAuthorizer;
 import dev.dockslip.server.metrics.NodeMetrics;
 import dev.dockslip.server.scheduling.ThreadedWorkerScheduler;
+import dev.dockslip.server.security.NodeSecurity;
 import dev.dockslip.storage.log.LogStore;
 import dev.dockslip.storage.log.WriteAheadLog;
 import dev.dockslip.storage.state.RocksDbStateStore;
@@ -160,10 +160,12 @@ public final class DockslipServer implements AutoCloseable {
   private void startNode(Application application) throws IOException {
     closeActions.push(metrics);
     ListenAddresses addresses = configuration.listenAddresses();
-    HttpApi httpApi = new HttpApi(configuration.nodeId(), application, this::isReady, metrics);
+    NodeSecurity security = NodeSecurity.load(configuration);
+    HttpApi httpApi =
+        new HttpApi(configuration.nodeId(), application, this::isReady, metrics, security);
     closeActions.push(httpApi);
-    closeActions.push(httpApi.listen(addresses.http(), new LoopbackAuthorizer()));
-    NettyNetwork network = new NettyNetwork(eventLoop);
+    closeActions.push(httpApi.listen(addresses.http()));
+    NettyNetwork network = security.createPeerNetwork(eventLoop);
     NodeEnvironment environment = createEnvironment(application, network);
     Node node =
         callOnEventLoop(
@@ -179,10 +181,15 @@ public final class DockslipServer implements AutoCloseable {
     runOnEventLoop(node::start);
     metrics.addNode(node, eventLoop);
     closeActions.push(network.listen(addresses.peer(), callOnEventLoop(node::getPeerListener)));
-    closeActions.push(network.listen(addresses.client(), callOnEventLoop(node::getClientListener)));
+    closeActions.push(
+        security
+            .createClientNetwork(eventLoop)
+            .listen(
+                addresses.client(),
+                security.authorizeClients(callOnEventLoop(node::getClientListener))));
     closeActions.push(() -> handOverLeadership(node.getReplication()));
     eventLoop.execute(() -> sampleReadiness(node));
-    httpApi.connect(addresses.client());
+    httpApi.connect(configuration.getMember().clientAddress());
     LOGGER.info(
         "Node {} of cluster {} listens for clients on {}, for peers on {} and for HTTP on {}",
         configuration.nodeId(),

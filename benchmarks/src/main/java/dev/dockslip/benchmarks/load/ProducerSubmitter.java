@@ -1,12 +1,12 @@
 package dev.dockslip.benchmarks.load;
 
 import dev.dockslip.benchmarks.workload.WorkloadApplication;
+import dev.dockslip.client.ClientConfiguration;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.Outcome;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Submits through a Java client and a named producer. */
@@ -14,8 +14,8 @@ public final class ProducerSubmitter implements EventSubmitter {
   private final DockslipClient client;
   private final Producer producer;
 
-  public ProducerSubmitter(List<String> addresses, int senderIndex) {
-    client = DockslipClient.connect(addresses);
+  public ProducerSubmitter(ClientConfiguration clientConfiguration, int senderIndex) {
+    client = DockslipClient.connect(clientConfiguration);
     producer = client.openProducer(ProducerSettings.named("bench-" + senderIndex));
   }
 

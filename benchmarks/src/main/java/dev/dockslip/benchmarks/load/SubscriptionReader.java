@@ -2,10 +2,10 @@ package dev.dockslip.benchmarks.load;
 
 import dev.dockslip.benchmarks.workload.WorkloadApplication;
 import dev.dockslip.benchmarks.workload.WorkloadApplication.Progress;
+import dev.dockslip.client.ClientConfiguration;
 import dev.dockslip.client.ConsumerSettings;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.OutputConsumer;
-import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
@@ -19,8 +19,8 @@ public final class SubscriptionReader implements EmitReader {
       LoadGenerator.createThreads("bench-consumer-", THREAD_COUNT);
   private final OutputConsumer consumer;
 
-  public SubscriptionReader(List<String> addresses, Consumer<Progress> listener) {
-    client = DockslipClient.connect(addresses);
+  public SubscriptionReader(ClientConfiguration clientConfiguration, Consumer<Progress> listener) {
+    client = DockslipClient.connect(clientConfiguration);
     consumer =
         client.subscribe(
             WorkloadApplication.PROGRESS,

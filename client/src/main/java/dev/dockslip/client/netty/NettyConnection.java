@@ -10,8 +10,15 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
+import java.net.ProtocolException;
 import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +28,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The first queued frame appends a flush to the loop's task queue, so all frames of the current
  * pass share one buffer and one system call, and none waits for a timer.
+ *
+ * <p>With TLS, a side that connects without a node's certificate must start with a short frame,
+ * soon. That bounds what it can make this side hold before the listener has authenticated it.
  */
 final class NettyConnection implements Connection {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyConnection.class);
@@ -32,6 +42,9 @@ final class NettyConnection implements Connection {
   /** Queued frames are copied into buffers of about this size, which the allocator pools. */
   private static final int MAX_WRITE_BUFFER_BYTES = 512 << 10;
 
+  private static final int MAX_UNAUTHENTICATED_FRAME_BYTES = 512;
+  private static final int FIRST_FRAME_TIMEOUT_SECONDS = 10;
+
   private final NettyEventLoop eventLoop;
   private final ConnectionListener listener;
   private final String remoteAddress;
@@ -39,6 +52,12 @@ final class NettyConnection implements Connection {
   private @Nullable Channel channel;
   private long queuedBytes;
   private boolean closed;
+
+  /** Set until the first frame of a TLS connection has arrived. */
+  private @Nullable TlsSession startingSession;
+
+  private int certifiedNodeId = UNCERTIFIED;
+  private @Nullable String tlsFailure;
 
   NettyConnection(NettyEventLoop eventLoop, ConnectionListener listener, String remoteAddress) {
     this.eventLoop = eventLoop;
@@ -84,6 +103,16 @@ final class NettyConnection implements Connection {
   }
 
   @Override
+  public int getCertifiedNodeId() {
+    return certifiedNodeId;
+  }
+
+  @Override
+  public @Nullable String getTlsFailure() {
+    return tlsFailure;
+  }
+
+  @Override
   public String toString() {
     return "connection with " + remoteAddress;
   }
@@ -95,24 +124,44 @@ final class NettyConnection implements Connection {
         .setWriteBufferWaterMark(WATER_MARK)
         .setRecvByteBufAllocator(
             new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES));
-    newChannel
-        .pipeline()
-        .addLast(
-            new LengthFieldBasedFrameDecoder(
-                LENGTH_BYTES + MAX_FRAME_BYTES, 0, LENGTH_BYTES, 0, LENGTH_BYTES),
-            new InboundHandler());
+    newChannel.pipeline().addLast(new FrameDecoder(), new InboundHandler());
+    startingSession = TlsSession.findSession(newChannel);
+    if (startingSession != null && startingSession.isAccepted()) {
+      Future<?> timeout =
+          newChannel
+              .eventLoop()
+              .schedule(this::closeIfSilent, FIRST_FRAME_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      var unused = newChannel.closeFuture().addListener(result -> timeout.cancel(false));
+    }
     if (closed) {
       var unused = newChannel.close();
     }
   }
 
   void closeAfterFailure(Throwable cause) {
-    if (cause instanceof IOException) {
+    if (cause instanceof SSLException) {
+      tlsFailure = describeTlsFailure(cause);
+      LOGGER.info("Closing the {} after a TLS failure: {}", this, tlsFailure);
+    } else if (cause instanceof IOException) {
       LOGGER.debug("Closing the {}: {}", this, cause.toString());
     } else if (!closed) {
       LOGGER.warn("Closing the {}: {}", this, cause.toString());
     }
     close();
+  }
+
+  private static String describeTlsFailure(Throwable failure) {
+    if (failure instanceof NotSslRecordException) {
+      // Its message can hold the bytes received.
+      return "the other side does not use TLS";
+    }
+    return String.valueOf(Objects.requireNonNullElse(failure.getCause(), failure).getMessage());
+  }
+
+  private void closeIfSilent() {
+    if (startingSession != null) {
+      close();
+    }
   }
 
   private void flushFrames() {
@@ -137,6 +186,46 @@ final class NettyConnection implements Connection {
     return LENGTH_BYTES + queuedFrames.element().length;
   }
 
+  private final class FrameDecoder extends LengthFieldBasedFrameDecoder {
+    FrameDecoder() {
+      super(LENGTH_BYTES + MAX_FRAME_BYTES, 0, LENGTH_BYTES, 0, LENGTH_BYTES);
+    }
+
+    @Override
+    protected @Nullable Object decode(ChannelHandlerContext context, ByteBuf input)
+        throws Exception {
+      if (!closed && startingSession != null && input.readableBytes() >= LENGTH_BYTES) {
+        checkFirstFrame(startingSession, input.getUnsignedInt(input.readerIndex()));
+      }
+      if (closed) {
+        input.skipBytes(input.readableBytes());
+        return null;
+      }
+      Object frame = super.decode(context, input);
+      if (frame != null) {
+        startingSession = null;
+      }
+      return frame;
+    }
+
+    private void checkFirstFrame(TlsSession session, long frameBytes) {
+      try {
+        certifiedNodeId = session.readNodeId();
+      } catch (IllegalArgumentException refusal) {
+        closeAfterFailure(new SSLPeerUnverifiedException(refusal.getMessage()));
+        return;
+      }
+      if (session.isAccepted()
+          && certifiedNodeId == UNCERTIFIED
+          && frameBytes > MAX_UNAUTHENTICATED_FRAME_BYTES) {
+        closeAfterFailure(
+            new ProtocolException(
+                "the first frame has %d bytes; the limit before authentication is %d"
+                    .formatted(frameBytes, MAX_UNAUTHENTICATED_FRAME_BYTES)));
+      }
+    }
+  }
+
   private final class InboundHandler extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     public void channelActive(ChannelHandlerContext context) {
@@ -158,7 +247,7 @@ final class NettyConnection implements Connection {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      closeAfterFailure(cause);
+      closeAfterFailure(cause.getCause() instanceof SSLException tlsCause ? tlsCause : cause);
     }
   }
 }

@@ -16,7 +16,9 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Opens and accepts TCP connections on one {@link NettyEventLoop}, which closes them when it ends.
@@ -28,9 +30,17 @@ public final class NettyNetwork implements Network {
   private static final int MAX_PORT = 65_535;
 
   private final NettyEventLoop eventLoop;
+  private final @Nullable TlsContexts tls;
 
+  /** Creates a network without TLS. */
   public NettyNetwork(NettyEventLoop eventLoop) {
+    this(eventLoop, null);
+  }
+
+  /** Creates a network all of whose connections use {@code tls}, unless that is null. */
+  public NettyNetwork(NettyEventLoop eventLoop, @Nullable TlsContexts tls) {
     this.eventLoop = eventLoop;
+    this.tls = tls;
   }
 
   /**
@@ -54,7 +64,11 @@ public final class NettyNetwork implements Network {
             .group(eventLoop.getGroup())
             .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-            .handler(createInitializer(connection::attachChannel))
+            .handler(
+                createInitializer(
+                    (contexts, channel) ->
+                        TlsSession.startConnecting(contexts, channel, remoteAddress),
+                    connection::attachChannel))
             .connect(remoteAddress);
     var unused =
         attempt.addListener(
@@ -90,7 +104,7 @@ public final class NettyNetwork implements Network {
             .channel(
                 Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
-            .childHandler(createInitializer(attachment))
+            .childHandler(createInitializer(TlsSession::startAccepting, attachment))
             .bind(unresolved.getHostString(), unresolved.getPort())
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
@@ -116,13 +130,17 @@ public final class NettyNetwork implements Network {
         address.substring(0, separatorIndex), Integer.parseInt(port));
   }
 
-  /** Every channel, opened or accepted, is set up here; a TLS handler belongs before the rest. */
-  private static ChannelInitializer<Channel> createInitializer(Consumer<Channel> attachment) {
+  /** Every channel, opened or accepted, is set up here. */
+  private ChannelInitializer<Channel> createInitializer(
+      BiConsumer<TlsContexts, Channel> tlsStarter, Consumer<Channel> attachment) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+        if (tls != null) {
+          tlsStarter.accept(tls, channel);
+        }
         attachment.accept(channel);
       }
     };

@@ -208,6 +208,7 @@ final class OutboundLink implements PeerConnections.Handler {
 
   @Override
   public void handleMessage(PeerMessage message) {
+    PeerConnections.checkCertifiedNodeId(requireNonNull(connection), peerId);
     silentTicks = 0;
     isResponseDue = state == State.AWAITING_WELCOME && !(message instanceof Welcome);
     long now = host.loop.getNanoTime();

@@ -50,6 +50,16 @@ final class PeerConnections implements ConnectionListener {
     this.acceptor = acceptor;
   }
 
+  /** Throws {@link MalformedDataException} if the other side is certified as another node. */
+  static void checkCertifiedNodeId(Connection connection, int expectedId) {
+    int certifiedId = connection.getCertifiedNodeId();
+    if (certifiedId != Connection.UNCERTIFIED && certifiedId != expectedId) {
+      throw new MalformedDataException(
+          "the certificate is that of node %d; expected node %d"
+              .formatted(certifiedId, expectedId));
+    }
+  }
+
   Connection connect(String address, Handler handler) {
     Connection connection = network.connect(address, this);
     handlers.put(connection, handler);
@@ -101,7 +111,7 @@ final class PeerConnections implements ConnectionListener {
         }
       }
     } catch (MalformedDataException cause) {
-      LOGGER.warn("Closing peer connection {}: {}", connection, cause.getMessage());
+      LOGGER.warn("Closing the peer {}: {}", connection, cause.getMessage());
       if (handlers.containsKey(connection)) {
         close(connection);
       } else {

@@ -366,6 +366,7 @@ public final class ReplicationHost {
     if (!(messages.getFirst() instanceof Hello hello)) {
       throw messages.getFirst().createUnexpectedError();
     }
+    PeerConnections.checkCertifiedNodeId(connection, hello.senderId());
     if (hello.senderId() == host.nodeId
         || (hello.receiverId() != host.nodeId && hello.receiverId() != Hello.ANY_RECEIVER)
         || !hello.clusterId().equals(host.placement.clusterId())) {

@@ -95,6 +95,7 @@ final class SnapshotSender implements PeerConnections.Handler {
 
   @Override
   public void handleMessage(PeerMessage message) {
+    PeerConnections.checkCertifiedNodeId(requireNonNull(connection), followerId);
     if (!(message instanceof SnapshotCredit credit)
         || credit.chunkCount() > SnapshotReceiver.WINDOW_CHUNKS) {
       throw message.createUnexpectedError();

@@ -17,5 +17,9 @@ public enum ErrorCode {
   /** The request breaks a limit, or names something that the application lacks. */
   INVALID_REQUEST,
   /** The key, call or cursor is not in the state that the request requires. */
-  CONFLICT
+  CONFLICT,
+  /** The connection did not start with a token that the node knows. */
+  UNAUTHENTICATED,
+  /** The connection's token lacks the role that the request requires. */
+  FORBIDDEN
 }

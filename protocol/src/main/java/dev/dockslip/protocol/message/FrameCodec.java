@@ -38,6 +38,9 @@ public final class FrameCodec {
         .forEach(FrameCodec::registerFormat);
   }
 
+  /** The type of a frame's message, and its request id. */
+  public record Header(Class<?> type, long requestId) {}
+
   private FrameCodec() {}
 
   public static byte[] encode(Frame frame) {
@@ -57,6 +60,23 @@ public final class FrameCodec {
    */
   public static Frame decode(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
+    MessageFormat<?> format = readFormat(reader);
+    Frame frame = new Frame(reader.readVarint(), format.fieldReader().apply(reader));
+    if (reader.hasRemaining()) {
+      throw new MalformedDataException(
+          "%s frame has %d trailing bytes"
+              .formatted(format.type().getSimpleName(), bytes.length - reader.getOffset()));
+    }
+    return frame;
+  }
+
+  /** Like {@link #decode}, without reading the message's fields. */
+  public static Header decodeHeader(byte[] bytes) {
+    ByteReader reader = new ByteReader(bytes);
+    return new Header(readFormat(reader).type(), reader.readVarint());
+  }
+
+  private static MessageFormat<?> readFormat(ByteReader reader) {
     int version = reader.readByte();
     if (version != VERSION) {
       throw new MalformedDataException(
@@ -67,13 +87,7 @@ public final class FrameCodec {
     if (format == null) {
       throw new MalformedDataException("unknown message tag " + tag);
     }
-    Frame frame = new Frame(reader.readVarint(), format.fieldReader().apply(reader));
-    if (reader.hasRemaining()) {
-      throw new MalformedDataException(
-          "%s frame has %d trailing bytes"
-              .formatted(format.type().getSimpleName(), bytes.length - reader.getOffset()));
-    }
-    return frame;
+    return format;
   }
 
   /** Returns a buffer capacity that saves the large, frequent messages from repeated growth. */

@@ -9,6 +9,7 @@ import dev.dockslip.server.http.Authorizer;
 import dev.dockslip.server.http.HttpServer;
 import dev.dockslip.server.http.Route;
 import dev.dockslip.server.metrics.NodeMetrics;
+import dev.dockslip.server.security.NodeSecurity;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -27,13 +28,21 @@ public final class HttpApi implements AutoCloseable {
       ClientSettings.DEFAULTS.withRequestTimeout(Duration.ofSeconds(5));
 
   private final NettyEventLoop eventLoop = new NettyEventLoop("http");
-  private final NettyNetwork network = new NettyNetwork(eventLoop);
+  private final NettyNetwork network;
+  private final Authorizer authorizer;
   private final CompletableFuture<DockslipClient> connection = new CompletableFuture<>();
   private final List<Route> routes;
 
   /** Creates the routes. {@code isNodeReady} must not block. */
   public HttpApi(
-      int nodeId, Application application, BooleanSupplier isNodeReady, NodeMetrics metrics) {
+      int nodeId,
+      Application application,
+      BooleanSupplier isNodeReady,
+      NodeMetrics metrics,
+      NodeSecurity security)
+      throws IOException {
+    network = security.createHttpNetwork(eventLoop);
+    authorizer = security.createHttpAuthorizer();
     ApiContext context = new ApiContext(application, connection);
     routes =
         Stream.of(
@@ -54,7 +63,7 @@ public final class HttpApi implements AutoCloseable {
   }
 
   /** Listens on {@code address}. Routes that need the cluster answer 503 until it is connected. */
-  public HttpServer listen(String address, Authorizer authorizer) throws IOException {
+  public HttpServer listen(String address) throws IOException {
     return new HttpServer(network, address, routes, authorizer);
   }
 

@@ -122,7 +122,10 @@ final class HttpServiceClient {
     try {
       request = createRequest(callId, body, traceContext);
     } catch (RuntimeException exception) {
-      callback.accept(new AttemptResult.Ambiguous("cannot create the headers: " + exception, 0));
+      // The message may quote a credential, and the reason is logged and journaled.
+      callback.accept(
+          new AttemptResult.Ambiguous(
+              "cannot create the headers: " + exception.getClass().getName(), 0));
       return;
     }
     HttpServiceConnection connection =

@@ -84,7 +84,8 @@ final class HttpServiceConnection extends SimpleChannelInboundHandler<FullHttpRe
     if (attempt == null) {
       close(); // An unsolicited response would be taken for that of the next attempt.
     } else if (response.decoderResult().isFailure()) {
-      fail("malformed response: " + response.decoderResult().cause());
+      // The message quotes the response, which may echo the request's credentials.
+      fail("malformed response: " + response.decoderResult().cause().getClass().getName());
     } else if (response.status().codeClass() != HttpStatusClass.INFORMATIONAL) {
       if (HttpUtil.isKeepAlive(response) && context.channel().isActive()) {
         idleSinceNanos = System.nanoTime();

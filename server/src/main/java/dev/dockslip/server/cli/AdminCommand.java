@@ -1,5 +1,6 @@
 package dev.dockslip.server.cli;
 
+import dev.dockslip.client.ClientConfiguration;
 import dev.dockslip.client.ClientSettings;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.protocol.Placement;
@@ -8,7 +9,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -29,7 +29,7 @@ abstract class AdminCommand implements Runnable, CommandLine.IExitCodeGenerator 
       names = "--data-directory",
       paramLabel = "DIR",
       description =
-          "Without --address, the directory of a cluster from 'cluster up' (default: "
+          "Instead of --address or --client-config, the directory of a cluster from 'cluster up' (default: "
               + ClusterCommand.DEFAULT_DIRECTORY
               + ").")
   @Nullable Path directory;
@@ -40,6 +40,8 @@ abstract class AdminCommand implements Runnable, CommandLine.IExitCodeGenerator 
       description = "How long a request is retried (default: ${DEFAULT-VALUE}).")
   int timeoutSeconds = 10;
 
+  @Mixin ClientOptions clientOptions = new ClientOptions();
+
   @Mixin OutputFormat output = new OutputFormat();
 
   private int exitCode = CommandLine.ExitCode.OK;
@@ -48,9 +50,11 @@ abstract class AdminCommand implements Runnable, CommandLine.IExitCodeGenerator 
 
   @Override
   public final void run() {
-    ClientSettings settings =
-        ClientSettings.DEFAULTS.withRequestTimeout(Duration.ofSeconds(timeoutSeconds));
-    try (DockslipClient client = DockslipClient.connect(findAddresses(), settings)) {
+    ClientConfiguration configuration =
+        findConfiguration()
+            .withSettings(
+                settings -> settings.withRequestTimeout(Duration.ofSeconds(timeoutSeconds)));
+    try (DockslipClient client = DockslipClient.connect(configuration)) {
       execute(client);
     }
   }
@@ -76,19 +80,23 @@ abstract class AdminCommand implements Runnable, CommandLine.IExitCodeGenerator 
     output.printResult(Map.of("result", message), List.of(message));
   }
 
-  private List<String> findAddresses() {
-    if (addresses.isEmpty()) {
-      return ClusterCommand.loadConfiguration(
-              Objects.requireNonNullElse(directory, Path.of(ClusterCommand.DEFAULT_DIRECTORY)))
-          .placement()
-          .members()
-          .stream()
-          .map(Placement.Member::clientAddress)
-          .toList();
+  private ClientConfiguration findConfiguration() {
+    if (directory == null) {
+      return clientOptions
+          .findConfiguration(addresses)
+          .orElseGet(() -> loadLocalCluster(Path.of(ClusterCommand.DEFAULT_DIRECTORY)));
     }
-    if (directory != null) {
+    if (!addresses.isEmpty()) {
       throw new IllegalArgumentException("--address and --data-directory exclude each other");
     }
-    return addresses;
+    return loadLocalCluster(directory);
+  }
+
+  private static ClientConfiguration loadLocalCluster(Path directory) {
+    return new ClientConfiguration(
+        ClusterCommand.loadConfiguration(directory).placement().members().stream()
+            .map(Placement.Member::clientAddress)
+            .toList(),
+        ClientSettings.DEFAULTS);
   }
 }

@@ -8,16 +8,20 @@ import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Enumeration;
+import java.util.List;
 import java.util.Map;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Where a node's application comes from.
  *
- * @param jar holds the application and those of its dependencies that the server lacks
+ * @param jar a jar, or a directory of jars, with the application and those of its dependencies that
+ *     the server lacks
  * @param providerClass the {@link ApplicationProvider}; if null, the one that {@code jar} declares
  */
 public record ApplicationSource(
@@ -47,12 +51,11 @@ public record ApplicationSource(
   }
 
   private static ClassLoader openJar(Path jar) {
-    if (!Files.isRegularFile(jar)) {
+    if (!Files.exists(jar)) {
       throw new ConfigurationException("setting application.jar = " + jar + ": no such file");
     }
     try {
-      return new URLClassLoader(
-          new URL[] {jar.toUri().toURL()}, ApplicationSource.class.getClassLoader()) {
+      return new URLClassLoader(listJars(jar), ApplicationSource.class.getClassLoader()) {
         // Hides the providers that other jars on the server's class path declare.
         @Override
         public Enumeration<URL> getResources(String name) throws IOException {
@@ -62,6 +65,19 @@ public record ApplicationSource(
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+  }
+
+  private static URL[] listJars(Path path) throws IOException {
+    List<URL> jars = new ArrayList<>();
+    try (Stream<Path> files =
+        Files.isDirectory(path)
+            ? Files.list(path).filter(file -> file.toString().endsWith(".jar"))
+            : Stream.of(path)) {
+      for (Path file : files.sorted().toList()) {
+        jars.add(file.toUri().toURL());
+      }
+    }
+    return jars.toArray(URL[]::new);
   }
 
   private static ApplicationProvider instantiateProvider(String className, ClassLoader loader) {

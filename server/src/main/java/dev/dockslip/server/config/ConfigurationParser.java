@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
@@ -38,8 +37,8 @@ final class ConfigurationParser {
   private final SettingsReader reader;
   private final Path baseDirectory;
 
-  ConfigurationParser(Map<String, String> settings, Path baseDirectory) {
-    this.reader = new SettingsReader(settings);
+  ConfigurationParser(SettingsReader reader, Path baseDirectory) {
+    this.reader = reader;
     this.baseDirectory = baseDirectory.toAbsolutePath();
   }
 
@@ -59,6 +58,7 @@ final class ConfigurationParser {
             placement,
             clusterSettings,
             parseListenAddresses(member),
+            SecuritySettingsParser.parseSettings(reader, this::parsePath),
             reader.readRequired("node.data-directory", this::parsePath),
             new ApplicationSource(
                 reader.readOptional("application.jar", this::parsePath).orElse(null),

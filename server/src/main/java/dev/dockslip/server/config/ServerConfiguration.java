@@ -5,15 +5,18 @@ import static java.util.Objects.requireNonNull;
 import dev.dockslip.engine.NodeSettings;
 import dev.dockslip.engine.control.ClusterSettings;
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.server.security.SecuritySettings;
 import dev.dockslip.storage.log.WriteAheadLog;
 import dev.dockslip.storage.state.StateStoreSettings;
 import java.nio.file.Path;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that one node is told.
  *
  * @param placement the founding placement or, for a node with seeds, an empty one
+ * @param security null for a node without TLS and tokens, which listens on loopback only
  * @param minFreeDiskBytes the free space below which external input is refused
  * @param workerThreadCount the threads that run partitions and their handlers
  */
@@ -22,6 +25,7 @@ public record ServerConfiguration(
     Placement placement,
     ClusterSettings clusterSettings,
     ListenAddresses listenAddresses,
+    @Nullable SecuritySettings security,
     Path dataDirectory,
     ApplicationSource application,
     NodeSettings nodeSettings,
@@ -30,16 +34,32 @@ public record ServerConfiguration(
     long minFreeDiskBytes,
     int workerThreadCount) {
 
+  public ServerConfiguration {
+    if (security == null) {
+      listenAddresses.checkLoopback();
+    }
+  }
+
+  /** Reads {@code file}, with the overrides in this process's environment. */
+  public static ServerConfiguration load(Path file) {
+    return load(file, System.getenv());
+  }
+
   /**
-   * Reads a configuration file. Relative paths in it start at the file's directory.
+   * Reads a configuration file, with the overrides among the variables of {@code environment}.
+   * Relative paths in it start at the file's directory.
    *
    * @throws ConfigurationException naming the file and the setting
    */
-  public static ServerConfiguration load(Path file) {
+  public static ServerConfiguration load(Path file, Map<String, String> environment) {
     Path absoluteFile = file.toAbsolutePath().normalize();
     Map<String, String> settings = SettingsFile.read(absoluteFile);
     try {
-      ServerConfiguration configuration = parse(settings, requireNonNull(absoluteFile.getParent()));
+      ServerConfiguration configuration =
+          new ConfigurationParser(
+                  new SettingsReader(settings, environment),
+                  requireNonNull(absoluteFile.getParent()))
+              .parseConfiguration();
       if (absoluteFile.startsWith(configuration.dataDirectory())) {
         throw new ConfigurationException(
             "setting node.data-directory = %s: the directory contains this file, so the node could not restart after losing its disk"
@@ -57,6 +77,12 @@ public record ServerConfiguration(
    * @throws ConfigurationException naming the setting
    */
   public static ServerConfiguration parse(Map<String, String> settings, Path baseDirectory) {
-    return new ConfigurationParser(settings, baseDirectory).parseConfiguration();
+    return new ConfigurationParser(new SettingsReader(settings), baseDirectory)
+        .parseConfiguration();
+  }
+
+  /** Returns the addresses at which others reach this node. */
+  public Placement.Member getMember() {
+    return requireNonNull(placement.findMember(nodeId));
   }
 }

@@ -1,7 +1,7 @@
 package dev.dockslip.server.config;
 
+import dev.dockslip.client.PropertiesFile;
 import java.io.IOException;
-import java.io.StringReader;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -11,48 +11,49 @@ import java.nio.file.StandardOpenOption;
 import java.util.Map;
 import java.util.Properties;
 import java.util.SortedMap;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Reads and writes settings as a Java properties file in UTF-8. */
 public final class SettingsFile {
+  private static final Pattern ESCAPED_COLON_IN_VALUE = Pattern.compile("\\\\:(?=[^=]*$)");
+
   private SettingsFile() {}
 
   /** Returns the settings of {@code file}, without surrounding white space. */
   public static SortedMap<String, String> read(Path file) {
-    SortedMap<String, String> settings = new TreeMap<>();
-    Properties parser =
-        new Properties() {
-          @Override
-          public synchronized @Nullable Object put(Object name, Object value) {
-            if (settings.put((String) name, ((String) value).strip()) != null) {
-              throw new IllegalArgumentException("setting " + name + " appears twice");
-            }
-            return null;
-          }
-        };
     try {
-      parser.load(new StringReader(Files.readString(file).replaceFirst("^\uFEFF", "")));
-    } catch (IOException exception) {
-      throw new ConfigurationException(
-          "cannot read " + file + " as UTF-8 text: " + exception, exception);
+      return PropertiesFile.read(file);
     } catch (IllegalArgumentException exception) {
-      throw new ConfigurationException(file + ": " + exception.getMessage(), exception);
+      throw new ConfigurationException(String.valueOf(exception.getMessage()), exception);
     }
-    return settings;
+  }
+
+  /** Returns the text of a file with {@code settings}, sorted by name. */
+  public static String format(Map<String, String> settings) {
+    Properties properties = new Properties();
+    properties.putAll(settings);
+    StringWriter text = new StringWriter();
+    try {
+      properties.store(text, null);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    // The first line is a time stamp. A colon needs no escape in a value, where addresses have it.
+    return text.toString()
+        .lines()
+        .skip(1)
+        .map(line -> ESCAPED_COLON_IN_VALUE.matcher(line).replaceAll(":") + "\n")
+        .collect(Collectors.joining());
   }
 
   /** Replaces {@code file} atomically. */
   public static void write(Path file, Map<String, String> settings) {
-    Properties properties = new Properties();
-    properties.putAll(settings);
     Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
     try {
-      StringWriter text = new StringWriter();
-      properties.store(text, null);
       Files.writeString(
           temporaryFile,
-          text.toString(),
+          format(settings),
           StandardOpenOption.CREATE,
           StandardOpenOption.TRUNCATE_EXISTING,
           StandardOpenOption.SYNC);

@@ -9,14 +9,25 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
-/** Converts settings to typed values, with errors that name the setting. */
+/**
+ * Converts settings to typed values, with errors that name the setting.
+ *
+ * <p>A variable such as {@code DOCKSLIP_SETTING_NODE_DATA_DIRECTORY} overrides the setting whose
+ * name differs from it only in case and separators. For a name that neither the file nor the parser
+ * knows, {@code __} stands for a hyphen and {@code _} for a dot.
+ */
 public final class SettingsReader {
+  /** Not just DOCKSLIP_, which Kubernetes uses for the variables of a service with that name. */
+  private static final String VARIABLE_PREFIX = "DOCKSLIP_SETTING_";
+
   private static final Pattern QUANTITY = Pattern.compile("([0-9]{1,18}) *([a-z]*)");
   private static final Map<String, Long> BYTES_BY_UNIT =
       Map.of("", 1L, "b", 1L, "kib", 1L << 10, "mib", 1L << 20, "gib", 1L << 30, "tib", 1L << 40);
@@ -26,21 +37,38 @@ public final class SettingsReader {
 
   private final SortedMap<String, String> unreadSettings;
 
+  /** The variable behind each overridden setting. */
+  private final Map<String, String> variablesByName = new TreeMap<>();
+
   public SettingsReader(Map<String, String> settings) {
+    this(settings, Map.of());
+  }
+
+  SettingsReader(Map<String, String> settings, Map<String, String> environment) {
     unreadSettings = new TreeMap<>(settings);
+    new TreeMap<>(environment)
+        .forEach(
+            (variable, value) -> {
+              if (variable.startsWith(VARIABLE_PREFIX)) {
+                addOverride(variable, value.strip());
+              }
+            });
   }
 
   /** Returns the value of {@code name}. {@code parser} rejects it by throwing. */
   public <T> Optional<T> readOptional(String name, Function<String, T> parser) {
-    String value = unreadSettings.remove(name);
+    String givenName = findEquivalentName(name, variablesByName.keySet());
+    String value = unreadSettings.remove(givenName);
     if (value != null && value.isEmpty()) {
-      throw new ConfigurationException("setting " + name + " is empty");
+      throw new ConfigurationException("setting " + describeSetting(name, givenName) + " is empty");
     }
     try {
       return Optional.ofNullable(value).map(parser);
     } catch (IllegalArgumentException | ArithmeticException exception) {
       throw new ConfigurationException(
-          "setting %s = %s: %s".formatted(name, value, exception.getMessage()), exception);
+          "setting %s = %s: %s"
+              .formatted(describeSetting(name, givenName), value, exception.getMessage()),
+          exception);
     }
   }
 
@@ -98,7 +126,10 @@ public final class SettingsReader {
   public void checkAllRead() {
     if (!unreadSettings.isEmpty()) {
       throw new ConfigurationException(
-          "unknown setting " + String.join(", ", unreadSettings.keySet()));
+          "unknown setting "
+              + unreadSettings.keySet().stream()
+                  .map(name -> describeSetting(name, name))
+                  .collect(Collectors.joining(", ")));
     }
   }
 
@@ -111,6 +142,43 @@ public final class SettingsReader {
       }
       return (int) value;
     };
+  }
+
+  private void addOverride(String variable, String value) {
+    String spelledName =
+        variable
+            .substring(VARIABLE_PREFIX.length())
+            .toLowerCase(Locale.ROOT)
+            .replace("__", "-")
+            .replace('_', '.');
+    String name = findEquivalentName(spelledName, unreadSettings.keySet());
+    String otherVariable = variablesByName.put(name, variable);
+    if (otherVariable != null) {
+      throw new ConfigurationException(
+          "variables %s and %s both override setting %s".formatted(otherVariable, variable, name));
+    }
+    unreadSettings.put(name, value);
+  }
+
+  private String describeSetting(String name, String givenName) {
+    String variable = variablesByName.get(givenName);
+    return variable == null ? name : name + " (from " + variable + ")";
+  }
+
+  /**
+   * Returns the candidate that differs from {@code name} only in case and separators, or {@code
+   * name}.
+   */
+  private static String findEquivalentName(String name, Set<String> candidates) {
+    String normalized = normalizeSeparators(name);
+    return candidates.stream()
+        .filter(candidate -> normalizeSeparators(candidate).equalsIgnoreCase(normalized))
+        .findFirst()
+        .orElse(name);
+  }
+
+  private static String normalizeSeparators(String name) {
+    return name.replace('-', '.').replace('_', '.');
   }
 
   private static long parseQuantity(String text, Map<String, Long> units, String expectedForm) {

@@ -7,6 +7,7 @@ import java.util.Locale;
 public enum ProblemType {
   INVALID_REQUEST(400, "The request is invalid"),
   IDEMPOTENCY_KEY_MISSING(400, "The Idempotency-Key header is missing"),
+  UNAUTHENTICATED(401, "The request has no valid token"),
   FORBIDDEN(403, "The request is not allowed"),
   NOT_FOUND(404, "The resource does not exist"),
   METHOD_NOT_ALLOWED(405, "The route does not support the method"),

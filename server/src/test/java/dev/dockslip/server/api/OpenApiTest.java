@@ -7,6 +7,8 @@ import dev.dockslip.server.ScriptedApplication;
 import dev.dockslip.server.http.Role;
 import dev.dockslip.server.http.Route;
 import dev.dockslip.server.metrics.NodeMetrics;
+import dev.dockslip.server.security.LoopbackSecurity;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -28,7 +30,7 @@ class OpenApiTest {
       Set<String> mediaTypes) {}
 
   @Test
-  void documentDescribesExactlyTheRoutes() {
+  void documentDescribesExactlyTheRoutes() throws IOException {
     Application application =
         new ScriptedApplication()
             .createApplication(
@@ -42,7 +44,7 @@ class OpenApiTest {
                     (method, operation) -> documented.add(readOperation(method, path, operation))));
 
     try (NodeMetrics metrics = new NodeMetrics(() -> true, () -> false);
-        HttpApi api = new HttpApi(1, application, () -> true, metrics)) {
+        HttpApi api = new HttpApi(1, application, () -> true, metrics, new LoopbackSecurity())) {
       assertThat(
               api.getRoutes().stream()
                   .filter(

@@ -115,9 +115,61 @@ class ServerConfigurationTest {
   }
 
   @Test
+  void environmentOverridesAndAddsSettings() throws IOException {
+    ServerConfiguration configuration =
+        loadWithVariables(
+            Map.of(
+                "DOCKSLIP_SETTING_NODE_ID", "1",
+                "DOCKSLIP_SETTING_NODE_DATA_DIRECTORY", " /data ",
+                "DOCKSLIP_SETTING_LIMITS_MIN_FREE_DISK", "2KiB",
+                "DOCKSLIP_SETTING_APPLICATION_PROPERTY_PAYMENTS_APIKEY", "new",
+                "DOCKSLIP_SETTING_APPLICATION_PROPERTY_CHECK__IN_INTERVAL", "PT1H",
+                "DOCKSLIP_PORT", "tcp://127.0.0.1:7400"));
+
+    assertThat(configuration.nodeId()).isEqualTo(1);
+    assertThat(configuration.dataDirectory()).isEqualTo(Path.of("/data"));
+    assertThat(configuration.minFreeDiskBytes()).isEqualTo(2048);
+    assertThat(configuration.application().properties())
+        .isEqualTo(Map.of("payments.apiKey", "new", "check-in.interval", "PT1H"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "DOCKSLIP_SETTING_LOG_CACHE_SIZE, 1GB, setting log.cache-size",
+    "DOCKSLIP_SETTING_NODE_ID, '', is empty",
+    "DOCKSLIP_SETTING_LOG_RETENSION, 1GiB, unknown setting"
+  })
+  void errorNamesVariable(String variable, String value, String expectedMessage) {
+    assertThatThrownBy(() -> loadWithVariables(Map.of(variable, value)))
+        .hasMessageContainingAll(variable, expectedMessage);
+  }
+
+  @Test
+  void rejectsPartialSecuritySettings() {
+    assertThatThrownBy(() -> loadText(MINIMAL_FILE + "security.ca-certificate = ca.crt"))
+        .hasMessageContaining("setting security.certificate is missing");
+  }
+
+  @Test
+  void writtenSettingsAreReadUnchanged() {
+    Map<String, String> settings =
+        Map.of("a:b", "c:d", "path", "C:\\:x\\", "query", "a:b=c:d#e", "text", "Zürich\n:");
+    SettingsFile.write(directory.resolve("written"), settings);
+
+    assertThat(SettingsFile.read(directory.resolve("written"))).isEqualTo(settings);
+  }
+
+  @Test
   void rejectsDuplicateSetting() {
     assertThatThrownBy(() -> loadText(MINIMAL_FILE + "node.id = 1"))
         .hasMessageContaining("setting node.id appears twice");
+  }
+
+  private ServerConfiguration loadWithVariables(Map<String, String> environment)
+      throws IOException {
+    String text = MINIMAL_FILE + "application.property.payments.apiKey = old";
+    return ServerConfiguration.load(
+        Files.writeString(directory.resolve("node.properties"), text), environment);
   }
 
   private ServerConfiguration loadText(String text) throws IOException {

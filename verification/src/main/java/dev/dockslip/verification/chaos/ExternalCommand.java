@@ -1,5 +1,7 @@
 package dev.dockslip.verification.chaos;
 
+import dev.dockslip.client.ClientConfiguration;
+import dev.dockslip.server.cli.ClientOptions;
 import dev.dockslip.verification.chaos.fault.TcpProxy;
 import dev.dockslip.verification.chaos.history.Interval;
 import dev.dockslip.verification.chaos.history.RunClock;
@@ -26,13 +28,13 @@ final class ExternalCommand implements Callable<Integer> {
   private static final Logger LOGGER = LoggerFactory.getLogger(ExternalCommand.class);
 
   @Mixin private RunOptions options = new RunOptions();
+  @Mixin private ClientOptions clientOptions = new ClientOptions();
 
   @Option(
       names = "--addresses",
-      required = true,
       split = ",",
       paramLabel = "HOST:PORT",
-      description = "The same list as for the nodes.")
+      description = "Client addresses of nodes (default: those of --client-config).")
   private List<String> addresses = new ArrayList<>();
 
   @Option(
@@ -58,6 +60,7 @@ final class ExternalCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    ClientConfiguration clientConfiguration = clientOptions.requireConfiguration(addresses);
     RunSettings settings = options.createSettings();
     Report report;
     try (CheckedRun run =
@@ -68,7 +71,7 @@ final class ExternalCommand implements Callable<Integer> {
       run.getRecorder().recordFault(Interval.ALL);
       report =
           run.checkCluster(
-              addresses,
+              clientConfiguration,
               _ -> {
                 LOGGER.info("The load runs for {} s", durationSeconds);
                 RunClock.sleepFor(Duration.ofSeconds(durationSeconds));

@@ -1,5 +1,6 @@
 package dev.dockslip.verification.chaos.load;
 
+import dev.dockslip.client.ClientConfiguration;
 import dev.dockslip.client.ClientSettings;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.ProducerSettings;
@@ -40,7 +41,7 @@ public final class Workload implements AutoCloseable {
   private static final int SECONDARY_LOAD_DIVISOR = 50;
   private static final int FINAL_READ_BATCH_SIZE = 2000;
 
-  private final List<String> addresses;
+  private final ClientConfiguration clientConfiguration;
   private final HistoryRecorder recorder;
   private final SplittableRandom random;
   private final Duration maxTimerDelay;
@@ -60,14 +61,16 @@ public final class Workload implements AutoCloseable {
    */
   public record Settings(int eventsPerSecond, int keyCount, Duration maxTimerDelay) {}
 
-  /** Connects to {@code addresses}, and starts the clients. */
+  /** Connects to {@code clientConfiguration}, and starts the clients. */
   public Workload(
-      List<String> addresses,
+      ClientConfiguration clientConfiguration,
       Settings settings,
       SplittableRandom random,
       HistoryRecorder recorder,
       Violations.Reporter failureReporter) {
-    this.addresses = addresses;
+    this.clientConfiguration =
+        clientConfiguration.withSettings(
+            base -> base.withRequestTimeout(CLIENT_SETTINGS.requestTimeout()));
     this.recorder = recorder;
     this.random = random;
     maxTimerDelay = settings.maxTimerDelay();
@@ -75,7 +78,7 @@ public final class Workload implements AutoCloseable {
     client = openClient();
     consumer =
         new RecordingConsumer(
-            () -> DockslipClient.connect(addresses, CLIENT_SETTINGS), recorder, failureReporter);
+            () -> DockslipClient.connect(this.clientConfiguration), recorder, failureReporter);
     closeActions.push(consumer::close);
 
     EventMix mix = EventMixes.createStandard(liveKeys, maxTimerDelay);
@@ -122,7 +125,7 @@ public final class Workload implements AutoCloseable {
 
   /** Opens a client with its own event loop. It is closed with this workload. */
   public DockslipClient openClient() {
-    DockslipClient newClient = DockslipClient.connect(addresses, CLIENT_SETTINGS);
+    DockslipClient newClient = DockslipClient.connect(clientConfiguration);
     closeActions.push(newClient::close);
     return newClient;
   }

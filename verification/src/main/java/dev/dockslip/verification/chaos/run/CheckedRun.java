@@ -1,5 +1,6 @@
 package dev.dockslip.verification.chaos.run;
 
+import dev.dockslip.client.ClientConfiguration;
 import dev.dockslip.client.DockslipException;
 import dev.dockslip.client.Outcome.Status;
 import dev.dockslip.examples.freight.mock.Behavior;
@@ -17,7 +18,6 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
@@ -73,10 +73,12 @@ public final class CheckedRun implements AutoCloseable {
   }
 
   /**
-   * Runs {@code action} while the workload runs on the cluster at {@code addresses}, which must not
-   * have processed any event yet. Then waits for all effects, and checks every promise.
+   * Runs {@code action} while the workload runs on the cluster at {@code clientConfiguration},
+   * which must not have processed any event yet. Then waits for all effects, and checks every
+   * promise.
    */
-  public Report checkCluster(List<String> addresses, Consumer<Workload> action) throws IOException {
+  public Report checkCluster(ClientConfiguration clientConfiguration, Consumer<Workload> action)
+      throws IOException {
     var workloadSettings =
         new Workload.Settings(
             settings.eventsPerSecond(),
@@ -86,7 +88,7 @@ public final class CheckedRun implements AutoCloseable {
     Placement placement;
     try (Workload workload =
         new Workload(
-            addresses,
+            clientConfiguration,
             workloadSettings,
             new SplittableRandom(settings.seed()),
             recorder,

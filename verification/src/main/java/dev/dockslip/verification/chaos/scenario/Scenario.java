@@ -1,5 +1,7 @@
 package dev.dockslip.verification.chaos.scenario;
 
+import dev.dockslip.client.ClientConfiguration;
+import dev.dockslip.client.ClientSettings;
 import dev.dockslip.server.cluster.JavaCommand;
 import dev.dockslip.verification.chaos.fault.FaultyCluster;
 import dev.dockslip.verification.chaos.run.CheckedRun;
@@ -52,7 +54,7 @@ public enum Scenario {
                 run.getServices().getUri())) {
       cluster.startNodes();
       return run.checkCluster(
-          cluster.getClientAddresses(),
+          new ClientConfiguration(cluster.getClientAddresses(), ClientSettings.DEFAULTS),
           workload -> {
             ScenarioContext context = new ScenarioContext(run, cluster, workload);
             context.injectFault("the JVMs warm up", () -> context.sleepScaled(8));

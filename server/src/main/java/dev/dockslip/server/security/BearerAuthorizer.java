@@ -1,0 +1,41 @@
+package dev.dockslip.server.security;
+
+import dev.dockslip.server.http.Authorizer;
+import dev.dockslip.server.http.Problem;
+import dev.dockslip.server.http.ProblemType;
+import dev.dockslip.server.http.Role;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+
+/** Authorizes an HTTP request by its {@code Authorization: Bearer} header (RFC 6750). */
+final class BearerAuthorizer implements Authorizer {
+  private static final String SCHEME = "Bearer ";
+
+  private final TokenTable tokens;
+
+  BearerAuthorizer(TokenTable tokens) {
+    this.tokens = tokens;
+  }
+
+  @Override
+  public void authorizeRequest(HttpHeaders headers, Role role) {
+    if (role == Role.PUBLIC) {
+      return;
+    }
+    String header = headers.get(HttpHeaderNames.AUTHORIZATION, "");
+    if (!header.regionMatches(/* ignoreCase= */ true, 0, SCHEME, 0, SCHEME.length())) {
+      throw createChallenge("expected the header 'Authorization: Bearer TOKEN'");
+    }
+    TokenTable.Entry token = tokens.findEntry(header.substring(SCHEME.length()).strip());
+    if (token == null) {
+      throw createChallenge("the token is unknown");
+    }
+    if (!token.hasRole(role)) {
+      throw new Problem(ProblemType.FORBIDDEN, token.describeMissingRole("the route", role));
+    }
+  }
+
+  private static Problem createChallenge(String detail) {
+    return new Problem(ProblemType.UNAUTHENTICATED, detail).addHeader("www-authenticate", "Bearer");
+  }
+}

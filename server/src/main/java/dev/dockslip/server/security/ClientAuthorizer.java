@@ -1,0 +1,123 @@
+package dev.dockslip.server.security;
+
+import static java.util.Map.entry;
+
+import dev.dockslip.protocol.MalformedDataException;
+import dev.dockslip.protocol.message.ErrorCode;
+import dev.dockslip.protocol.message.Frame;
+import dev.dockslip.protocol.message.FrameCodec;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import dev.dockslip.protocol.message.TokenFrame;
+import dev.dockslip.protocol.transport.Connection;
+import dev.dockslip.protocol.transport.ConnectionListener;
+import dev.dockslip.server.http.Role;
+import java.util.HashMap;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stands between a secured node and its clients. A connection starts with a token, and each of its
+ * requests needs a role. A node of the cluster, which forwards HTTP requests that it has authorized
+ * itself, presents its certificate instead.
+ */
+final class ClientAuthorizer implements ConnectionListener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClientAuthorizer.class);
+
+  /** Any other request requires {@link Role#ADMIN}. */
+  private static final Map<Class<? extends Request>, Role> REQUIRED_ROLES =
+      Map.ofEntries(
+          entry(Request.Ping.class, Role.PUBLIC),
+          entry(Request.GetMetadata.class, Role.PUBLIC),
+          entry(Request.OpenProducer.class, Role.PRODUCE),
+          entry(Request.Produce.class, Role.PRODUCE),
+          entry(Request.SubmitEvent.class, Role.PRODUCE),
+          entry(Request.WatchPreviews.class, Role.CONSUME),
+          entry(Request.ReadKey.class, Role.CONSUME),
+          entry(Request.ReadMapEntries.class, Role.CONSUME),
+          entry(Request.ListFailures.class, Role.CONSUME),
+          entry(Request.GetPartitionStatus.class, Role.CONSUME),
+          entry(Request.GetNodeStatus.class, Role.CONSUME),
+          entry(Request.ReadJournal.class, Role.CONSUME),
+          entry(Request.ListRecentKeys.class, Role.CONSUME),
+          entry(Request.JoinSubscription.class, Role.CONSUME),
+          entry(Request.Claim.class, Role.CONSUME),
+          entry(Request.Fetch.class, Role.CONSUME),
+          entry(Request.Acknowledge.class, Role.CONSUME));
+
+  private final TokenTable tokens;
+  private final ConnectionListener node;
+  private final Map<Connection, TokenTable.Entry> tokensByConnection = new HashMap<>();
+
+  ClientAuthorizer(TokenTable tokens, ConnectionListener node) {
+    this.tokens = tokens;
+    this.node = node;
+  }
+
+  @Override
+  public void onFrame(Connection connection, byte[] frame) {
+    if (connection.getCertifiedNodeId() != Connection.UNCERTIFIED) {
+      node.onFrame(connection, frame);
+      return;
+    }
+    TokenTable.Entry token = tokensByConnection.get(connection);
+    if (token == null) {
+      authenticateConnection(connection, frame);
+    } else {
+      authorizeRequest(connection, token, frame);
+    }
+  }
+
+  @Override
+  public void onClose(Connection connection) {
+    tokensByConnection.remove(connection);
+    node.onClose(connection);
+  }
+
+  private void authenticateConnection(Connection connection, byte[] frame) {
+    TokenTable.Entry token;
+    try {
+      token = tokens.findEntry(TokenFrame.decode(frame));
+    } catch (MalformedDataException _) {
+      closeWithFailure(connection, ErrorCode.UNAUTHENTICATED, "the first frame holds no token");
+      return;
+    }
+    if (token == null) {
+      closeWithFailure(connection, ErrorCode.UNAUTHENTICATED, "the token is unknown");
+    } else {
+      tokensByConnection.put(connection, token);
+    }
+  }
+
+  private void authorizeRequest(Connection connection, TokenTable.Entry token, byte[] frame) {
+    FrameCodec.Header header;
+    try {
+      header = FrameCodec.decodeHeader(frame);
+    } catch (MalformedDataException exception) {
+      closeWithFailure(
+          connection, ErrorCode.INVALID_REQUEST, "malformed frame: " + exception.getMessage());
+      return;
+    }
+    Role role = REQUIRED_ROLES.getOrDefault(header.type(), Role.ADMIN);
+    if (token.hasRole(role)) {
+      node.onFrame(connection, frame);
+    } else if (connection.isWritable()) {
+      String message = token.describeMissingRole(header.type().getSimpleName(), role);
+      sendFailure(connection, header.requestId(), ErrorCode.FORBIDDEN, message);
+    } else {
+      connection.close();
+    }
+  }
+
+  private static void closeWithFailure(Connection connection, ErrorCode code, String message) {
+    LOGGER.info("Refusing the {}: {}", connection, message);
+    sendFailure(connection, Frame.NOTIFICATION_ID, code, message);
+    connection.close();
+  }
+
+  private static void sendFailure(
+      Connection connection, long requestId, ErrorCode code, String message) {
+    connection.send(FrameCodec.encode(new Frame(requestId, new Response.Failure(code, message))));
+  }
+}

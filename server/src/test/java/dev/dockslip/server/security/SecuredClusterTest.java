@@ -1,0 +1,345 @@
+package dev.dockslip.server.security;
+
+import static dev.dockslip.server.Conditions.awaitResult;
+import static dev.dockslip.server.Conditions.waitUntil;
+import static dev.dockslip.server.ScriptedApplication.COUNT;
+import static dev.dockslip.server.ScriptedApplication.SCRIPTS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.dockslip.api.Application;
+import dev.dockslip.client.ClientConfiguration;
+import dev.dockslip.client.Credentials;
+import dev.dockslip.client.DockslipClient;
+import dev.dockslip.client.DockslipException;
+import dev.dockslip.client.Outcome;
+import dev.dockslip.client.Producer;
+import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.client.netty.NettyEventLoop;
+import dev.dockslip.client.netty.NettyNetwork;
+import dev.dockslip.client.netty.TlsContexts;
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.message.ErrorCode;
+import dev.dockslip.protocol.message.Frame;
+import dev.dockslip.protocol.message.FrameCodec;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import dev.dockslip.protocol.message.TokenFrame;
+import dev.dockslip.protocol.transport.Connection;
+import dev.dockslip.protocol.transport.ConnectionListener;
+import dev.dockslip.server.DockslipServer;
+import dev.dockslip.server.ScriptedApplication;
+import dev.dockslip.server.Step;
+import dev.dockslip.server.cluster.LoopbackPorts;
+import dev.dockslip.server.config.ServerConfiguration;
+import dev.dockslip.server.security.CertificateAuthority.CertifiedKey;
+import dev.dockslip.server.setup.SetupDirectory;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two nodes with the files of {@code dockslip init}. Their third member never starts. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class SecuredClusterTest {
+  private static final Step[] INCREMENT = {Step.Action.INCREMENT.toStep()};
+
+  private final List<DockslipServer> servers = new ArrayList<>();
+  private final NettyEventLoop eventLoop = new NettyEventLoop("test");
+  private Path directory;
+  private SetupDirectory setup;
+  private ServerConfiguration node1;
+
+  @BeforeAll
+  void startCluster(@TempDir Path temporaryDirectory) throws IOException {
+    directory = temporaryDirectory;
+    setup = new SetupDirectory(directory);
+    setup.createCluster(
+        new SetupDirectory.Nodes(
+            Collections.nCopies(3, LoopbackPorts.HOST),
+            LoopbackPorts.findFreeRange(9),
+            List.of(),
+            List.of()),
+        directory.resolve("data"),
+        Map.of("cluster.partitions", "2", "log.retention", "8MiB", "limits.min-free-disk", "0"));
+    node1 = ServerConfiguration.load(setup.getNodeFile(1));
+    Application application =
+        new ScriptedApplication()
+            .createApplication(
+                Map.of(
+                    ScriptedApplication.SERVICE_URL_PROPERTY,
+                    "http://" + node1.listenAddresses().http()));
+    for (int nodeId = 1; nodeId <= 2; nodeId++) {
+      ServerConfiguration configuration = ServerConfiguration.load(setup.getNodeFile(nodeId));
+      DockslipServer.bootstrap(configuration);
+      servers.add(DockslipServer.start(configuration, application));
+    }
+    waitUntil("the nodes are ready", () -> servers.stream().allMatch(DockslipServer::isReady));
+  }
+
+  @AfterAll
+  void stopCluster() {
+    eventLoop.close();
+    servers.parallelStream().forEach(DockslipServer::close);
+  }
+
+  @Test
+  void eachRolePermitsOnlyItsRequests() {
+    try (DockslipClient producer = DockslipClient.connect(loadClient("producer"));
+        DockslipClient consumer = DockslipClient.connect(loadClient("consumer"));
+        DockslipClient admin = DockslipClient.connect(loadClient("admin"))) {
+      assertThat(submitIncrement(producer).status()).isEqualTo(Outcome.Status.PROCESSED);
+      assertThat(submitIncrement(admin).status()).isEqualTo(Outcome.Status.PROCESSED);
+      assertDenied(() -> submitIncrement(consumer), "role produce, which token 'consumer' lacks");
+
+      assertThat(readCount(consumer)).contains(2);
+      assertDenied(() -> readCount(producer), "ReadKey requires the role consume");
+
+      assertDenied(
+          () -> awaitResult(consumer.getAdmin().pauseKey("script", "paused")), "role admin");
+      assertDenied(
+          () -> awaitResult(producer.getAdmin().deleteSubscription("notes", "declared")),
+          "role admin");
+      awaitResult(admin.getAdmin().pauseKey("script", "paused"));
+    }
+  }
+
+  @Test
+  void unknownTokenIsRefusedAndNotShown() {
+    String token = TokenTable.generateToken();
+    ClientConfiguration client =
+        loadFirstNode()
+            .withSettings(
+                settings -> settings.withCredentials(new Credentials(getAuthorityFile(), token)));
+
+    assertThatThrownBy(() -> DockslipClient.connect(client))
+        .hasFieldOrPropertyWithValue("reason", DockslipException.Reason.ACCESS_DENIED)
+        .hasMessageContaining("the token is unknown")
+        .hasMessageNotContaining(token);
+    assertThat(client.toString()).doesNotContain(token);
+  }
+
+  @Test
+  void clientWithoutTlsGetsNoAnswer() {
+    byte[] request = FrameCodec.encode(new Frame(1, new Request.GetMetadata()));
+
+    assertThat(
+            exchangeFrame(new NettyNetwork(eventLoop), node1.getMember().clientAddress(), request)
+                .frame)
+        .isNull();
+  }
+
+  @Test
+  void clientVerifiesHostNameAndAuthority() throws IOException {
+    String address = node1.getMember().clientAddress();
+    Path otherAuthority =
+        Files.writeString(
+            directory.resolve("other.crt"),
+            CertificateAuthority.create(UUID.randomUUID()).getRoot().formatCertificate());
+    byte[] token = TokenFrame.encode("unknown");
+
+    assertThat(exchangeFrame(createClientNetwork(getAuthorityFile()), address, token).frame)
+        .isNotNull();
+    assertThat(
+            exchangeFrame(
+                    createClientNetwork(getAuthorityFile()),
+                    address.replace(LoopbackPorts.HOST, "localhost"),
+                    token)
+                .tlsFailure)
+        .contains("localhost");
+    assertThat(exchangeFrame(createClientNetwork(otherAuthority), address, token).tlsFailure)
+        .contains("PKIX");
+  }
+
+  @Test
+  void firstFrameMustBeShortToken() {
+    NettyNetwork network = createClientNetwork(getAuthorityFile());
+    String address = node1.getMember().clientAddress();
+
+    assertThat(exchangeFrame(network, address, TokenFrame.encode("x".repeat(600))).frame).isNull();
+    assertThat(
+            FrameCodec.decode(
+                    exchangeFrame(
+                            network,
+                            address,
+                            FrameCodec.encode(new Frame(1, new Request.GetMetadata())))
+                        .frame)
+                .message())
+        .isEqualTo(
+            new Response.Failure(ErrorCode.UNAUTHENTICATED, "the first frame holds no token"));
+  }
+
+  @Test
+  void peerMustBeCertifiedAsTheNodeItNames() throws IOException {
+    UUID clusterId = node1.placement().clusterId();
+    CertificateAuthority authority =
+        CertificateAuthority.load(getAuthorityFile(), directory.resolve("authority/ca.key"));
+
+    assertThat(greetAsNode3(createPeerNetwork(authority, new NodeIdentity(clusterId, 3))))
+        .isNotNull();
+    assertThat(greetAsNode3(createPeerNetwork(authority, new NodeIdentity(clusterId, 4)))).isNull();
+    assertThat(greetAsNode3(createPeerNetwork(authority, new NodeIdentity(UUID.randomUUID(), 3))))
+        .isNull();
+    assertThat(
+            greetAsNode3(
+                createPeerNetwork(
+                    CertificateAuthority.create(clusterId), new NodeIdentity(clusterId, 3))))
+        .isNull();
+    assertThat(greetAsNode3(createClientNetwork(getAuthorityFile()))).isNull();
+    assertThat(greetAsNode3(new NettyNetwork(eventLoop))).isNull();
+  }
+
+  @Test
+  void certificateOfAnotherClusterDoesNotReplaceToken() throws IOException {
+    CertificateAuthority authority =
+        CertificateAuthority.load(getAuthorityFile(), directory.resolve("authority/ca.key"));
+    NettyNetwork network = createPeerNetwork(authority, new NodeIdentity(UUID.randomUUID(), 1));
+    byte[] request = FrameCodec.encode(new Frame(1, new Request.GetMetadata()));
+
+    assertThat(exchangeFrame(network, node1.getMember().clientAddress(), request).frame).isNull();
+  }
+
+  @Test
+  void httpRequiresBearerTokenWithRole() throws Exception {
+    KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
+    authorities.load(null, null);
+    authorities.setCertificateEntry(
+        "ca", TlsContexts.readCertificates(getAuthorityFile()).getFirst());
+    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(authorities);
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(null, trust.getTrustManagers(), null);
+    String key = "/v1/keys/script/http";
+    try (HttpClient http = HttpClient.newBuilder().sslContext(context).build()) {
+      waitUntil(
+          "HTTP is ready", () -> sendHttp(http, "GET", "/health/ready", "").statusCode() == 200);
+      assertThat(sendHttp(http, "GET", key, "").headers().firstValue("www-authenticate"))
+          .contains("Bearer");
+      assertThat(sendHttp(http, "GET", key, "wrong").statusCode()).isEqualTo(401);
+      assertThat(sendHttp(http, "POST", key + "/events", getToken("consumer")).statusCode())
+          .isEqualTo(403);
+      assertThat(sendHttp(http, "POST", key + "/events", getToken("producer")).statusCode())
+          .isEqualTo(200);
+      assertThat(sendHttp(http, "GET", key, getToken("producer")).statusCode()).isEqualTo(403);
+      assertThat(sendHttp(http, "GET", key, getToken("consumer")).body()).contains("\"count\":1");
+      assertThat(sendHttp(http, "GET", key, getToken("admin")).statusCode()).isEqualTo(200);
+    }
+  }
+
+  private HttpResponse<String> sendHttp(HttpClient http, String method, String path, String token) {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create("https://" + node1.listenAddresses().http() + path));
+    if (!token.isEmpty()) {
+      request.header("Authorization", "Bearer " + token);
+    }
+    if (method.equals("POST")) {
+      request
+          .headers("Content-Type", "application/json", "Idempotency-Key", "1")
+          .POST(HttpRequest.BodyPublishers.ofByteArray(SCRIPTS.eventCodec().encode(INCREMENT)));
+    }
+    return awaitResult(http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()));
+  }
+
+  /** Sends the first message of the peer protocol, and returns the answer. */
+  private byte[] greetAsNode3(NettyNetwork network) {
+    UUID clusterId = node1.placement().clusterId();
+    ByteWriter hello = new ByteWriter().writeByte(0).writeVarint(1);
+    hello
+        .writeLong(clusterId.getMostSignificantBits())
+        .writeLong(clusterId.getLeastSignificantBits());
+    hello.writeVarint(3).writeVarint(1).writeLong(1).writeVarint(0);
+    return exchangeFrame(network, node1.getMember().peerAddress(), hello.toByteArray()).frame;
+  }
+
+  /** The first frame that a node sent, or null if it closed the connection without one. */
+  private static final class Answer {
+    byte[] frame;
+    String tlsFailure;
+  }
+
+  private Answer exchangeFrame(NettyNetwork network, String address, byte[] request) {
+    Answer answer = new Answer();
+    CompletableFuture<Answer> result = new CompletableFuture<>();
+    ConnectionListener listener =
+        new ConnectionListener() {
+          @Override
+          public void onFrame(Connection connection, byte[] frame) {
+            answer.frame = frame;
+            connection.close();
+          }
+
+          @Override
+          public void onClose(Connection connection) {
+            answer.tlsFailure = connection.getTlsFailure();
+            result.complete(answer);
+          }
+        };
+    eventLoop.execute(() -> network.connect(address, listener).send(request));
+    return awaitResult(result);
+  }
+
+  private NettyNetwork createPeerNetwork(CertificateAuthority authority, NodeIdentity identity)
+      throws IOException {
+    CertifiedKey key = authority.issueCertificate(identity, List.of(LoopbackPorts.HOST));
+    SslContext context =
+        TlsContexts.createConnectBuilder(TlsContexts.readCertificates(getAuthorityFile()))
+            .keyManager(key.privateKey(), key.certificate())
+            .build();
+    return new NettyNetwork(eventLoop, new TlsContexts(context, null, _ -> Connection.UNCERTIFIED));
+  }
+
+  private NettyNetwork createClientNetwork(Path authorityFile) {
+    return new NettyNetwork(eventLoop, TlsContexts.createForClient(authorityFile));
+  }
+
+  private Path getAuthorityFile() {
+    return directory.resolve("authority/ca.crt");
+  }
+
+  private ClientConfiguration loadClient(String name) {
+    return ClientConfiguration.load(setup.getClientFile(name));
+  }
+
+  private ClientConfiguration loadFirstNode() {
+    return loadClient("admin").withAddresses(List.of(node1.getMember().clientAddress()));
+  }
+
+  private String getToken(String name) {
+    return loadClient(name).settings().credentials().token();
+  }
+
+  private static Outcome submitIncrement(DockslipClient client) {
+    try (Producer producer =
+        client.openProducer(ProducerSettings.named(UUID.randomUUID().toString()))) {
+      return awaitResult(producer.submit(SCRIPTS, "counter", INCREMENT));
+    }
+  }
+
+  private static Optional<Integer> readCount(DockslipClient client) {
+    return awaitResult(client.getStateReader().readValue(SCRIPTS, "counter", COUNT));
+  }
+
+  private static void assertDenied(ThrowingCallable request, String expectedMessage) {
+    assertThatThrownBy(request).hasMessageContainingAll("FORBIDDEN", expectedMessage);
+  }
+}
