@@ -54,7 +54,8 @@ run_maven() {
 compute_source_checksum() {
   (
     cd "$ROOT_DIRECTORY"
-    find . \( -name target -o -name '.?*' -o -path ./experiments -o -path ./data \) -prune -o \
+    find . \( -name target -o -name '.?*' -o -path ./experiments -o -path ./benchmarks/peers \
+      -o -path ./data \) -prune -o \
       -type f \( -name pom.xml -o -path '*/src/main/*' \) -exec cksum {} + | LC_ALL=C sort | cksum
   )
 }

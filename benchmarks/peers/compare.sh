@@ -1,0 +1,35 @@
+#!/usr/bin/env bash
+# Runs one system on the skewed workload with its best known settings, for 60 s per rate.
+# docs/performance.md has the results. Needs Linux and 16 cores.
+set -euo pipefail
+source "$(dirname "${BASH_SOURCE[0]}")/../../bin/common.sh"
+cd "$ROOT_DIRECTORY/benchmarks/peers"
+export_java_home
+
+readonly SERVER_CORES=0-7 CLIENT_CORES=8-15
+readonly LONG_COMMITS="COMMIT_INTERVAL_MS=1000 LINGER_MS=1000 INPUT_LINGER_MS=100 EMIT_FETCH_WAIT_MS=100"
+
+# The first Kafka trial has a longer warm-up, because it also warms up the brokers.
+case "${1:-}" in
+  dockslip)
+    "$ROOT_DIRECTORY/bin/bench" --server-cores $SERVER_CORES --client-cores $CLIENT_CORES \
+      --rate 150000,300000,400000,max --warm-up 30 --json
+    ;;
+  kafka-streams)
+    kafka-streams/run.sh $SERVER_CORES $CLIENT_CORES max skewed 60 default \
+      "PARTITIONS=96 $LONG_COMMITS MAX_IN_FLIGHT=800000 WARMUP_SECONDS=40" \
+      "MODE=default-no-calls PARTITIONS=8 COMMIT_INTERVAL_MS=300 INPUT_LINGER_MS=50 MAX_IN_FLIGHT=500000" \
+      "MODE=default-no-calls PARTITIONS=6 COMMIT_INTERVAL_MS=30 RATES=80000,100000" \
+      "PARTITIONS=8 COMMIT_INTERVAL_MS=10 INPUT_LINGER_MS=2 RATES=3000,6000"
+    ;;
+  kafka-streams-fsync)
+    REPLICA_FETCHERS=2 IO_THREADS=8 \
+      kafka-streams/run.sh $SERVER_CORES $CLIENT_CORES max skewed 60 fsync \
+      "PARTITIONS=64 $LONG_COMMITS MAX_IN_FLIGHT=500000 WARMUP_SECONDS=40" \
+      "PARTITIONS=2 COMMIT_INTERVAL_MS=10 INPUT_LINGER_MS=5 RATES=1000"
+    ;;
+  restate)
+    WARMUP_SECONDS=30 restate/run.sh $SERVER_CORES $CLIENT_CORES 1000,1500,max skewed 60
+    ;;
+  *) exit_with_error "usage: $0 dockslip|kafka-streams|kafka-streams-fsync|restate" ;;
+esac
