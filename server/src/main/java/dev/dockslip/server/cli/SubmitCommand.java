@@ -101,7 +101,6 @@ final class SubmitCommand extends AdminCommand {
     Producer producer =
         client.openProducer(
             ProducerSettings.named("submit/" + inputName)
-                .withAcknowledgement(ProducerSettings.Acknowledgement.ACCEPTED)
                 .withDeliveryTimeout(Duration.ofSeconds(timeoutSeconds))
                 .withMaxBufferedBytes(BUFFER_BYTES));
     if (!spool.containsPosition(producer.getHighestPosition())) {

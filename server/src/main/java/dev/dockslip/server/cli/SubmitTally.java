@@ -14,7 +14,7 @@ final class SubmitTally {
    * The counts add up to {@code eventCount}.
    *
    * @param duplicateCount the events that an earlier run is known to have submitted
-   * @param acceptedCount durable, but still waiting for a call or for their key
+   * @param acceptedCount durable, but still waiting for a call or for their key at the timeout
    * @param unconfirmedCount not sent, or not answered
    * @param failures the first of the events that became dead letters
    */

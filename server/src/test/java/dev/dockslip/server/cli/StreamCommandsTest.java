@@ -110,7 +110,7 @@ class StreamCommandsTest {
       waitUntil("the first event is applied", () -> readCount("count-0") > 0 || !process.isAlive());
     }
 
-    runCommand("submit", file, "--timeout", 60).expectSuccess();
+    runCommand("submit", file).expectSuccess();
 
     for (int index = 0; index < keyCount; index++) {
       String key = "count-" + index;
@@ -255,7 +255,8 @@ class StreamCommandsTest {
             List.of(),
             DockslipCommand.class.getName(),
             List.of(arguments)));
-    command.addAll(List.of("--data-directory", cluster.nodes.getDirectory().toString()));
+    command.addAll(
+        List.of("--timeout", "60", "--data-directory", cluster.nodes.getDirectory().toString()));
     return ChildProcess.start(command, Map.of(), directory.resolve("process.log"));
   }
 
@@ -289,7 +290,8 @@ class StreamCommandsTest {
   private static CommandResult runCommand(Object... arguments) {
     return CommandResult.runCommand(
         Stream.concat(
-                Stream.of(arguments), Stream.of("--data-directory", cluster.nodes.getDirectory()))
+                Stream.of(arguments),
+                Stream.of("--timeout", 60, "--data-directory", cluster.nodes.getDirectory()))
             .toArray());
   }
 }

@@ -123,7 +123,8 @@ class ShipmentUpdateWriterTest {
                         "SHP-1",
                         sequence,
                         new ShipmentUpdate(
-                            "SHP-1", ShipmentUpdate.Cause.EVENT, null, sequence, "new"), null))
+                            "SHP-1", ShipmentUpdate.Cause.EVENT, null, sequence, "new"),
+                        null))
             .toList());
   }
 
