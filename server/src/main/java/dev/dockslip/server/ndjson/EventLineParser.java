@@ -120,7 +120,8 @@ public final class EventLineParser {
       }
     }
     if (parser.nextToken() != null) {
-      throw new IllegalArgumentException("the line has more than one JSON value");
+      throw new IllegalArgumentException(
+          "the line has more than one JSON value; lines must end with LF or CRLF");
     }
     Submission submission =
         Submission.ofBytes(
