@@ -47,6 +47,7 @@ public final class HttpApi implements AutoCloseable {
     routes =
         Stream.of(
                 new EventRoutes(context).createRoutes(),
+                ConsoleRoutes.createRoutes(),
                 new KeyRoutes(context).createRoutes(),
                 new OutputRoutes(context).createRoutes(),
                 new OperatorRoutes(context).createRoutes(),

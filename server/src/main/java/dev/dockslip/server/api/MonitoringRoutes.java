@@ -1,16 +1,13 @@
 package dev.dockslip.server.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
+import dev.dockslip.server.Resources;
 import dev.dockslip.server.http.ApiResponse;
 import dev.dockslip.server.http.Json;
 import dev.dockslip.server.http.Role;
 import dev.dockslip.server.http.Route;
 import dev.dockslip.server.metrics.NodeMetrics;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +28,7 @@ final class MonitoringRoutes {
   List<Route> createRoutes() {
     var document =
         CompletableFuture.completedFuture(
-            ApiResponse.ofBytes(Json.MEDIA_TYPE, readOpenApiDocument()));
+            ApiResponse.ofBytes(Json.MEDIA_TYPE, Resources.readBytes("api/openapi.json")));
     return List.of(
         Route.get("/metrics", Role.CONSUME).handleRequest(_ -> scrapeMetrics()),
         Route.get("/openapi.json", Role.PUBLIC).handleRequest(_ -> document));
@@ -45,13 +42,5 @@ final class MonitoringRoutes {
               Thread::startVirtualThread);
     }
     return scrape;
-  }
-
-  private static byte[] readOpenApiDocument() {
-    try (InputStream stream = MonitoringRoutes.class.getResourceAsStream("openapi.json")) {
-      return requireNonNull(stream, "openapi.json").readAllBytes();
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
   }
 }

@@ -1,12 +1,7 @@
 package dev.dockslip.server.cluster;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-
+import dev.dockslip.server.Resources;
 import java.io.File;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,8 +9,6 @@ import java.util.List;
 /** Builds the command line of a JVM like this one. */
 public final class JavaCommand {
   static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
-
-  private static final String OPTIONS_DIRECTORY = "/dev/dockslip/server/";
 
   private JavaCommand() {}
 
@@ -50,14 +43,6 @@ public final class JavaCommand {
   }
 
   private static List<String> readOptions(String fileName) {
-    try (InputStream input =
-        requireNonNull(JavaCommand.class.getResourceAsStream(OPTIONS_DIRECTORY + fileName))) {
-      return new String(input.readAllBytes(), UTF_8)
-          .lines()
-          .filter(line -> line.startsWith("-"))
-          .toList();
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
+    return Resources.readText(fileName).lines().filter(line -> line.startsWith("-")).toList();
   }
 }

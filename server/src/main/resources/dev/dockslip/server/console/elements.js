@@ -1,0 +1,72 @@
+// Building blocks of the pages. Strings only ever become text nodes, never markup.
+
+const POLL_INTERVAL_MILLIS = 1000;
+
+/** Children may be nodes, strings, numbers or arrays of them. False and undefined are omitted. */
+export function createElement(tag, properties, ...children) {
+  const element = Object.assign(document.createElement(tag), properties);
+  for (const child of children.flat(Infinity)) {
+    if (child !== false && child !== undefined) {
+      element.append(child);
+    }
+  }
+  return element;
+}
+
+export const createBox = (className, ...children) => createElement("div", { className }, children);
+export const createNote = (text) => createElement("span", { className: "muted" }, text);
+export const createCode = (...children) => createElement("code", {}, children);
+export const createBadge = (text, tone) => createElement("span", { className: `badge ${tone}` }, text);
+export const createErrorText = (text) => createElement("p", { className: "error", role: "alert" }, text);
+
+export const formatKeyUrl = (type, key) => `#key?${new URLSearchParams({ type, key })}`;
+
+export function createKeyLink({ key_type, key }) {
+  return createElement("a", { href: formatKeyUrl(key_type, key) }, createNote(`${key_type} `), createCode(key));
+}
+
+export function createPanel(id, title, ...children) {
+  return createElement("section", { id, className: "panel" }, createElement("h2", {}, title), children);
+}
+
+/** Each column is [heading, function from a row to its cell, optional class name]. */
+export function createTable(rows, emptyText, columns) {
+  if (rows.length === 0) {
+    return createNote(emptyText);
+  }
+  const createRow = (tag, getCell) =>
+    createElement("tr", {}, columns.map((column) => createElement(tag, { className: column[2] ?? "" }, getCell(column))));
+  return createElement(
+    "table",
+    {},
+    createElement("thead", {}, createRow("th", ([heading]) => heading)),
+    createElement("tbody", {}, rows.map((row) => createRow("td", ([, getCell]) => getCell(row)))),
+  );
+}
+
+/** Leaves equal content in place, so that a refresh does not disturb selection and focus. */
+export function setContent(container, content) {
+  if (!content.isEqualNode(container.firstChild)) {
+    container.replaceChildren(content);
+  }
+}
+
+/**
+ * Calls `refresh` once a second until `signal` aborts. While it fails, the returned element shows
+ * the error, and the `containers` that it fills are marked as stale.
+ */
+export function startPolling(signal, containers, refresh) {
+  const errorText = createErrorText();
+  const runPoll = async () => {
+    if (signal.aborted) {
+      return;
+    }
+    if (!document.hidden) {
+      errorText.textContent = await refresh().then(() => "", (error) => error.message);
+      containers.forEach((container) => container.classList.toggle("stale", errorText.textContent !== ""));
+    }
+    setTimeout(runPoll, POLL_INTERVAL_MILLIS);
+  };
+  runPoll();
+  return errorText;
+}

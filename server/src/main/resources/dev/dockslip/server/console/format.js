@@ -1,0 +1,18 @@
+// Numbers and times as text.
+
+export const formatCount = (count) => Math.round(count).toLocaleString("en-US");
+
+export function formatBytes(byteCount) {
+  const units = ["B", "KiB", "MiB", "GiB", "TiB"];
+  const exponent = Math.min(Math.floor(Math.log2(Math.max(byteCount, 1)) / 10), units.length - 1);
+  return `${(byteCount / 1024 ** exponent).toFixed(exponent === 0 ? 0 : 1)} ${units[exponent]}`;
+}
+
+export function formatMillis(millis) {
+  if (millis < 1000) {
+    return `${millis} ms`;
+  }
+  return millis < 120_000 ? `${(millis / 1000).toFixed(1)} s` : `${formatCount(millis / 60_000)} min`;
+}
+
+export const formatTime = (instant) => instant.replace("T", " ").replace("Z", " UTC");

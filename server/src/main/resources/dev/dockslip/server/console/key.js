@@ -1,0 +1,91 @@
+// One key's state, timers and journal.
+
+import { fetchJson, formatKeyPath } from "./api.js";
+import { createOutcomeText, createPausedKeyButtons } from "./commands.js";
+import {
+  createBadge, createBox, createCode, createElement, createErrorText, createNote, createPanel, createTable, setContent,
+  startPolling,
+} from "./elements.js";
+import { formatCount, formatTime } from "./format.js";
+import { createJsonText, createRecordItem } from "./record.js";
+
+const PAGE_SIZE = 25;
+
+export function createKeyPage(signal, parameters) {
+  const [keyType, key] = [parameters.get("type") ?? "", parameters.get("key") ?? ""];
+  const path = formatKeyPath(keyType, key);
+  const [summary, values, timers] = Array.from({ length: 3 }, () => createBox(""));
+  const outcomeText = createOutcomeText();
+
+  const errorText = startPolling(signal, [summary, values, timers], async () => {
+    const state = await fetchJson(path);
+    setContent(summary, createSummary(keyType, key, state, outcomeText));
+    setContent(values, createTable(Object.entries(state.values), "No values.", [
+      ["Name", ([name]) => name],
+      ["Value", ([, value]) => createJsonText(value)],
+    ]));
+    setContent(timers, createTable(state.timers, "No timers.", [
+      ["Name", (timer) => createCode(timer.name)],
+      ["Due", (timer) => formatTime(timer.due_time), "number"],
+    ]));
+  });
+
+  return [
+    summary,
+    errorText,
+    outcomeText,
+    createBox("columns", createPanel("state", "State", values), createPanel("timers", "Timers", timers)),
+    createTimeline(path),
+  ];
+}
+
+function createSummary(keyType, key, state, outcomeText) {
+  const failure = { key_type: keyType, key, invocation_id: state.open_invocation_id };
+  return createBox(
+    "",
+    createBox(
+      "row",
+      createElement("h1", {}, createNote(`${keyType} `), key),
+      state.paused && createBadge("paused", "warning"),
+      state.inbox_size > 0 && createBadge(`Inbox: ${formatCount(state.inbox_size)}`, "accent"),
+      state.open_call_ids.map((callId) => createBadge(`Open call ${callId}`, "accent")),
+      state.paused && createPausedKeyButtons(failure, outcomeText),
+    ),
+    createErrorText(state.error),
+  );
+}
+
+/** Loads on request only, because a busy key's records would move while they are being read. */
+function createTimeline(path) {
+  const list = createElement("ol", { className: "timeline" });
+  const footer = createBox("row");
+  let latestRequest;
+
+  const loadPage = async (pageToken) => {
+    const request = fetchJson(`${path}/journal?limit=${PAGE_SIZE}&page_token=${pageToken}`);
+    latestRequest = request;
+    footer.replaceChildren(createNote("Loading…"));
+    const page = await request.catch((error) => ({ error }));
+    if (request !== latestRequest) {
+      return;
+    }
+    if (page.error) {
+      footer.replaceChildren(createErrorText(page.error.message), createLoadButton("Try again", pageToken));
+      return;
+    }
+    if (pageToken === "") {
+      list.replaceChildren();
+    }
+    list.append(...page.records.map(createRecordItem));
+    footer.replaceChildren(
+      page.next_page_token
+        ? createLoadButton("Load older", page.next_page_token)
+        : createNote(page.truncated ? "Older records are no longer retained." : "No older records."),
+    );
+  };
+  const createLoadButton = (label, pageToken) => createElement("button", { onclick: () => loadPage(pageToken) }, label);
+
+  loadPage("");
+  const title = createBox("row", "Timeline", createNote("newest first"), createBox("actions", createLoadButton("Refresh", "")));
+  return createPanel("timeline", title, list, footer);
+}

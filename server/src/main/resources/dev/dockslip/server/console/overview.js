@@ -1,0 +1,141 @@
+// The cluster's health and load. Each source is polled by itself, so a slow one delays no other.
+
+import { fetchJson, fetchServiceMetrics } from "./api.js";
+import { LiveChart } from "./chart.js";
+import {
+  createBadge, createBox, createElement, createKeyLink, createNote, createPanel, createTable, setContent, startPolling,
+} from "./elements.js";
+import { formatBytes, formatCount, formatMillis } from "./format.js";
+
+// The charts outlive the page, so that they keep their samples during a visit to another one.
+const runChart = new LiveChart("Handler runs per second", formatCount);
+const timerChart = new LiveChart("Timer backlog (oldest due)", formatMillis);
+const lagChart = new LiveChart("Unacknowledged emits", formatCount);
+const backlogChart = new LiveChart("Backlog size", formatBytes);
+
+const sumValues = (items, getValue) => items.reduce((sum, item) => sum + getValue(item), 0);
+
+export function createOverviewPage(signal) {
+  const [health, pausedKeys, nodes, hotKeys, services, subscriptions, partitions] =
+    Array.from({ length: 7 }, () => createBox(""));
+  const charts = createBox("charts", [runChart, timerChart, lagChart, backlogChart].map((chart) => chart.element));
+  let previousServices = new Map();
+
+  const clusterError = startPolling(signal, [health, nodes, hotKeys, subscriptions, partitions, charts], async () => {
+    const cluster = await fetchJson("/v1/cluster");
+    const statuses = cluster.partitions.flatMap((partition) => partition.status ?? []);
+    const lags = statuses.flatMap((status) => status.subscriptions);
+    runChart.addSample(sumValues(cluster.nodes, (node) => node.runs_per_second));
+    // A total without some of the partitions would look like an improvement.
+    const getIfComplete = (value) => (cluster.serving ? value : undefined);
+    timerChart.addSample(getIfComplete(cluster.oldest_overdue_timer_millis));
+    lagChart.addSample(getIfComplete(sumValues(lags, (lag) => lag.emit_count)));
+    backlogChart.addSample(getIfComplete(sumValues(statuses, (status) => status.backlog_bytes)));
+    setContent(health, createHealthBadges(cluster));
+    setContent(nodes, createNodeTable(cluster.nodes));
+    setContent(hotKeys, createHotKeyTable(cluster.hot_keys));
+    setContent(subscriptions, cluster.serving ? createSubscriptionTable(lags) : createNote("Not all partitions answered."));
+    setContent(partitions, createPartitionTable(cluster.partitions));
+  });
+  const serviceError = startPolling(signal, [services], async () => {
+    const metrics = await fetchServiceMetrics();
+    setContent(services, createServiceTable(metrics, previousServices));
+    previousServices = metrics;
+  });
+  const pausedKeyError = startPolling(signal, [pausedKeys], async () => {
+    const { entries, has_more } = await fetchJson("/v1/paused-keys");
+    const badge = createBadge(`Paused keys: ${entries.length}${has_more ? "+" : ""}`, entries.length ? "warning" : "muted");
+    setContent(pausedKeys, createElement("a", { href: "#failures" }, badge));
+  });
+
+  return [
+    createElement("div", { id: "health", className: "row" }, createElement("h1", {}, "Cluster"), health, pausedKeys, pausedKeyError),
+    clusterError,
+    charts,
+    createBox(
+      "columns",
+      createPanel("nodes", "Nodes", nodes),
+      createPanel("services", ["Services ", createNote("as called from this node")], serviceError, services),
+      createPanel("hot-keys", "Hot keys", hotKeys),
+      createPanel("subscriptions", "Subscriptions", subscriptions),
+    ),
+    createPanel("partitions", "Partitions", partitions),
+  ];
+}
+
+function createHealthBadges(cluster) {
+  const problems = [
+    ["Unavailable partitions", cluster.partitions.filter((partition) => !partition.status).length, "bad"],
+    ["Unreachable nodes", cluster.nodes.filter((node) => !node.reachable).length, "warning"],
+    ["Control groups without a leader", Number(cluster.controller_id === 0), "warning"],
+    ["Under-replicated partitions", cluster.under_replicated_partitions.length, "warning"],
+    ["Partitions with suspended calls", cluster.partitions_with_calls_suspended.length, "warning"],
+    ["Moving partitions", cluster.moving_partitions.length, "accent"],
+  ];
+  const badges = problems.filter(([, count]) => count > 0).map(([text, count, tone]) => createBadge(`${text}: ${count}`, tone));
+  return createBox("row", badges.length > 0 ? badges : createBadge("Healthy", "good"));
+}
+
+function createNodeTable(nodes) {
+  const createStateBadge = ({ reachable, member: { state } }) =>
+    reachable ? createBadge(state, state === "active" ? "good" : "warning") : createBadge("unreachable", "bad");
+  return createTable(nodes, "No nodes.", [
+    ["Node", ({ member }) => [member.id, " ", createNote(`${member.client_address} ${member.zone}`)]],
+    ["State", createStateBadge],
+    ["Leaders", (node) => node.leader_count, "number"],
+    ["Replicas", (node) => node.replica_count, "number"],
+    ["Runs/s", (node) => formatCount(node.runs_per_second), "number"],
+  ]);
+}
+
+function createHotKeyTable(hotKeys) {
+  return createTable(hotKeys, "No key stands out.", [
+    ["Key", createKeyLink],
+    ["Runs/s (estimated)", (hotKey) => formatCount(hotKey.runs_per_second), "number"],
+  ]);
+}
+
+function createServiceTable(services, previousServices) {
+  const createStateBadge = ([name, service]) => {
+    if (service.circuit_open) {
+      return createBadge("circuit open", "bad");
+    }
+    if (service.ambiguous > previousServices.get(name)?.ambiguous) {
+      return createBadge("retrying", "warning");
+    }
+    return service.response + service.refusal > 0 ? createBadge("answering", "good") : createBadge("no answers yet", "muted");
+  };
+  const createColumn = (heading, metric) => [heading, ([, service]) => formatCount(service[metric]), "number"];
+  return createTable([...services], "No services.", [
+    ["Service", ([name]) => name],
+    ["State", createStateBadge],
+    createColumn("In flight", "calls_in_flight"),
+    createColumn("Waiting", "calls_waiting"),
+    createColumn("Answered", "response"),
+    createColumn("Refused", "refusal"),
+    createColumn("Retried", "ambiguous"),
+  ]);
+}
+
+function createSubscriptionTable(lags) {
+  const groups = Map.groupBy(lags, (lag) => JSON.stringify([lag.output, lag.subscription]));
+  return createTable([...groups.keys()].sort().map((name) => groups.get(name)), "No subscriptions.", [
+    ["Output", ([lag]) => lag.output],
+    ["Subscription", ([lag]) => lag.subscription || createNote("none yet")],
+    ["Lag (emits)", (group) => formatCount(sumValues(group, (lag) => lag.emit_count)), "number"],
+  ]);
+}
+
+function createPartitionTable(partitions) {
+  const createColumn = (heading, field, formatValue) =>
+    [heading, ({ status }) => (status ? formatValue(status[field]) : "–"), "number"];
+  return createTable(partitions, "No partitions.", [
+    ["Partition", (partition) => partition.id],
+    ["Leader", (partition) => partition.leader_id ?? createElement("span", { className: "error" }, partition.error)],
+    ["Replicas", (partition) => partition.replicas.join(", ")],
+    ["In sync", (partition) => partition.replication?.in_sync_replicas.join(", ") ?? "–"],
+    createColumn("Invocations", "invocation_count", formatCount),
+    createColumn("Timer lag", "timer_lag_millis", formatMillis),
+    createColumn("Backlog", "backlog_bytes", formatBytes),
+  ]);
+}

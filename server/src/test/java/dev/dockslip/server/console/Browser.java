@@ -1,0 +1,124 @@
+package dev.dockslip.server.console;
+
+import static dev.dockslip.server.Conditions.waitUntil;
+
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.openqa.selenium.By;
+import org.openqa.selenium.NoSuchElementException;
+import org.openqa.selenium.StaleElementReferenceException;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.logging.LogEntry;
+import org.openqa.selenium.logging.LogType;
+
+/** Headless Chromium. Selenium is given the paths of both programs, so it downloads nothing. */
+final class Browser implements AutoCloseable {
+  final ChromeDriver driver;
+
+  Browser() {
+    ChromeOptions options =
+        new ChromeOptions()
+            .setBinary(findProgram("chromium", "chromium-browser", "google-chrome"))
+            .addArguments(
+                "--headless",
+                "--window-size=1280,1000",
+                "--disable-gpu",
+                "--disable-quic",
+                "--disable-dev-shm-usage",
+                "--no-first-run",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync",
+                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
+    if (System.getProperty("user.name").equals("root")) {
+      options.addArguments("--no-sandbox");
+    }
+    // A test cluster's certificates come from its own authority.
+    options.setAcceptInsecureCerts(true);
+    driver =
+        new ChromeDriver(
+            new ChromeDriverService.Builder()
+                .usingDriverExecutable(findProgram("chromedriver"))
+                .build(),
+            options);
+  }
+
+  /** Loads {@code url} anew, even if only its fragment differs from the current one. */
+  void openPage(String url) {
+    driver.get("about:blank");
+    driver.get(url);
+  }
+
+  /** Returns the visible text of the first match, with single spaces, or "" if there is none. */
+  String getText(String selector) {
+    return (String)
+        driver.executeScript(
+            """
+            const element = document.querySelector(arguments[0]);
+            return element?.checkVisibility() ? element.innerText.replace(/\\s+/g, " ") : "";
+            """,
+            selector);
+  }
+
+  void waitForText(String selector, String... fragments) {
+    try {
+      waitUntil(
+          selector + " contains " + Arrays.toString(fragments),
+          () -> Stream.of(fragments).allMatch(getText(selector)::contains));
+    } catch (AssertionError timeout) {
+      throw new AssertionError(
+          "%s; page: %s; log: %s".formatted(timeout.getMessage(), getText("body"), readLog()),
+          timeout);
+    }
+  }
+
+  /** Clicks the element once it exists. A refresh may replace it between lookup and click. */
+  void clickElement(String xpath) {
+    waitUntil(
+        xpath + " is clicked",
+        () -> {
+          try {
+            driver.findElement(By.xpath(xpath)).click();
+            return true;
+          } catch (NoSuchElementException | StaleElementReferenceException _) {
+            return false;
+          }
+        });
+  }
+
+  void submitText(String inputName, String text) {
+    driver.findElement(By.name(inputName)).clear();
+    driver.findElement(By.name(inputName)).sendKeys(text + "\n");
+  }
+
+  /** Returns the script errors, policy violations and failed requests since the previous call. */
+  List<String> readLog() {
+    return driver.manage().logs().get(LogType.BROWSER).getAll().stream()
+        .map(LogEntry::getMessage)
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    driver.quit();
+  }
+
+  private static File findProgram(String... names) {
+    return Stream.of(System.getenv("PATH").split(File.pathSeparator))
+        .flatMap(directory -> Stream.of(names).map(name -> Path.of(directory, name)))
+        .filter(Files::isExecutable)
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalStateException(
+                    "expected %s on PATH (apt-get install chromium chromium-driver)"
+                        .formatted(names[0])))
+        .toFile();
+  }
+}

@@ -1,0 +1,203 @@
+package dev.dockslip.server.console;
+
+import static dev.dockslip.server.Conditions.waitUntil;
+import static dev.dockslip.server.Step.Action.CALL;
+import static dev.dockslip.server.Step.Action.EMIT;
+import static dev.dockslip.server.Step.Action.FAIL_UNTIL_FILE_EXISTS;
+import static dev.dockslip.server.Step.Action.INCREMENT;
+import static dev.dockslip.server.Step.Action.PUT_ENTRY;
+import static dev.dockslip.server.Step.Action.RECORD;
+import static dev.dockslip.server.Step.Action.SET_TIMER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.server.ScriptedCluster;
+import dev.dockslip.server.cluster.LocalNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.By;
+
+/** The console in Chromium, against three node processes. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ConsoleTest {
+  private static final String MARKUP = "<img src=x onerror=alert(1)> a/b?c#d&e+f%20 é";
+
+  private ScriptedCluster cluster;
+  private Browser browser;
+
+  @BeforeAll
+  void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new ScriptedCluster(directory, Map.of());
+    browser = new Browser();
+  }
+
+  @BeforeEach
+  void discardLog() {
+    browser.openPage("about:blank");
+    var _ = browser.readLog();
+  }
+
+  @AfterAll
+  void stopCluster() {
+    try (ScriptedCluster _ = cluster) {
+      browser.close();
+    }
+  }
+
+  @Test
+  void overviewShowsLoadAndTheLossOfANode() {
+    openPage(cluster.nodes.getNode(1), "");
+    browser.waitForText("#health", "Healthy");
+    waitUntil(
+        "the hot key and a rate are shown",
+        () -> {
+          IntStream.range(0, 200)
+              .forEach(
+                  _ -> {
+                    var _ = cluster.submitScript("hot", INCREMENT.toStep());
+                  });
+          cluster.runScript("hot", EMIT.with("note"));
+          return browser.getText("#hot-keys").contains("script hot")
+              && browser.getText(".chart strong").matches("[1-9].*");
+        });
+    browser.waitForText("#subscriptions", "notes declared");
+    browser.waitForText("#services", "remote", "short-window");
+    browser.waitForText("#partitions", "Timer lag", "0 ms");
+    assertThat(browser.readLog()).isEmpty();
+
+    cluster.nodes.getNode(3).kill();
+    try {
+      browser.waitForText("#nodes tbody tr:last-child", "unreachable");
+      browser.waitForText("#health", "Unreachable nodes: 1");
+    } finally {
+      cluster.nodes.start();
+    }
+    browser.waitForText("#health", "Healthy");
+  }
+
+  @Test
+  void timelineShowsEffectsAndKeepsMarkupAsText() {
+    cluster.runScript(MARKUP, INCREMENT.toStep());
+    cluster.runScript(
+        MARKUP,
+        INCREMENT.toStep(),
+        PUT_ENTRY.with("entry", MARKUP),
+        SET_TIMER.with("reminder", "PT2H"),
+        EMIT.with(MARKUP),
+        CALL.with("request"));
+
+    openKey(MARKUP);
+
+    browser.waitForText("h1", MARKUP);
+    browser.waitForText("#state", "count 2");
+    browser.waitForText("#timers", "reminder");
+    browser.waitForText(
+        ".timeline li",
+        "Calls call to remote, id",
+        "count 1 2",
+        "entries[entry] \"" + MARKUP + "\"",
+        "Timers reminder due",
+        "Emits notes \"" + MARKUP + "\"");
+    assertThat(browser.getText(".timeline del")).isEqualTo("1");
+    assertThat(browser.driver.findElements(By.cssSelector("main img"))).isEmpty();
+    assertThat(browser.readLog()).isEmpty();
+  }
+
+  @Test
+  void timelineLoadsOlderRecords() {
+    IntStream.range(0, 30).forEach(_ -> cluster.runScript("long", INCREMENT.toStep()));
+    openKey("long");
+
+    browser.clickElement("//button[.='Load older']");
+
+    browser.waitForText("#timeline", "No older records.");
+    assertThat(browser.driver.findElements(By.cssSelector(".timeline li"))).hasSize(30);
+  }
+
+  @Test
+  void differencesNameChangedFieldsAndKeepLongNumbers() {
+    openPage(cluster.nodes.getNode(1), "");
+
+    Object text =
+        browser.driver.executeAsyncScript(
+            """
+            const [json, resolve] = arguments;
+            Promise.all([import("/console/api.js"), import("/console/record.js")]).then(([api, record]) =>
+              resolve(record.createRecordItem(api.parseJson(json)).querySelector("dd").textContent));
+            """,
+            """
+            {"invocation_id": 1, "time": "", "input": {"type": "message"}, "calls": [], "emits": [],
+             "timer_changes": [], "messages": [], "state_changes": [{"operation": "set_value", "name": "a",
+             "previous_value": {"same": [1], "b": {"id": 9007199254740992}},
+             "value": {"same": [1], "b": {"id": 9007199254740993}}}]}
+            """);
+
+    assertThat(text).isEqualTo("a.b.id 9007199254740992 9007199254740993");
+  }
+
+  @Test
+  void pausedKeysAreRetriedAndSkipped() throws IOException {
+    for (String key : List.of("retried", "skipped")) {
+      var _ =
+          cluster.submitScript(
+              key, FAIL_UNTIL_FILE_EXISTS.with(cluster.getSignalFile(key)), RECORD.with("done"));
+      cluster.waitUntilPaused(key);
+    }
+    openPage(cluster.nodes.getNode(2), "#failures");
+    browser.waitForText("#paused-keys", "retried", "skipped", "scripted failure");
+
+    cluster.createSignalFile("retried");
+    browser.clickElement("//tr[.//code='retried']//button[.='Retry']");
+    browser.clickElement("//tr[.//code='skipped']//button[.='Skip']");
+    browser.driver.switchTo().alert().accept();
+
+    browser.waitForText("#paused-keys", "No key is paused.");
+    browser.waitForText("#dead-letters", "skipped");
+    waitUntil("the retry commits", () -> cluster.readHistory("retried").equals(List.of("done")));
+    assertThat(cluster.readHistory("skipped")).isEmpty();
+
+    cluster.createSignalFile("skipped");
+    browser.clickElement("//tr[.//code='skipped']//button[.='Redrive']");
+    waitUntil("the redrive commits", () -> cluster.readHistory("skipped").equals(List.of("done")));
+    assertThat(browser.readLog()).isEmpty();
+  }
+
+  @Test
+  void invalidKeysAreExplained() {
+    openPage(cluster.nodes.getNode(1), "#key?type=truck&key=1");
+    browser.waitForText("main", "unknown key type 'truck'");
+
+    openKey(".");
+    browser.waitForText("main", "a browser cannot request the key '.'");
+  }
+
+  @Test
+  void policyForbidsMarkupFromStrings() {
+    openPage(cluster.nodes.getNode(1), "");
+
+    assertThat(
+            browser.driver.executeScript(
+                "try { document.body.innerHTML = '<b></b>'; } catch (error) { return error.message; }"))
+        .asString()
+        .contains("TrustedHTML");
+  }
+
+  private void openKey(String key) {
+    openPage(cluster.nodes.getNode(1), "");
+    browser.waitForText("#search", "Open");
+    browser.clickElement("//option[.='script']");
+    browser.submitText("key", key);
+  }
+
+  private void openPage(LocalNode node, String fragment) {
+    browser.openPage(node.getHttpUrl().resolve("/") + fragment);
+  }
+}
