@@ -3,6 +3,7 @@ package dev.dockslip.verification.chaos.scenario;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.PreviewStream;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.server.cluster.JavaCommand;
 import dev.dockslip.server.cluster.LocalNode;
 import dev.dockslip.verification.chaos.application.ChaosApplication;
 import dev.dockslip.verification.chaos.application.Event;
@@ -37,8 +38,8 @@ final class Overload {
   /** The log's retention, all partitions' quotas, and room for compaction. */
   private static final long MAX_DISK_MEBIBYTES = 2048;
 
-  /** The default heap of 3 GiB, and 1 GiB of native memory. */
-  private static final long MAX_RESIDENT_MEBIBYTES = 4096;
+  /** What a node may have resident besides its heap, which has a fixed size. */
+  private static final long MAX_NATIVE_MEBIBYTES = 1024;
 
   private final ScenarioContext context;
   private final Workload workload;
@@ -139,7 +140,17 @@ final class Overload {
       measurements.requireAtMost("node_disk_mib", MAX_DISK_MEBIBYTES, _ -> diskBytes / MEBIBYTE);
       long residentBytes = FaultyCluster.readPeakResidentBytes(node);
       measurements.requireAtMost(
-          "node_resident_mib", MAX_RESIDENT_MEBIBYTES, _ -> residentBytes / MEBIBYTE);
+          "node_resident_mib",
+          readHeapMebibytes() + MAX_NATIVE_MEBIBYTES,
+          _ -> residentBytes / MEBIBYTE);
     }
+  }
+
+  private static long readHeapMebibytes() {
+    return JavaCommand.readNodeOptions().stream()
+        .filter(option -> option.matches("-Xmx\\d+g"))
+        .mapToLong(option -> 1024 * Long.parseLong(option.replaceAll("\\D", "")))
+        .findFirst()
+        .orElseThrow();
   }
 }

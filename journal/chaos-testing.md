@@ -1,0 +1,84 @@
+# Checking the promises on real processes
+
+## Problem
+
+The simulator replaces RocksDB, Netty, HTTP and threads, and its authors know the engine. A second
+check has to run the shipped processes at 50,000 events/s, and take its expectations from the
+documentation alone. The checkers were written from the brief, the API's Javadoc and the manual,
+before reading the engine, Raft or storage.
+
+## Design
+
+These options were compared by reasoning, not by measurement.
+
+| question | chosen | rejected |
+| --- | --- | --- |
+| How to learn a key's true history | Each invocation emits a receipt with a version and a chained checksum. Every check is then a pass over the history, including linearizability | Searching for a linearization does not scale to millions of events. Reading the journal trusts the system under test |
+| How to tell a duplicate call from a retry | A request holds its input id, the key's state and the invocation's time, so it matches at most one receipt | Counting ids misses a call whose invocation another input overtook |
+| How to reach a zombie | A client whose network reaches one node keeps requests in that node's sockets | An ordinary client moves to the new leader, and the zombie wakes to nothing |
+| Clocks and disks | One preloaded C library with a mapped control file | Injection through the embedding API adds switches and misses RocksDB. libfaketime covers only clocks, and loop devices need root |
+| Network cuts | Proxies that hold bytes per direction, and deliver them late | Closing connections tells both sides at once, which a real cut does not |
+| Storing the history | Records in lists; 13 million inputs were checked in memory | Packed arrays or files need codecs, and make doctored histories harder to write |
+
+Two stalled disks test fsync without a power cut: any acknowledgement in that time preceded a
+majority's fsync.
+
+## Bugs in the system
+
+| symptom | found by | root cause | fix |
+| --- | --- | --- | --- |
+| 265 timers were set five minutes late, with one wrong clock and all nodes up | `clock` | A stall of 500 ms expired a correct peer's sample, so the stored upper bound was the wrong clock | Expired samples count for the upper bound (`majority-clock.md`) |
+| 2 million overdue timers took 104 s | `timer-storm` | A payload above 64 bytes moved a key's only timer into two rows, with reads and a seek per firing | A key's inline timers share 1 KiB. The next run took 27 s, but on other cores, so the gain by itself is not known |
+| `NotYetConnectedException` about once per run | the logs | A new socket reused a descriptor during Netty's dispatch, and got the old one's event | Sockets open in a task. A loop failed in 41 of 100 rounds before, and in none after |
+
+No complete history shows a lost, repeated or reordered input, emit, message or call. One run
+(`hot-key`, seed 2) timed out and was checked without waiting for its effects, so it proves nothing;
+runs now drain after an early end.
+
+## Mistakes in the test
+
+- Timers appeared to fire 0.4 ms early. The recorder's clock took its origin from two readings with
+  class loading between them, and trailed the wall clock by 0.2 ms even when measured alone. It now
+  takes the best of 100 samples and trails by 0 µs. The checker still has no tolerance.
+- The cluster counted as healthy 5 s after a fault, while the producer and the consumer were still
+  working off its backlog at full capacity. `overload` then reported 40,037 late timers; the three
+  examples had fired within 0.8 s and waited for the consumer. A fault, and the warm-up, now last
+  until the backlog is gone, and a backlog that does not go away is a violation.
+- The recorder's G1 pauses, 50 to 300 ms every second or two, counted as latency. It now uses ZGC.
+  Without a soft limit that grew to 20 GiB per run.
+- The limit on resident memory was a constant, meant as the heap plus 1 GiB. It is now derived.
+
+## Results
+
+A shared virtual machine with 32 cores and a load average of 45 to 120, three nodes and all clients
+on 8 to 16 of them, 50,000 events/s, and the recorder still on G1. This lists every completed full
+run, also those from before the fixes. Figures in bold miss their limit.
+
+| scenario | seed | acknowledged | result |
+| --- | ---: | ---: | --- |
+| `kill` | 1 | 4.2 M | failover **2,150 ms** |
+| | 11 | 5.0 M | passed; failover 892 ms |
+| `zombie` | 1 | 2.7 M | passed; failover 1,203 ms, no forced election |
+| `partition` | 1 | 2.7 M | passed; single cuts cost 122 to 1,130 ms |
+| `disk` | 1 | 7.1 M | passed |
+| `clock` | 1 | 4.3 M | **265 late timers**, the first bug above, and **one** past its deadline |
+| `timers` | 11 | 2.9 M | p99 lateness **1,235 ms**, with the warm-up's backlog; burst in 2.1 s |
+| | 12 | 3.1 M | p99 lateness **100 ms**; burst in 2.0 s |
+| `timer-storm` | 1 | 3.9 M | starved of CPU: only **626,052** timers set in time |
+| | 11 | 9.5 M | drain **104 s**, live p99 **20.9 s**, **missed deadlines** |
+| | 12 | 6.2 M | drain **27 s**, live p99 **6.9 s** |
+| `hot-key` | 1, 2 | 4.9 M, 4.7 M | starved of CPU: neighbours' p99 **9.5 s**; the map's fill **timed out** |
+| | 11 | 3.8 M | passed; neighbours' p99 68 ms, failover 498 ms |
+| `service-outage` | 11 | 4.4 M | live p99 **689 ms**; failover 759 ms |
+| `overload` | 11 | 10.3 M | goodput 100% of 85,671/s; **missed deadlines**, the second mistake above |
+| `random` | 1 | 13.1 M | **39 early timers**, the first mistake above |
+
+## Open
+
+- `timer-storm`: the restarted JVMs are cold, and the producer needs 10 s to resend what it held
+  during the outage, while overdue timers wait only 1 s. Live inputs queue behind that backlog. Once
+  it was gone, timers fired at 160,000 to 186,000/s, and the slowest live input of each second took
+  40 to 160 ms.
+- `service-outage`: live latency rises while 100,000 calls drain at 20,000/s, and while they start.
+  CPU saturation is likely, and not shown.
+- One node that is low on disk space makes all its partitions refuse input, despite a healthy majority.
