@@ -21,7 +21,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The connection to one address. It reconnects with backoff, asks for metadata as a handshake,
- * matches responses to requests, and pings a silent node.
+ * matches responses to requests, and pings a silent node while the link is in use. Every node holds
+ * a client of all others, so an unused link must cost nothing.
  *
  * <p>Silence is counted in ticks instead of elapsed time, so that a pause of the client's own
  * process does not make every node look silent.
@@ -66,6 +67,7 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
   private boolean metadataRequested;
   private long lastRequestId;
   private long silentTicks;
+  private long remainingUseTicks;
   private long reconnectTimeNanos;
   private String problem = "has not answered yet";
 
@@ -105,6 +107,11 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
 
   String getAddress() {
     return address;
+  }
+
+  /** Keeps the link monitored for a short time, even without an unanswered request. */
+  void markInUse() {
+    remainingUseTicks = PING_TICKS;
   }
 
   /** Returns whether the handshake has succeeded on the current connection. */
@@ -153,6 +160,8 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
       if (nowNanos - reconnectTimeNanos >= 0) {
         connectNow();
       }
+    } else if (--remainingUseTicks < 0 && pendingRequests.isEmpty()) {
+      silentTicks = 0;
     } else if (++silentTicks > silenceTimeoutTicks) {
       disconnect("did not answer within silenceTimeout");
     } else if (ready && silentTicks == PING_TICKS) {

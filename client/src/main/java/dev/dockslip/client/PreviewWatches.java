@@ -40,6 +40,11 @@ final class PreviewWatches implements Router.NodeObserver {
   }
 
   @Override
+  public boolean needsAllLinks() {
+    return !listenersByFilter.isEmpty();
+  }
+
+  @Override
   public void onLinkReady(NodeLink link) {
     listenersByFilter.keySet().forEach(filter -> sendWatch(link, filter, /* enabled= */ true));
   }

@@ -113,10 +113,17 @@ final class Route {
     }
   }
 
-  /** Asks the replicas who leads, unless the known leader is responsive. */
+  /**
+   * If the route is in use, monitors its replicas, and asks who leads unless the leader responds.
+   */
   void pollReplicas() {
+    if (observers.isEmpty()) {
+      return;
+    }
+    List<NodeLink> links = getReplicaLinks();
+    links.forEach(NodeLink::markInUse);
     if (leaderLink == null || !leaderLink.isResponsive()) {
-      getReplicaLinks().forEach(NodeLink::requestMetadata);
+      links.forEach(NodeLink::requestMetadata);
     }
   }
 

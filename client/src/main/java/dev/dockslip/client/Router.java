@@ -36,6 +36,11 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
     void onNotification(Response notification);
 
     default void onLinkReady(NodeLink link) {}
+
+    /** Returns whether the observer waits for notifications from any node. */
+    default boolean needsAllLinks() {
+      return false;
+    }
   }
 
   private final ClientLoop loop;
@@ -206,6 +211,9 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
     if (++tickCount % POLL_INTERVAL_TICKS == 0) {
       getRoutes().forEach(Route::pollReplicas);
       pollPlacement();
+      if (observers.stream().anyMatch(NodeObserver::needsAllLinks)) {
+        linksByNodeId.values().forEach(NodeLink::markInUse);
+      }
     }
   }
 
