@@ -44,6 +44,9 @@ final class HostContext {
   /** The newest placement that this node has seen. */
   Placement placement;
 
+  /** The groups of {@link #placement} that have a replica on this node. */
+  List<Placement.Partition> localGroups = List.of();
+
   boolean isHandingOver;
 
   /** Creates a context that passes the previous placement to {@code placementChangeHandler}. */
@@ -86,11 +89,12 @@ final class HostContext {
     }
   }
 
-  /** Derives the replication peers from the placement, and returns those that no longer are. */
+  /** Derives the local groups and their peers from the placement, and returns the former peers. */
   Set<Integer> updateReplicationPeers() {
     Set<Integer> formerPeerIds = replicationPeerIds;
     replicationPeerIds = new TreeSet<>();
-    placement.listGroups(nodeId).forEach(group -> replicationPeerIds.addAll(group.replicas()));
+    localGroups = placement.listGroups(nodeId);
+    localGroups.forEach(group -> replicationPeerIds.addAll(group.replicas()));
     replicationPeerIds.remove(nodeId);
     replicationPeerIds.forEach(this::getOutboundLink);
     outboundLinks.values().forEach(OutboundLink::onPlacementChanged);

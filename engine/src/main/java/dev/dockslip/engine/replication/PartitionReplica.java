@@ -17,7 +17,6 @@ import dev.dockslip.storage.state.Checkpoint;
 import dev.dockslip.storage.state.PartitionStore;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -42,6 +41,7 @@ final class PartitionReplica implements Replica, RaftTransport {
   private @Nullable SnapshotReceiver snapshotReceiver;
   private PartitionStore store;
   private Placement.Partition partition;
+  private List<Integer> target;
 
   /** The checkpoint index at which {@link #store} was passed to the listener. */
   private long openedIndex;
@@ -67,6 +67,7 @@ final class PartitionReplica implements Replica, RaftTransport {
       Function<Replica, ReplicaListener> listenerFactory) {
     this.host = host;
     this.partition = partition;
+    this.target = partition.getTarget();
     this.log = host.logStore.getLog(partition.id());
     this.store = store;
     this.storage = new PartitionRaftStorage(host, partition, () -> this.store.getCheckpoint());
@@ -105,8 +106,8 @@ final class PartitionReplica implements Replica, RaftTransport {
     // No leader hands over to a lagging replica, so a node that is about to stop poses as one.
     boolean isLagging = commitQueue.isLagging() || host.isHandingOver;
     raft.tick(now, isDiskStalled ? Health.STALLED : isLagging ? Health.LAGGING : Health.HEALTHY);
-    if (raft.isLeader()) {
-      raft.reconfigure(partition.getTarget(), partition.generation());
+    if (raft.isLeader() && !isSettled()) {
+      raft.reconfigure(target, partition.generation());
     }
     if (!hasReplayedLog && raft.getLeaderId() != 0 && commitQueue.isKeepingUp()) {
       long commitIndex = Math.max(raft.getCommitIndex(), log.getBaseIndex());
@@ -135,6 +136,7 @@ final class PartitionReplica implements Replica, RaftTransport {
 
   void setAssignment(Placement.Partition assignment) {
     partition = assignment;
+    target = assignment.getTarget();
     raft.setPreferredLeader(assignment.replicas().getFirst());
     snapshotSenders.values().stream()
         .filter(sender -> !isReplicatedOn(sender.getFollowerId()))
@@ -172,11 +174,7 @@ final class PartitionReplica implements Replica, RaftTransport {
       return null;
     }
     Membership membership = raft.getMembership();
-    boolean isSettled =
-        raft.isMembershipCommitted()
-            && membership.generation() == partition.generation()
-            && membership.learners().isEmpty()
-            && Set.copyOf(membership.voters()).equals(Set.copyOf(partition.getTarget()));
+
     long minIndex =
         membership.getMembers().stream()
             .filter(id -> id != host.nodeId)
@@ -186,7 +184,7 @@ final class PartitionReplica implements Replica, RaftTransport {
         partition.id(),
         raft.getTerm(),
         membership.generation(),
-        isSettled,
+        isSettled(),
         raft.listInSyncVoters(),
         raft.getCommitIndex() - minIndex);
   }
@@ -402,6 +400,16 @@ final class PartitionReplica implements Replica, RaftTransport {
           nodeId, new SnapshotSender(host, partition.id(), raft.getTerm(), nodeId, store));
       releaseLog();
     }
+  }
+
+  /** Returns whether the group has committed the target of its assignment. */
+  private boolean isSettled() {
+    Membership membership = raft.getMembership();
+    return raft.isMembershipCommitted()
+        && membership.generation() == partition.generation()
+        && membership.learners().isEmpty()
+        && membership.voters().size() == target.size()
+        && membership.voters().containsAll(target);
   }
 
   private boolean isRunning() {

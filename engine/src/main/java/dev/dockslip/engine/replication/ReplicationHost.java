@@ -304,7 +304,7 @@ public final class ReplicationHost {
   }
 
   private List<Integer> listRecoveringGroups(boolean includesJoining) {
-    return host.placement.listGroups(host.nodeId).stream()
+    return host.localGroups.stream()
         .filter(group -> includesJoining || !group.joining().contains(host.nodeId))
         .map(Placement.Partition::id)
         .filter(id -> !host.replicas.containsKey(id) || host.replicas.get(id).isRecovering())
