@@ -33,9 +33,12 @@ Emit sequences are gapless and so are reused. A consumer whose cursor is past th
 ## Idle cost
 Links between replication peers are pinged; others connect on the first message, ping only along with messages and close after two idle minutes. A heartbeat response that reports nothing new waits for the next frame to that peer, at most 50 ms of a 250 ms lease. By count, that takes an idle link from 40 frames a second in each direction to 20, besides 10 pongs.
 
+Twelve idle nodes on a machine with four runnable threads per core used 6 to 7.4% of a core each, 80 s after their start: 4.1% in the event loop, over about 180 wake-ups a second, and 2% in the JIT compiler. The profile was flat. It was 7 to 10% in an earlier, younger run in which each node's own HTTP client still pinged every node; a client now pings only the links that it uses.
+
 ## Failures
 - Two moves that waited for a dead node filled their leader's limit of concurrent moves, and the redirection that would have ended them waited for that limit. A simulated scenario found it.
 - The first graceful stop chose any follower in sync, often the one that had restarted a moment earlier, and readiness did not wait for the log's replay. In `rolling-restart` on an overloaded machine that follower took 0.7 s to take over. A stop now prefers followers that have been in sync for 3 s, and stays until the successor is elected.
+- A restarted or new node that became leader of all its partitions at once delayed their inputs by up to 0.9 s, at 50,000 events/s on that machine. The delays coincide with the handovers to a JVM that has not run the leader's code yet. Partitions now return over 6 s.
 
 ## Not done
 Log entries before a snapshot do not move. The write-ahead log can only append after a partition's base, and the journal would need a second, backward stream.

@@ -50,7 +50,7 @@ final class Leader implements Role {
           .ifPresent(replicator -> startTransfer(replicator.followerId));
     } else if (transferTargetId == 0
         && preferred != null
-        && preferred.getReadyDuration() >= Timeouts.PREFERRED_LEADER_DELAY) {
+        && preferred.getReadyDuration() >= context.preferredLeaderDelay) {
       startTransfer(preferred.followerId);
     }
   }

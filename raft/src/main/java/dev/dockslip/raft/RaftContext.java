@@ -19,6 +19,7 @@ final class RaftContext {
 
   private final ArrayDeque<DeferredMessage> deferredMessages = new ArrayDeque<>();
   int preferredLeaderId;
+  long preferredLeaderDelay = Timeouts.PREFERRED_LEADER_DELAY;
   private HardState hardState;
   private long hardStatePosition;
   private long durablePosition;

@@ -160,9 +160,10 @@ public final class RaftNode {
     }
   }
 
-  /** Sets the node that should lead whenever it can. */
-  public void setPreferredLeader(int nodeId) {
+  /** Sets the node that should lead whenever it can, and how much longer than usual it waits. */
+  public void setPreferredLeader(int nodeId, long extraDelayNanos) {
     context.preferredLeaderId = nodeId;
+    context.preferredLeaderDelay = Timeouts.PREFERRED_LEADER_DELAY + extraDelayNanos;
   }
 
   /** Returns the voters that respond and keep up, with this one first, or none unless it leads. */

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,8 @@ import org.slf4j.LoggerFactory;
 /** Connects one partition's Raft replica to the log, the peers and the state machine. */
 final class PartitionReplica implements Replica, RaftTransport {
   private static final Logger LOGGER = LoggerFactory.getLogger(PartitionReplica.class);
+
+  private static final long LEADERSHIP_RAMP_NANOS = TimeUnit.SECONDS.toNanos(6);
 
   private final HostContext host;
 
@@ -82,6 +85,7 @@ final class PartitionReplica implements Replica, RaftTransport {
         new RaftNode.Options(
             host.nodeId, partition.replicas().getFirst(), host.environment.random());
     this.raft = new RaftNode(options, storage, this, checkpoint, host.loop.getNanoTime());
+    setPreferredLeader();
     this.commitQueue = new CommitQueue(storage, this::scheduleFlush);
     this.snapshotExecutor = snapshotExecutor;
     this.listener = listenerFactory.apply(this);
@@ -137,7 +141,7 @@ final class PartitionReplica implements Replica, RaftTransport {
   void setAssignment(Placement.Partition assignment) {
     partition = assignment;
     target = assignment.getTarget();
-    raft.setPreferredLeader(assignment.replicas().getFirst());
+    setPreferredLeader();
     snapshotSenders.values().stream()
         .filter(sender -> !isReplicatedOn(sender.getFollowerId()))
         .forEach(SnapshotSender::close);
@@ -410,6 +414,19 @@ final class PartitionReplica implements Replica, RaftTransport {
         && membership.learners().isEmpty()
         && membership.voters().size() == target.size()
         && membership.voters().containsAll(target);
+  }
+
+  /** A node that has just started runs cold code, so it takes its partitions one after another. */
+  private void setPreferredLeader() {
+    int preferredId = partition.replicas().getFirst();
+    List<Integer> preferredPartitions =
+        host.placement.partitions().stream()
+            .filter(other -> other.replicas().getFirst() == preferredId)
+            .map(Placement.Partition::id)
+            .toList();
+    int rank = preferredPartitions.indexOf(partition.id());
+    raft.setPreferredLeader(
+        preferredId, rank < 0 ? 0 : LEADERSHIP_RAMP_NANOS * rank / preferredPartitions.size());
   }
 
   private boolean isRunning() {

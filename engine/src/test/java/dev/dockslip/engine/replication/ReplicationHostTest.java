@@ -37,6 +37,8 @@ final class ReplicationHostTest extends ClusterScenario {
     assertThat(getLeaderIds()).doesNotContain(0, 2);
     getNode(2).start();
     clock.runFor(4_000);
+    assertThat(getLeaderIds()).containsOnlyOnce(2);
+    clock.runFor(3_000);
     assertThat(getLeaderIds()).containsExactly(1, 2, 3, 1, 2, 3);
   }
 
