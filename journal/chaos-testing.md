@@ -31,9 +31,8 @@ majority's fsync.
 | 2 million overdue timers took 104 s | `timer-storm` | A payload above 64 bytes moved a key's only timer into two rows, with reads and a seek per firing | A key's inline timers share 1 KiB. The next run took 27 s, but on other cores, so the gain by itself is not known |
 | `NotYetConnectedException` about once per run | the logs | A new socket reused a descriptor during Netty's dispatch, and got the old one's event | Sockets open in a task. A loop failed in 41 of 100 rounds before, and in none after |
 
-No complete history shows a lost, repeated or reordered input, emit, message or call. One run
-(`hot-key`, seed 2) timed out and was checked without waiting for its effects, so it proves nothing;
-runs now drain after an early end.
+No complete history shows a lost, repeated or reordered input, emit, message or call. Two runs
+(`hot-key` seed 2, `random` seed 22) timed out with effects still pending, so they prove nothing.
 
 ## Mistakes in the test
 
@@ -72,6 +71,11 @@ run, also those from before the fixes. Figures in bold miss their limit.
 | `service-outage` | 11 | 4.4 M | live p99 **689 ms**; failover 759 ms |
 | `overload` | 11 | 10.3 M | goodput 100% of 85,671/s; **missed deadlines**, the second mistake above |
 | `random` | 1 | 13.1 M | **39 early timers**, the first mistake above |
+
+At 8,000 events/s on cores with a load average above 100, `disk` passed with seed 21. `random` with
+seed 22 **failed** `PROGRESS`: after an outage, its hot key's inbox drained at under 7,000 events/s and
+timed out, so that history is incomplete too. The run was starved of CPU, and the hot partition's
+leader moved every 10 s; the share of each cause is not known.
 
 ## Open
 

@@ -1,5 +1,7 @@
 package dev.dockslip.verification.chaos.load;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.DockslipException;
 import dev.dockslip.client.Outcome;
@@ -16,6 +18,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Submits a {@link Load} on its own thread. A named producer behaves like a connector that reads a
@@ -33,7 +36,7 @@ public final class LoadGenerator {
   private final AtomicBoolean isRestartRequested = new AtomicBoolean();
   private final CompletableFuture<?> submission;
   private volatile boolean isStopped;
-  private Producer producer;
+  private @Nullable Producer producer;
   private Source source;
 
   public LoadGenerator(
@@ -42,7 +45,6 @@ public final class LoadGenerator {
     this.load = load;
     this.recorder = recorder;
     this.random = random;
-    producer = client.openProducer(load.settings());
     source = new Source(load.name(), 0);
     submission =
         CompletableFuture.runAsync(
@@ -78,6 +80,8 @@ public final class LoadGenerator {
   }
 
   private void submitEvents() {
+    // Opening waits behind queued input, so generators that start together open concurrently.
+    producer = client.openProducer(load.settings());
     long startUs = RunClock.getTimeUs();
     while (!isStopped && events.size() < load.eventCount()) {
       int sequence = events.size();
@@ -109,8 +113,9 @@ public final class LoadGenerator {
     CompletableFuture<Outcome> outcome;
     try {
       outcome =
-          producer.submit(
-              ChaosApplication.LEDGERS, Integer.toString(event.key()), event, sequence + 1L);
+          requireNonNull(producer)
+              .submit(
+                  ChaosApplication.LEDGERS, Integer.toString(event.key()), event, sequence + 1L);
     } catch (DockslipException exception) {
       if (load.settings().name() != null) {
         throw exception;
