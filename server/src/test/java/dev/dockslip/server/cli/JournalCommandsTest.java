@@ -32,6 +32,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 class JournalCommandsTest {
+  /** Nothing listens there, so a replay that called the service would fail. */
+  private static final String SERVICE_PROPERTY = "service.url=http://127.0.0.1:28999";
+
   private static ScriptedCluster cluster;
   private static Path jar;
 
@@ -242,6 +245,29 @@ class JournalCommandsTest {
         .contains("2 records match", "Not checked: 2 records that depend on state");
   }
 
+  @Test
+  void runsTheExamplesOfTheGuide() throws IOException {
+    runEveryEffect("SHP-1");
+    String guide =
+        Files.readString(Path.of("../docs/journal.md"))
+            .replace("shipment SHP-1", "script SHP-1")
+            .replace("\"shipment\"", "\"script\"")
+            .replace("freight.jar", jar.toString())
+            .replace("services.url=http://127.0.0.1:7409", SERVICE_PROPERTY);
+
+    assertThat(guide.lines().filter(line -> line.startsWith("bin/dockslip ")))
+        .hasSize(5)
+        // The sample includes other tests' keys, of which one differs on purpose.
+        .allSatisfy(
+            line ->
+                assertThat(runCommand(Stream.of(line.split(" ")).skip(1).toArray()).exitStatus())
+                    .isIn(line.contains("--sample") ? List.of(0, 3) : List.of(0)));
+    assertThat(
+            Files.readString(
+                Path.of("src/test/java/dev/dockslip/server/cli/JournalCommandsTest.java")))
+        .contains(guide.lines().dropWhile(line -> !line.equals("```java")).toList().get(1));
+  }
+
   private static void runEveryEffect(String key) {
     cluster.runScript(key, Action.INCREMENT.toStep(), Action.SET_TIMER.with("old", "PT1H"));
     cluster.runScript(
@@ -265,11 +291,10 @@ class JournalCommandsTest {
   }
 
   private static CommandResult runReplay(Object... arguments) {
-    // Nothing listens there, so a replay that called the service would fail.
+
     return runCommand(
         Stream.concat(
-                Stream.of(
-                    "replay", "--app", jar, "--property", "service.url=http://127.0.0.1:28999"),
+                Stream.of("replay", "--app", jar, "--property", SERVICE_PROPERTY),
                 Stream.of(arguments))
             .toArray());
   }
