@@ -50,7 +50,7 @@ No complete history shows a lost, repeated or reordered input, emit, message or 
 ## Results
 
 A shared virtual machine with 32 cores and a load average of 45 to 120, three nodes and all clients
-on 8 to 16 of them, 50,000 events/s, and the recorder still on G1. This lists every completed full
+on 8 to 16 of them, 50,000 events/s, and the recorder on G1 except for seed 13. This lists every completed full
 run, also those from before the fixes. Figures in bold miss their limit.
 
 | scenario | seed | acknowledged | result |
@@ -63,16 +63,19 @@ run, also those from before the fixes. Figures in bold miss their limit.
 | `clock` | 1 | 4.3 M | **265 late timers**, the first bug above, and **one** past its deadline |
 | `timers` | 11 | 2.9 M | p99 lateness **1,235 ms**, with the warm-up's backlog; burst in 2.1 s |
 | | 12 | 3.1 M | p99 lateness **100 ms**; burst in 2.0 s |
+| | 13 | 3.0 M | passed; p99 lateness 88 ms, burst in 2.6 s |
 | `timer-storm` | 1 | 3.9 M | starved of CPU: only **626,052** timers set in time |
 | | 11 | 9.5 M | drain **104 s**, live p99 **20.9 s**, **missed deadlines** |
 | | 12 | 6.2 M | drain **27 s**, live p99 **6.9 s** |
 | `hot-key` | 1, 2 | 4.9 M, 4.7 M | starved of CPU: neighbours' p99 **9.5 s**; the map's fill **timed out** |
 | | 11 | 3.8 M | passed; neighbours' p99 68 ms, failover 498 ms |
 | `service-outage` | 11 | 4.4 M | live p99 **689 ms**; failover 759 ms |
+| | 13 | 4.5 M | live p99 **218 ms**; failover 573 ms |
 | `overload` | 11 | 10.3 M | goodput 100% of 85,671/s; **missed deadlines**, the second mistake above |
 | `random` | 1 | 13.1 M | **39 early timers**, the first mistake above |
 
-At 8,000 events/s on cores with a load average above 100, `disk` passed with seed 21. `random` with
+At 8,000 events/s on cores with a load average above 100, `disk` (seed 21) and `clock` (22) passed.
+`random` with
 seed 22 **failed** `PROGRESS`: after an outage, its hot key's inbox drained at under 7,000 events/s and
 timed out, so that history is incomplete too. The run was starved of CPU, and the hot partition's
 leader moved every 10 s; the share of each cause is not known.
