@@ -1,4 +1,4 @@
-// Numbers and times as text.
+// Numbers, times and JSON values as text.
 
 export const formatCount = (count) => Math.round(count).toLocaleString("en-US");
 
@@ -16,3 +16,6 @@ export function formatMillis(millis) {
 }
 
 export const formatTime = (instant) => instant.replace("T", " ").replace("Z", " UTC");
+
+/** One line, with spaces at which it can wrap. */
+export const formatJson = (value) => JSON.stringify(value, null, 1).replace(/\n */g, " ");

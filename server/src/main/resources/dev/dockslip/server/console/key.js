@@ -7,7 +7,7 @@ import {
   startPolling,
 } from "./elements.js";
 import { formatCount, formatTime } from "./format.js";
-import { createJsonText, createRecordItem } from "./record.js";
+import { createRecordItem } from "./record.js";
 
 const PAGE_SIZE = 25;
 
@@ -20,10 +20,7 @@ export function createKeyPage(signal, parameters) {
   const errorText = startPolling(signal, [summary, values, timers], async () => {
     const state = await fetchJson(path);
     setContent(summary, createSummary(keyType, key, state, outcomeText));
-    setContent(values, createTable(Object.entries(state.values), "No values.", [
-      ["Name", ([name]) => name],
-      ["Value", ([, value]) => createJsonText(value)],
-    ]));
+    setContent(values, createValueList(Object.entries(state.values)));
     setContent(timers, createTable(state.timers, "No timers.", [
       ["Name", (timer) => createCode(timer.name)],
       ["Due", (timer) => formatTime(timer.due_time), "number"],
@@ -34,8 +31,11 @@ export function createKeyPage(signal, parameters) {
     summary,
     errorText,
     outcomeText,
-    createBox("columns", createPanel("state", "State", values), createPanel("timers", "Timers", timers)),
-    createTimeline(path),
+    createBox(
+      "key-layout",
+      createTimeline(path),
+      createBox("sidebar", createPanel("state", "State", values), createPanel("timers", "Timers", timers)),
+    ),
   ];
 }
 
@@ -53,6 +53,13 @@ function createSummary(keyType, key, state, outcomeText) {
     ),
     createErrorText(state.error),
   );
+}
+
+function createValueList(entries) {
+  if (entries.length === 0) {
+    return createNote("No values.");
+  }
+  return createBox("", entries.map(([name, value]) => createBox("", createNote(`${name} `), createCode(JSON.stringify(value, null, 2)))));
 }
 
 /** Loads on request only, because a busy key's records would move while they are being read. */

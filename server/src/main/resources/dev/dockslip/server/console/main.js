@@ -22,6 +22,7 @@ function showPage() {
   document.querySelectorAll("nav a").forEach((link) => {
     link.ariaCurrent = link.hash === (name || "#overview") ? "page" : null;
   });
+  searchForm.elements.type.value = parameters.get("type") ?? searchForm.elements.type.value;
   try {
     main.replaceChildren(...(PAGES.get(name) ?? createOverviewPage)(pageController.signal, parameters));
   } catch (error) {

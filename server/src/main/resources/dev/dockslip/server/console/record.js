@@ -1,9 +1,9 @@
 // One journal record as an item of a key's timeline.
 
 import { createBadge, createBox, createCode, createElement, createErrorText, createNote } from "./elements.js";
-import { formatTime } from "./format.js";
+import { formatJson, formatTime } from "./format.js";
 
-export const createJsonText = (value) => value !== undefined && createCode(JSON.stringify(value));
+const createJsonText = (value) => value !== undefined && createCode(formatJson(value));
 
 const createName = (name) => createElement("b", {}, name, " ");
 
@@ -44,7 +44,7 @@ export function createRecordItem(record) {
 function describeSource(input) {
   switch (input.type) {
     case "event":
-      return createCode(input.idempotency_key ?? `${input.producer} at position ${formatNumber(input.position)}`);
+      return createCode(input.idempotency_key ?? `${input.producer} at position ${formatJson(input.position)}`);
     case "message":
       return createNote(`from partition ${input.source_partition}`);
     case "timer":
@@ -94,15 +94,12 @@ function listDifferences(path, previous, current) {
   if (JSON.stringify(previous) === JSON.stringify(current)) {
     return [];
   }
-  const createVersion = (tag, value) => value !== undefined && [" ", createElement(tag, {}, JSON.stringify(value))];
+  const createVersion = (tag, value) => value !== undefined && [" ", createElement(tag, {}, formatJson(value))];
   return createBox("", createCode(path, createVersion("del", previous), createVersion("ins", current)));
 }
 
 function createRefusalBadge({ refusal_status }) {
   return refusal_status !== undefined && createBadge(`refused with ${refusal_status}`, "bad");
 }
-
-/** Also accepts the raw JSON that stands for a number above 2^53. */
-const formatNumber = (number) => JSON.stringify(number);
 
 const isObject = (value) => typeof value === "object" && value !== null && !Array.isArray(value) && !JSON.isRawJSON(value);

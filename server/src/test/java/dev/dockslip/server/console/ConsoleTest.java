@@ -84,6 +84,15 @@ class ConsoleTest {
   }
 
   @Test
+  void serviceStateFollowsTheCallsOfTheNode() {
+    cluster.runScript("caller", CALL.with("request"));
+
+    openPage(cluster.findLeader("caller"), "");
+
+    browser.waitForText("#services", "remote answering", "short-window no answers yet");
+  }
+
+  @Test
   void timelineShowsEffectsAndKeepsMarkupAsText() {
     cluster.runScript(MARKUP, INCREMENT.toStep());
     cluster.runScript(

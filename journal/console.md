@@ -1,0 +1,27 @@
+# The web console
+
+An operator needs the cluster's health and a key's history in a browser, on networks without
+outside access, from a project that builds with Maven alone. The options were compared by argument;
+only the chosen ones were built.
+
+| question | chosen | rejected |
+| --- | --- | --- |
+| Technology | ES modules and CSS, served as written | A framework with a bundler adds Node.js to every build, for three pages |
+| Data | Poll the public API once a second | A private stream duplicates routes, and `EventSource` cannot send a bearer token |
+| Credentials | The API's token, in session storage | A cookie needs sessions on every node, and protection against cross-site requests |
+| Keys and errors as text | Only text nodes, enforced by `require-trusted-types-for` | Escaping templates fails at the first omission |
+| Charts | Two minutes, in the tab | History on the nodes repeats what Prometheus does |
+| Service health | The serving node's `/metrics` | Reading other nodes needs cross-origin requests. Totals would need the counters in the nodes' status reports, which remains open |
+
+## Details that would have given wrong answers
+
+- `JSON.parse` rounds integers above 2^53, so a changed 64-bit id would show as unchanged. Numbers
+  keep their source text through `JSON.rawJSON`.
+- Browsers remove the segments `.` and `..` from a URL even if they are percent-encoded. The journal
+  of key `.` would be the state of key `journal`, so the console refuses both keys.
+- A sum over the partitions that answered falls during an outage. Such samples are left out.
+
+## Layout
+
+The first key page had the state above the timeline, as unindented JSON. In a screenshot it was
+unreadable, and took a third of the window. It is now indented, in a column beside the timeline.
