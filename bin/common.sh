@@ -3,8 +3,18 @@
 readonly REQUIRED_JDK_VERSION=25
 ROOT_DIRECTORY="$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)"
 readonly ROOT_DIRECTORY
-readonly LAUNCHER_DIRECTORY="$ROOT_DIRECTORY/target/launcher"
-readonly JVM_OPTIONS_DIRECTORY="$ROOT_DIRECTORY/server/src/main/resources/dev/dockslip/server"
+# The scripts run from a source tree, which they build, or from an unpacked distribution archive.
+if [[ -f "$ROOT_DIRECTORY/pom.xml" ]]; then
+  readonly IS_SOURCE_TREE=true
+  readonly LAUNCHER_DIRECTORY="$ROOT_DIRECTORY/target/launcher"
+  readonly REPOSITORY_DIRECTORY="$ROOT_DIRECTORY/target/repository"
+  readonly JVM_OPTIONS_DIRECTORY="$ROOT_DIRECTORY/server/src/main/resources/dev/dockslip/server"
+else
+  readonly IS_SOURCE_TREE=false
+  readonly LAUNCHER_DIRECTORY="$ROOT_DIRECTORY/lib"
+  readonly REPOSITORY_DIRECTORY="$ROOT_DIRECTORY/repository"
+  readonly JVM_OPTIONS_DIRECTORY="$ROOT_DIRECTORY/conf"
+fi
 
 exit_with_error() {
   printf 'error: %s\n' "$*" >&2
@@ -102,6 +112,29 @@ build_module() (
   printf '%s\n' "$checksum" >"$output_directory/checksum"
 )
 
+# Usage: deploy_artifacts DIRECTORY [MAVEN_ARGUMENT...]
+# Replaces DIRECTORY with a Maven repository of the libraries, with their sources and Javadoc.
+deploy_artifacts() {
+  rm -rf "$1"
+  run_maven --quiet --activate-profiles publish --projects server,testkit --also-make \
+    -Dmaven.test.skip=true -Dmaven.install.skip=true \
+    -DaltDeploymentRepository="dockslip::file://$1" "${@:2}" deploy >&2
+}
+
+# Builds the Maven repository that `dockslip new` copies into a project.
+build_repository() (
+  local checksum checksum_file="$REPOSITORY_DIRECTORY.checksum"
+  export_java_home
+  acquire_build_lock
+  checksum="$(compute_source_checksum)"
+  [[ "$(cat "$checksum_file" 2>/dev/null)" == "$checksum" ]] && return
+
+  echo "Building the Maven artifacts..." >&2
+  rm -f "$checksum_file"
+  deploy_artifacts "$REPOSITORY_DIRECTORY" -Dmaven.javadoc.skip=true
+  printf '%s\n' "$checksum" >"$checksum_file"
+)
+
 # Usage: run_main_class MODULE CLASS [ARGUMENT...]
 run_main_class() {
   local module="$1" main_class="$2" jvm_options=("@$JVM_OPTIONS_DIRECTORY/jvm.options")
@@ -110,11 +143,16 @@ run_main_class() {
     jvm_options+=("@$JVM_OPTIONS_DIRECTORY/jvm-linux.options")
   fi
   export_java_home
-  build_module "$module"
+  if "$IS_SOURCE_TREE"; then
+    build_module "$module"
+  elif [[ ! -d "$LAUNCHER_DIRECTORY/$module" ]]; then
+    exit_with_error "This command needs the module $module, which only the source tree has."
+  fi
   if [[ -n "${EXTRA_JVM_OPTIONS_FILE:-}" ]]; then
     jvm_options+=("@$EXTRA_JVM_OPTIONS_FILE")
   fi
   # shellcheck disable=SC2086 # DOCKSLIP_JAVA_OPTIONS is a list of words.
   exec "$JAVA_HOME/bin/java" "${jvm_options[@]}" ${DOCKSLIP_JAVA_OPTIONS:-} \
-    -Ddockslip.home="$ROOT_DIRECTORY" -cp "$LAUNCHER_DIRECTORY/$module/*" "$main_class" "$@"
+    -Ddockslip.home="$ROOT_DIRECTORY" -Ddockslip.repository="$REPOSITORY_DIRECTORY" \
+    -cp "$LAUNCHER_DIRECTORY/$module/*" "$main_class" "$@"
 }

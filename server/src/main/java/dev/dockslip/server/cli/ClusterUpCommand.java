@@ -196,7 +196,7 @@ final class ClusterUpCommand implements Runnable {
               .formatted(result.mockServices().url(), result.mockServices().pid()));
     }
     lines.add(
-        "Every partition serves. To stop: bin/dockslip cluster down --data-directory " + directory);
+        "Every partition serves. To stop: dockslip cluster down --data-directory " + directory);
     output.printResult(result, lines);
   }
 }

@@ -24,6 +24,7 @@ import picocli.CommandLine.ScopeType;
     },
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
+      NewCommand.class,
       ClusterCommand.class,
       StatusCommand.class,
       MemberCommands.class,
