@@ -19,6 +19,9 @@ only the chosen ones were built.
   keep their source text through `JSON.rawJSON`.
 - Browsers remove the segments `.` and `..` from a URL even if they are percent-encoded. The journal
   of key `.` would be the state of key `journal`, so the console refuses both keys.
+- The first rule for a service was "answering unless the last second had a retry". A trial with the
+  mock services down showed them in green once calls had stopped. The state now needs an answer
+  within the last 10 s, and is otherwise idle.
 - A sum over the partitions that answered falls during an outage. Such samples are left out.
 
 ## Layout

@@ -64,12 +64,15 @@ class DocumentationTest {
   void examplesCompile(String page, @TempDir Path directory) throws IOException {
     for (String example : readJavaBlocks(page)) {
       String member = example.startsWith("public ") ? example : "void run() {\n" + example + "}";
-      Path source = Files.writeString(directory.resolve("Example.java"), SCAFFOLD.replace("%s", member));
+      Path source =
+          Files.writeString(directory.resolve("Example.java"), SCAFFOLD.replace("%s", member));
       StringWriter messages = new StringWriter();
       PrintWriter writer = new PrintWriter(messages);
 
       int exitStatus =
-          ToolProvider.findFirst("javac").orElseThrow().run(writer, writer, "-cp", System.getProperty("java.class.path"), source.toString());
+          ToolProvider.findFirst("javac")
+              .orElseThrow()
+              .run(writer, writer, "-cp", System.getProperty("java.class.path"), source.toString());
 
       assertThat(exitStatus).as(messages.toString()).isZero();
     }
@@ -79,9 +82,11 @@ class DocumentationTest {
   @Test
   void tutorialQuotesTheProjectTemplate() throws IOException {
     String sources =
-        Resources.readText("template/ShipmentHandler.java.txt") + Resources.readText("template/ShipmentHandlerTest.java.txt");
+        Resources.readText("template/ShipmentHandler.java.txt")
+            + Resources.readText("template/ShipmentHandlerTest.java.txt");
 
-    assertThat(readJavaBlocks("docs/tutorial.md")).allSatisfy(example -> assertThat(sources).containsIgnoringWhitespaces(example));
+    assertThat(readJavaBlocks("docs/tutorial.md"))
+        .allSatisfy(example -> assertThat(sources).containsIgnoringWhitespaces(example));
   }
 
   @Test
@@ -89,13 +94,21 @@ class DocumentationTest {
     try (Stream<Path> files = Files.list(REPOSITORY.resolve("docs"))) {
       assertThat(REPOSITORY.resolve("README.md"))
           .content()
-          .contains(files.filter(Files::isRegularFile).map(page -> "](docs/" + page.getFileName() + ") |").toList());
+          .contains(
+              files
+                  .filter(Files::isRegularFile)
+                  .map(page -> "](docs/" + page.getFileName() + ") |")
+                  .toList());
     }
   }
 
   private static List<String> readJavaBlocks(String page) throws IOException {
     List<String> blocks =
-        JAVA_BLOCK.matcher(Files.readString(REPOSITORY.resolve(page))).results().map(block -> block.group(1)).toList();
+        JAVA_BLOCK
+            .matcher(Files.readString(REPOSITORY.resolve(page)))
+            .results()
+            .map(block -> block.group(1))
+            .toList();
     assertThat(blocks).as(page).isNotEmpty();
     return blocks;
   }

@@ -25,10 +25,15 @@ final class NewCommand implements Callable<Integer> {
 
   record Result(String directory, String jar) {}
 
-  @Parameters(paramLabel = "DIRECTORY", description = "A new or empty directory. Its name becomes the artifact id.")
+  @Parameters(
+      paramLabel = "DIRECTORY",
+      description = "A new or empty directory. Its name becomes the artifact id.")
   Path requestedDirectory = Path.of("");
 
-  @Option(names = "--package", paramLabel = "NAME", description = "The Java package and Maven group id (default: ${DEFAULT-VALUE}).")
+  @Option(
+      names = "--package",
+      paramLabel = "NAME",
+      description = "The Java package and Maven group id (default: ${DEFAULT-VALUE}).")
   String packageName = "com.example";
 
   @Mixin OutputFormat output = new OutputFormat();
@@ -47,10 +52,17 @@ final class NewCommand implements Callable<Integer> {
             Map.entry("pom.xml", "pom.xml"),
             Map.entry("README.md", "README.md"),
             Map.entry("gitignore", ".gitignore"),
-            Map.entry("providers", "src/main/resources/META-INF/services/dev.dockslip.api.ApplicationProvider"),
-            Map.entry("ShipmentApplication.java", "src/main/java/" + packagePath + "/ShipmentApplication.java"),
-            Map.entry("ShipmentHandler.java", "src/main/java/" + packagePath + "/ShipmentHandler.java"),
-            Map.entry("ShipmentHandlerTest.java", "src/test/java/" + packagePath + "/ShipmentHandlerTest.java"))) {
+            Map.entry(
+                "providers",
+                "src/main/resources/META-INF/services/dev.dockslip.api.ApplicationProvider"),
+            Map.entry(
+                "ShipmentApplication.java",
+                "src/main/java/" + packagePath + "/ShipmentApplication.java"),
+            Map.entry(
+                "ShipmentHandler.java", "src/main/java/" + packagePath + "/ShipmentHandler.java"),
+            Map.entry(
+                "ShipmentHandlerTest.java",
+                "src/test/java/" + packagePath + "/ShipmentHandlerTest.java"))) {
       Files.writeString(
           createParent(directory.resolve(file.getValue())),
           Resources.readText("template/" + file.getKey() + ".txt")
@@ -73,14 +85,19 @@ final class NewCommand implements Callable<Integer> {
   private void checkArguments(Path directory, String name) throws IOException {
     if (!SourceVersion.isName(packageName) || !ARTIFACT_ID.matcher(packageName).matches()) {
       throw new IllegalArgumentException(
-          "--package is '" + packageName + "'; expected a Java package name in ASCII, such as com.example");
+          "--package is '"
+              + packageName
+              + "'; expected a Java package name in ASCII, such as com.example");
     }
     if (!ARTIFACT_ID.matcher(name).matches()) {
       throw new IllegalArgumentException(
-          "the directory's name is '" + name + "'; expected a Maven artifact id: ASCII letters, digits, '-', '_' and '.'");
+          "the directory's name is '"
+              + name
+              + "'; expected a Maven artifact id: ASCII letters, digits, '-', '_' and '.'");
     }
     if (Files.exists(directory)
-        && !(Files.isDirectory(directory) && listNames(directory).stream().allMatch(".git"::equals))) {
+        && !(Files.isDirectory(directory)
+            && listNames(directory).stream().allMatch(".git"::equals))) {
       throw new IllegalArgumentException(directory + " exists and is not an empty directory");
     }
   }
@@ -89,7 +106,8 @@ final class NewCommand implements Callable<Integer> {
     return listNames(repository.resolve("dev/dockslip/dockslip-api")).stream()
         .filter(name -> !name.startsWith("maven-metadata"))
         .findFirst()
-        .orElseThrow(() -> new IllegalStateException(repository + " has no version of dockslip-api"));
+        .orElseThrow(
+            () -> new IllegalStateException(repository + " has no version of dockslip-api"));
   }
 
   /** Leaves out the Javadoc, which IDEs take from the sources. */

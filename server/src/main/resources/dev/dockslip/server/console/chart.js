@@ -2,7 +2,7 @@ import { createElement } from "./elements.js";
 
 const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
 const WINDOW_SECONDS = 120;
-const MAX_GAP_SECONDS = 8;
+const MAX_GAP_SECONDS = 10;
 const HEIGHT = 100;
 
 /** A line chart of the last two minutes. The line is interrupted where samples are missing. */

@@ -7,6 +7,9 @@ import {
 } from "./elements.js";
 import { formatBytes, formatCount, formatMillis } from "./format.js";
 
+/** A service's state describes the attempts that finished within this time. */
+const SERVICE_WINDOW_MILLIS = 10_000;
+
 // The charts outlive the page, so that they keep their samples during a visit to another one.
 const runChart = new LiveChart("Handler runs per second", formatCount);
 const timerChart = new LiveChart("Timer backlog (oldest due)", formatMillis);
@@ -19,7 +22,7 @@ export function createOverviewPage(signal) {
   const [health, pausedKeys, nodes, hotKeys, services, subscriptions, partitions] =
     Array.from({ length: 7 }, () => createBox(""));
   const charts = createBox("charts", [runChart, timerChart, lagChart, backlogChart].map((chart) => chart.element));
-  let previousServices = new Map();
+  let serviceSamples = [];
 
   const clusterError = startPolling(signal, [health, nodes, hotKeys, subscriptions, partitions, charts], async () => {
     const cluster = await fetchJson("/v1/cluster");
@@ -39,8 +42,9 @@ export function createOverviewPage(signal) {
   });
   const serviceError = startPolling(signal, [services], async () => {
     const metrics = await fetchServiceMetrics();
-    setContent(services, createServiceTable(metrics, previousServices));
-    previousServices = metrics;
+    const now = performance.now();
+    serviceSamples = [...serviceSamples, { time: now, metrics }].filter(({ time }) => now - time <= SERVICE_WINDOW_MILLIS);
+    setContent(services, createServiceTable(metrics, serviceSamples[0].metrics));
   });
   const pausedKeyError = startPolling(signal, [pausedKeys], async () => {
     const { entries, has_more } = await fetchJson("/v1/paused-keys");
@@ -95,15 +99,19 @@ function createHotKeyTable(hotKeys) {
   ]);
 }
 
-function createServiceTable(services, previousServices) {
+function createServiceTable(services, earlierServices) {
   const createStateBadge = ([name, service]) => {
     if (service.circuit_open) {
       return createBadge("circuit open", "bad");
     }
-    if (service.ambiguous > previousServices.get(name)?.ambiguous) {
+    const hasIncreased = (metric) => service[metric] > earlierServices.get(name)?.[metric];
+    if (hasIncreased("ambiguous")) {
       return createBadge("retrying", "warning");
     }
-    return service.response + service.refusal > 0 ? createBadge("answering", "good") : createBadge("no answers yet", "muted");
+    if (hasIncreased("response") || hasIncreased("refusal")) {
+      return createBadge("answering", "good");
+    }
+    return createBadge(service.calls_in_flight + service.calls_waiting > 0 ? "waiting" : "idle", "muted");
   };
   const createColumn = (heading, metric) => [heading, ([, service]) => formatCount(service[metric]), "number"];
   return createTable([...services], "No services.", [

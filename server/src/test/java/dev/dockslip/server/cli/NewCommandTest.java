@@ -35,9 +35,17 @@ class NewCommandTest {
 
     runCommand("new", project, "--package", "org.acme.orders").expectSuccess();
 
-    assertThat(project.resolve("pom.xml")).content().contains(">orders<", ">org.acme.orders<", ">1.2.3<").doesNotContain("@");
-    assertThat(project.resolve("src/main/java/org/acme/orders/ShipmentHandler.java")).content().startsWith("package org.acme.orders;");
-    assertThat(project.resolve("dockslip-repository/dev/dockslip/dockslip-api/1.2.3/dockslip-api-1.2.3.jar")).exists();
+    assertThat(project.resolve("pom.xml"))
+        .content()
+        .contains(">orders<", ">org.acme.orders<", ">1.2.3<")
+        .doesNotContain("@");
+    assertThat(project.resolve("src/main/java/org/acme/orders/ShipmentHandler.java"))
+        .content()
+        .startsWith("package org.acme.orders;");
+    assertThat(
+            project.resolve(
+                "dockslip-repository/dev/dockslip/dockslip-api/1.2.3/dockslip-api-1.2.3.jar"))
+        .exists();
   }
 
   @Test

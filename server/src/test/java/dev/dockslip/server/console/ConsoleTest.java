@@ -20,13 +20,17 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 
 /** The console in Chromium, against three node processes. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ConsoleTest {
   private static final String MARKUP = "<img src=x onerror=alert(1)> a/b?c#d&e+f%20 é";
 
@@ -52,7 +56,9 @@ class ConsoleTest {
     }
   }
 
+  /** Runs last, because leaders move for some time after the restart. */
   @Test
+  @Order(Integer.MAX_VALUE)
   void overviewShowsLoadAndTheLossOfANode() {
     openPage(cluster.nodes.getNode(1), "");
     browser.waitForText("#health", "Healthy");
@@ -84,12 +90,18 @@ class ConsoleTest {
   }
 
   @Test
-  void serviceStateFollowsTheCallsOfTheNode() {
-    cluster.runScript("caller", CALL.with("request"));
-
+  void serviceStateFollowsRecentAttempts() {
     openPage(cluster.findLeader("caller"), "");
+    browser.waitForText("#services", "remote idle", "short-window idle");
 
-    browser.waitForText("#services", "remote answering", "short-window no answers yet");
+    cluster.runScript("caller", CALL.with("request"));
+    browser.waitForText("#services", "remote answering", "short-window idle");
+
+    cluster.service.makeUnavailable("outage");
+    var call = cluster.submitScript("caller", CALL.with("outage"));
+    browser.waitForText("#services", "remote retrying");
+    cluster.service.makeAvailable("outage");
+    assertThat(ScriptedCluster.awaitReply(call)).containsExactly("re: outage");
   }
 
   @Test
