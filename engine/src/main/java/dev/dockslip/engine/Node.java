@@ -27,6 +27,7 @@ import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.FrameCodec;
+import dev.dockslip.protocol.message.PermitMessage;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.transport.Connection;
@@ -115,6 +116,7 @@ public final class Node {
     callScheduler =
         new CallScheduler(
             application,
+            new NodePermitNetwork(() -> placement, partitions::get, replication),
             environment.eventLoop(),
             environment.serviceTransport(),
             environment.random());
@@ -250,6 +252,8 @@ public final class Node {
           new Caller(new PeerSession(replication, peerId), frame.requestId()), batch, bytes.length);
     } else if (frame.message() instanceof Response.DiskSpaceLow) {
       diskSpace.onReport(peerId);
+    } else if (frame.message() instanceof PermitMessage message) {
+      callScheduler.handlePermitMessage(peerId, message);
     } else if (frame.message() instanceof Response.NodeStatus report) {
       controlPlane.handleReport(peerId, report);
     } else if (frame.message() instanceof Response.Leader hint) {
@@ -328,13 +332,7 @@ public final class Node {
         callScheduler,
         metrics,
         replication::sendToNode,
-        this::announceLeader);
-  }
-
-  private void announceLeader(Response.Leader leader) {
-    long servingCount = partitions.values().stream().filter(Partition::isServing).count();
-    callScheduler.setRateShare((double) servingCount / placement.partitions().size());
-    notifyClients(leader);
+        this::notifyClients);
   }
 
   private void notifyClients(Response notification) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.dockslip.api.Application;
 import dev.dockslip.engine.metrics.ServiceSample;
 import dev.dockslip.engine.spi.ServiceTransport;
+import dev.dockslip.protocol.message.PermitMessage;
 import dev.dockslip.protocol.transport.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,23 +16,25 @@ import java.util.random.RandomGenerator;
 public final class CallScheduler {
   private final Map<String, ServiceQueue> queues = new LinkedHashMap<>();
 
+  /** Created on demand, because other nodes may run a version with other services or limits. */
+  private final Map<String, PermitIssuer> issuers = new LinkedHashMap<>();
+
+  private final PermitNetwork network;
+  private final EventLoop eventLoop;
+
   public CallScheduler(
       Application application,
+      PermitNetwork network,
       EventLoop eventLoop,
       ServiceTransport transport,
       RandomGenerator random) {
+    this.network = network;
+    this.eventLoop = eventLoop;
     application
         .services()
         .forEach(
             (name, service) ->
-                queues.put(
-                    name,
-                    new ServiceQueue(
-                        service,
-                        new ServiceLimiter(service.policy(), eventLoop.getNanoTime()),
-                        eventLoop,
-                        transport,
-                        random)));
+                queues.put(name, new ServiceQueue(service, network, eventLoop, transport, random)));
   }
 
   /** Starts the attempts of {@code call}, whose service the application must have. */
@@ -39,9 +42,19 @@ public final class CallScheduler {
     requireNonNull(queues.get(call.request.service())).submitCall(call);
   }
 
-  /** Sets this node's fraction of each service's rate limit. The nodes' fractions add up to 1. */
-  public void setRateShare(double share) {
-    queues.values().forEach(queue -> queue.setRateShare(share));
+  public void handlePermitMessage(int senderId, PermitMessage message) {
+    switch (message) {
+      case PermitMessage.Demand demand ->
+          issuers
+              .computeIfAbsent(demand.service(), service -> new PermitIssuer(service, network))
+              .handleDemand(senderId, demand, eventLoop.getNanoTime());
+      case PermitMessage.Grant grant -> {
+        ServiceQueue queue = queues.get(grant.service());
+        if (queue != null) {
+          queue.acceptGrant(senderId, grant);
+        }
+      }
+    }
   }
 
   /** Returns whether any call has no result yet. */
@@ -51,6 +64,7 @@ public final class CallScheduler {
 
   /** Handles timeouts, ended backoffs and refilled rate limits. */
   public void tick() {
+    issuers.values().forEach(issuer -> issuer.tick(eventLoop.getNanoTime()));
     queues.values().forEach(ServiceQueue::tick);
   }
 

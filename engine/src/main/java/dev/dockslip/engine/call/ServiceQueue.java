@@ -6,6 +6,7 @@ import dev.dockslip.engine.metrics.ServiceSample;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.protocol.Limits;
+import dev.dockslip.protocol.message.PermitMessage;
 import dev.dockslip.protocol.transport.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -32,7 +33,7 @@ final class ServiceQueue {
   private static final int MAX_LIVE_ATTEMPT_COUNT = 3;
 
   /** While both kinds of calls wait, the backlog gets one turn in this many. */
-  private static final int BACKLOG_TURN_INTERVAL = 4;
+  static final int BACKLOG_TURN_INTERVAL = 4;
 
   /** Compared by identity, so that the late result of an attempt that timed out is ignored. */
   private static final class Attempt {
@@ -47,6 +48,8 @@ final class ServiceQueue {
 
   private final Application.ServiceBinding service;
   private final ServiceLimiter limiter;
+  private final PermitHolder livePermits;
+  private final PermitHolder backlogPermits;
   private final EventLoop eventLoop;
   private final ServiceTransport transport;
   private final RandomGenerator random;
@@ -65,12 +68,14 @@ final class ServiceQueue {
 
   ServiceQueue(
       Application.ServiceBinding service,
-      ServiceLimiter limiter,
+      PermitNetwork network,
       EventLoop eventLoop,
       ServiceTransport transport,
       RandomGenerator random) {
     this.service = service;
-    this.limiter = limiter;
+    limiter = new ServiceLimiter(service.policy(), eventLoop.getNanoTime());
+    livePermits = new PermitHolder(service, /* isBacklog= */ false, network);
+    backlogPermits = new PermitHolder(service, /* isBacklog= */ true, network);
     this.eventLoop = eventLoop;
     this.transport = transport;
     this.random = random;
@@ -83,8 +88,10 @@ final class ServiceQueue {
     startAttempts();
   }
 
-  void setRateShare(double share) {
-    limiter.setRateShare(share, eventLoop.getNanoTime());
+  void acceptGrant(int senderId, PermitMessage.Grant grant) {
+    (grant.isBacklog() ? backlogPermits : livePermits)
+        .acceptGrant(senderId, grant, eventLoop.getNanoTime());
+    startAttempts();
   }
 
   boolean hasCalls() {
@@ -133,29 +140,52 @@ final class ServiceQueue {
   private void startAttempts() {
     while (!liveCalls.isEmpty() || !backlogCalls.isEmpty()) {
       long nowNanos = eventLoop.getNanoTime();
-      if (!limiter.isAttemptAllowed(attempts.size(), nowNanos)) {
+      int allowedCount = limiter.countAllowedAttempts(attempts.size(), nowNanos);
+      if (allowedCount == 0) {
         return;
       }
-      PendingCall call = removeNextCall();
-      if (endIfObsolete(call, nowNanos)) {
-        continue;
+      boolean isLiveReady = prepareNextCall(liveCalls, livePermits, allowedCount, nowNanos);
+      boolean isBacklogReady =
+          prepareNextCall(backlogCalls, backlogPermits, allowedCount, nowNanos);
+      if (!isLiveReady && !isBacklogReady) {
+        return;
       }
-      long latestEndTime =
-          call.owner.getClockBounds().getLatestMillis(nowNanos)
-              + service.policy().timeout().toMillis();
-      if (call.owner.hasLease()
-          && !call.owner.areCallsSuspended()
-          && latestEndTime < call.deadline) {
-        startAttempt(new Attempt(call, nowNanos));
-      } else {
-        delayCall(call, RECHECK_DELAY_MILLIS);
-      }
+      boolean isBacklogTurn =
+          !isLiveReady || (isBacklogReady && ++turnCount % BACKLOG_TURN_INTERVAL == 0);
+      (isBacklogTurn ? backlogPermits : livePermits).usePermit();
+      startAttempt(new Attempt((isBacklogTurn ? backlogCalls : liveCalls).remove(), nowNanos));
     }
   }
 
-  private PendingCall removeNextCall() {
-    boolean isBacklogTurn = ++turnCount % BACKLOG_TURN_INTERVAL == 0 && !backlogCalls.isEmpty();
-    return (isBacklogTurn || liveCalls.isEmpty() ? backlogCalls : liveCalls).remove();
+  /**
+   * Removes the calls that cannot be sent from the front of {@code calls}. Returns whether the next
+   * has a permit, and asks for up to {@code allowedCount} permits if not.
+   */
+  private boolean prepareNextCall(
+      Queue<PendingCall> calls, PermitHolder permits, int allowedCount, long nowNanos) {
+    while (!calls.isEmpty()) {
+      PendingCall call = calls.element();
+      if (endIfObsolete(call, nowNanos)) {
+        calls.remove();
+      } else if (!isSendable(call, nowNanos)) {
+        delayCall(calls.remove(), RECHECK_DELAY_MILLIS);
+      } else if (permits.hasPermit(nowNanos)) {
+        return true;
+      } else {
+        permits.requestPermits(Math.min(calls.size(), allowedCount), nowNanos);
+        return false;
+      }
+    }
+    return false;
+  }
+
+  private boolean isSendable(PendingCall call, long nowNanos) {
+    long latestEndTime =
+        call.owner.getClockBounds().getLatestMillis(nowNanos)
+            + service.policy().timeout().toMillis();
+    return call.owner.hasLease()
+        && !call.owner.areCallsSuspended()
+        && latestEndTime < call.deadline;
   }
 
   /** Returns true if the call's leadership has ended, or its deadline has certainly passed. */
@@ -174,7 +204,7 @@ final class ServiceQueue {
     CallRequest request = attempt.call.request;
     attempt.call.attemptCount++;
     attempts.add(attempt);
-    limiter.onAttemptStarted();
+
     transport.send(
         service,
         request.callId(),

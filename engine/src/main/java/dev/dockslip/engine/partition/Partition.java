@@ -104,8 +104,9 @@ public final class Partition implements ReplicaListener {
     return isElected ? isServing : replica.getLeaderId() != 0;
   }
 
-  public boolean isServing() {
-    return isServing;
+  /** Returns the term in which this replica holds the lease, or 0 if it does not. */
+  public long getLeaseTerm() {
+    return replica.hasLease(replica.getTerm()) ? replica.getTerm() : 0;
   }
 
   public LoadSampler.Load getLoad() {

@@ -10,6 +10,7 @@ import dev.dockslip.engine.replication.ClockBounds;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.protocol.TraceContext;
+import dev.dockslip.protocol.message.PermitMessage;
 import dev.dockslip.protocol.transport.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -35,6 +36,7 @@ class ServiceQueueTest {
   private final List<AttemptResult> results = new ArrayList<>();
   private final Queue<Runnable> loopTasks = new ArrayDeque<>();
   private final Host host = new Host();
+  private final PermitIssuer issuer = new PermitIssuer("service", host);
   private ServiceQueue queue = createQueue(POLICY);
   private @Nullable AttemptResult automaticAnswer;
   private long nowMillis;
@@ -133,10 +135,10 @@ class ServiceQueueTest {
 
     advanceClock(4_000);
 
-    assertThat(attempts).hasSizeBetween(400, 403);
+    assertThat(attempts).hasSizeBetween(354, 357); // 100 per 1.12 s
     assertThat(attempts)
         .filteredOn(attempt -> attempt.callId().startsWith("backlog"))
-        .hasSizeBetween(99, 101);
+        .hasSizeBetween(88, 90);
   }
 
   @Test
@@ -153,11 +155,10 @@ class ServiceQueueTest {
 
   private ServiceQueue createQueue(ServicePolicy policy) {
     ServiceEndpoint endpoint = new ServiceEndpoint.Local((_, request) -> request);
-    ServiceLimiter limiter = new ServiceLimiter(policy, 0);
-    limiter.setRateShare(1, 0);
+
     return new ServiceQueue(
         new Application.ServiceBinding("service", endpoint, policy),
-        limiter,
+        host,
         host,
         host,
         new SplittableRandom(1));
@@ -178,11 +179,31 @@ class ServiceQueueTest {
         loopTasks.remove().run();
       }
       nowMillis += 10;
+      issuer.tick(host.getNanoTime());
       queue.tick();
     }
   }
 
-  private final class Host implements EventLoop, CallOwner, ServiceTransport {
+  private final class Host implements EventLoop, CallOwner, ServiceTransport, PermitNetwork {
+    @Override
+    public List<Integer> listIssuerCandidates(String service) {
+      return List.of(1);
+    }
+
+    @Override
+    public long getLeaseTerm(String service) {
+      return 1;
+    }
+
+    @Override
+    public void sendMessage(int nodeId, PermitMessage message) {
+      switch (message) {
+        case PermitMessage.Demand demand ->
+            execute(() -> issuer.handleDemand(nodeId, demand, getNanoTime()));
+        case PermitMessage.Grant grant -> execute(() -> queue.acceptGrant(nodeId, grant));
+      }
+    }
+
     @Override
     public boolean areCallsSuspended() {
       return false;

@@ -33,7 +33,12 @@ public final class FrameCodec {
       new MessageFormat<?>[TAG_COUNT];
 
   static {
-    Stream.of(RequestFormats.ALL, ResponseFormats.ALL, JournalFormats.ALL, ControlFormats.ALL)
+    Stream.of(
+            RequestFormats.ALL,
+            ResponseFormats.ALL,
+            JournalFormats.ALL,
+            ControlFormats.ALL,
+            PermitFormats.ALL)
         .flatMap(List::stream)
         .forEach(FrameCodec::registerFormat);
   }

@@ -60,6 +60,7 @@ final class MessageGenerator {
       case "boolean" -> random.nextBoolean();
       case "int", "Integer" -> random.nextInt() >>> random.nextInt(1, Integer.SIZE);
       case "long" -> createLong();
+      case "double" -> random.nextDouble();
       case "UUID" -> new UUID(random.nextLong(), random.nextLong());
       case "String" ->
           random.nextBoolean()
