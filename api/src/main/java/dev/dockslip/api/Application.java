@@ -11,11 +11,25 @@ import java.util.TreeMap;
  * The key types, outputs and services that a cluster runs, each by name.
  *
  * @param outputs the declared subscriptions of each output
+ * @param version identifies the code, in the journal of every invocation that makes a call
+ * @param otherVersions by version; each finishes the invocations whose latest call it made
  */
 public record Application(
     Map<String, KeyTypeBinding<?>> keyTypes,
     Map<String, List<String>> outputs,
-    Map<String, ServiceBinding> services) {
+    Map<String, ServiceBinding> services,
+    String version,
+    Map<String, Application> otherVersions) {
+  private static final String DEFAULT_VERSION = "unversioned";
+
+  /** Creates an application that knows no other version. */
+  public Application(
+      Map<String, KeyTypeBinding<?>> keyTypes,
+      Map<String, List<String>> outputs,
+      Map<String, ServiceBinding> services) {
+    this(keyTypes, outputs, services, DEFAULT_VERSION, Map.of());
+  }
+
   /** A key type and its handler. */
   public record KeyTypeBinding<E>(
       KeyType<E> keyType, KeyedHandler<E> handler, FailurePolicy failurePolicy) {}
@@ -25,6 +39,35 @@ public record Application(
 
   public static Builder builder() {
     return new Builder();
+  }
+
+  /** Names this code. A server that loads a jar sets the jar's hash. */
+  public Application withVersion(String newVersion) {
+    Names.checkName("version", newVersion);
+    return new Application(keyTypes, outputs, services, newVersion, otherVersions);
+  }
+
+  /**
+   * Keeps {@code other} for the invocations that are in the middle of its calls. The outputs and
+   * services that only {@code other} has are added, so that those invocations can finish.
+   */
+  public Application withOtherVersion(Application other) {
+    if (other.version.equals(version)) {
+      return this;
+    }
+    return new Application(
+        keyTypes,
+        addMissingEntries(outputs, other.outputs),
+        addMissingEntries(services, other.services),
+        version,
+        addMissingEntries(otherVersions, Map.of(other.version, other)));
+  }
+
+  private static <V> Map<String, V> addMissingEntries(
+      Map<String, V> entries, Map<String, V> additions) {
+    Map<String, V> merged = new LinkedHashMap<>(entries);
+    additions.forEach(merged::putIfAbsent);
+    return Collections.unmodifiableMap(merged);
   }
 
   /** Collects the parts of an application. Adding a name twice is an error. */

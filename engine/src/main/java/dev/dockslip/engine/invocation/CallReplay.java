@@ -13,13 +13,17 @@ import java.util.List;
  */
 final class CallReplay {
   private final List<JournaledCall> journal;
+  private final String journaledVersion;
+  private final String runningVersion;
   private final StableIds ids;
   private final RunGuard guard;
   private int callCount;
   private long byteCount;
 
-  CallReplay(List<JournaledCall> journal, StableIds ids, RunGuard guard) {
-    this.journal = journal;
+  CallReplay(Invocation invocation, String runningVersion, StableIds ids, RunGuard guard) {
+    journal = invocation.calls();
+    journaledVersion = invocation.pin().version();
+    this.runningVersion = runningVersion;
     this.ids = ids;
     this.guard = guard;
   }
@@ -76,10 +80,16 @@ final class CallReplay {
 
   private Error abortAsDivergent(String difference) {
     CallRequest request = journal.get(callCount).request();
+    String versions =
+        journaledVersion.equals(runningVersion)
+            ? ""
+            : ". Application version %s made the call and version %s ran now; make the former available, then retry"
+                .formatted(journaledVersion, runningVersion);
     return guard.abortWithPause(
         InvocationContext.DIVERGENCE_PREFIX
-            + "the journal has call '%s' to service '%s' with id %s, but %s"
-                .formatted(request.name(), request.service(), request.callId(), difference),
+            + "the journal has call '%s' to service '%s' with id %s, but %s%s"
+                .formatted(
+                    request.name(), request.service(), request.callId(), difference, versions),
         null);
   }
 }

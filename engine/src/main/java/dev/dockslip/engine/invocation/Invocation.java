@@ -13,6 +13,7 @@ import java.util.List;
  * @param id assigned by the partition from 1; 0 for an inbox item that has not started
  * @param time the lower bound of the time at its start, in epoch milliseconds
  * @param clockUncertainty the milliseconds from {@code time} to the upper bound
+ * @param pin stored only if there are calls
  * @param redriven whether it comes from the dead letters, so that its input is already consumed
  */
 public record Invocation(
@@ -21,36 +22,53 @@ public record Invocation(
     long clockUncertainty,
     Trigger trigger,
     List<JournaledCall> calls,
+    VersionPin pin,
     int failureCount,
     boolean redriven) {
   /** Returns an invocation that has not started. */
   public static Invocation createUnstarted(Trigger trigger) {
-    return new Invocation(0, 0, 0, trigger, List.of(), 0, false);
+    return new Invocation(0, 0, 0, trigger, List.of(), VersionPin.NONE, 0, false);
   }
 
   public static Invocation readFrom(ByteReader reader) {
+    long id = reader.readVarint();
+    long time = reader.readVarint();
+    long clockUncertainty = reader.readVarint();
+    Trigger trigger = Trigger.readFrom(reader);
+    List<JournaledCall> calls = reader.readList(JournaledCall::readFrom);
     return new Invocation(
-        reader.readVarint(),
-        reader.readVarint(),
-        reader.readVarint(),
-        Trigger.readFrom(reader),
-        reader.readList(JournaledCall::readFrom),
+        id,
+        time,
+        clockUncertainty,
+        trigger,
+        calls,
+        calls.isEmpty() ? VersionPin.NONE : VersionPin.readFrom(reader),
         reader.readVarintAsInt(),
         reader.readBoolean());
   }
 
   public ByteWriter writeTo(ByteWriter writer) {
     trigger.writeTo(writer.writeVarint(id).writeVarint(time).writeVarint(clockUncertainty));
-    return writer
-        .writeList(calls, JournaledCall::writeTo)
-        .writeVarint(failureCount)
-        .writeBoolean(redriven);
+    writer.writeList(calls, JournaledCall::writeTo);
+    if (!calls.isEmpty()) {
+      pin.writeTo(writer);
+    }
+    return writer.writeVarint(failureCount).writeBoolean(redriven);
   }
 
-  public Invocation withOpenCall(CallRequest request) {
+  /** Returns this invocation with a call that application {@code version} has reached. */
+  public Invocation withOpenCall(CallRequest request, String version) {
     List<JournaledCall> newCalls = new ArrayList<>(calls);
     newCalls.add(new JournaledCall(request, null));
-    return new Invocation(id, time, clockUncertainty, trigger, newCalls, failureCount, redriven);
+    return new Invocation(
+        id,
+        time,
+        clockUncertainty,
+        trigger,
+        newCalls,
+        new VersionPin(version, false),
+        failureCount,
+        redriven);
   }
 
   /** Returns this invocation with the result of its open call, which must be {@code callId}. */
@@ -61,14 +79,29 @@ public record Invocation(
       throw new IllegalStateException("invocation " + id + " does not wait for call " + callId);
     }
     newCalls.add(new JournaledCall(openCall.request(), result));
-    return new Invocation(id, time, clockUncertainty, trigger, newCalls, failureCount, redriven);
+    return new Invocation(
+        id, time, clockUncertainty, trigger, newCalls, pin, failureCount, redriven);
   }
 
   public Invocation withFailureCount(int newFailureCount) {
-    return new Invocation(id, time, clockUncertainty, trigger, calls, newFailureCount, redriven);
+    return new Invocation(
+        id, time, clockUncertainty, trigger, calls, pin, newFailureCount, redriven);
+  }
+
+  /** Returns this invocation after application {@code version} has given it up to an operator. */
+  public Invocation withFailedVersion(String version) {
+    return new Invocation(
+        id,
+        time,
+        clockUncertainty,
+        trigger,
+        calls,
+        pin.afterFailureOf(version),
+        failureCount,
+        redriven);
   }
 
   public Invocation toRedriven() {
-    return new Invocation(id, time, clockUncertainty, trigger, calls, 0, true);
+    return new Invocation(id, time, clockUncertainty, trigger, calls, pin, 0, true);
   }
 }

@@ -36,6 +36,7 @@ public final class InvocationContext implements Context {
   private static final int EFFECT_OVERHEAD_BYTES = 128;
 
   private final InvocationEnvironment environment;
+  private final Application application;
   private final KeyId keyId;
   private final Invocation invocation;
   private final KeyData data;
@@ -50,19 +51,19 @@ public final class InvocationContext implements Context {
   public InvocationContext(
       InvocationEnvironment environment, KeyId keyId, Invocation invocation, KeyData data) {
     this.environment = environment;
+    application = invocation.pin().selectApplication(environment.application());
     this.keyId = keyId;
     this.invocation = invocation;
     this.data = data;
     ids = new StableIds(environment.clusterId(), keyId, invocation.id());
-    calls = new CallReplay(invocation.calls(), ids, guard);
+    calls = new CallReplay(invocation, application.version(), ids, guard);
   }
 
   /** Runs the handler once. Nothing that it throws escapes. */
   public RunResult runHandler() {
     RunResult result;
     try {
-      Application.KeyTypeBinding<?> binding =
-          environment.application().keyTypes().get(keyId.getKeyType());
+      Application.KeyTypeBinding<?> binding = application.keyTypes().get(keyId.getKeyType());
       if (binding == null) {
         throw guard.abortWithPause(
             "the application has no key type '" + keyId.getKeyType() + "'", null);
@@ -142,7 +143,7 @@ public final class InvocationContext implements Context {
 
   @Override
   public <T> void emit(Output<T> output, T value) {
-    checkDeclared("output", output.name(), environment.application().outputs());
+    checkDeclared("output", output.name(), application.outputs());
     effects.emits.add(
         new Effects.OutputValue(
             output.name(), countEffect("emit", "", output.codec().encode(value))));
@@ -150,7 +151,7 @@ public final class InvocationContext implements Context {
 
   @Override
   public <T> void preview(Output<T> output, T value) {
-    checkDeclared("output", output.name(), environment.application().outputs());
+    checkDeclared("output", output.name(), application.outputs());
     if (!calls.isReplaying() && environment.previewSink().isWatched(output.name())) {
       // Whether anyone watches must not change the invocation's outcome, so a bad preview is
       // dropped.
@@ -190,7 +191,7 @@ public final class InvocationContext implements Context {
 
   @Override
   public <E> void send(KeyType<E> keyType, String key, E event) {
-    checkDeclared("key type", keyType.name(), environment.application().keyTypes());
+    checkDeclared("key type", keyType.name(), application.keyTypes());
     Limits.checkKey("key", key);
     effects.messages.add(
         new Effects.KeyMessage(
@@ -224,7 +225,7 @@ public final class InvocationContext implements Context {
   }
 
   private <Q> byte[] encodeRequest(String name, Service<Q, ?> service, Q request) {
-    checkDeclared("service", service.name(), environment.application().services());
+    checkDeclared("service", service.name(), application.services());
     Limits.checkKey("call name", name);
     return service.requestCodec().encode(request);
   }

@@ -12,17 +12,22 @@ import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.TraceContext;
+import dev.dockslip.storage.state.RowVisitor;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The partition's open calls, in one stored queue per service and priority. A call reaches the
  * node's scheduler only after its row has committed, and only a window of each queue is in memory.
  */
 final class CallQueues {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CallQueues.class);
   private static final int MAX_WINDOW_COUNT = 2048;
   private static final int MAX_WINDOW_BYTES = 8 << 20;
 
@@ -46,6 +51,32 @@ final class CallQueues {
         queues.put(id, queue);
         queue.fillWindow();
       }
+    }
+    warnOfUnknownServices();
+  }
+
+  /** Such calls wait for a leader whose application has their service. */
+  private void warnOfUnknownServices() {
+    byte[] prefix = Table.CALL.startKey().toByteArray();
+    List<String> services = new ArrayList<>();
+    RowVisitor addFirstService =
+        (key, _) -> {
+          services.add(Table.readFields(key).readString());
+          return false;
+        };
+    journal.scan(prefix, prefix, addFirstService);
+    for (int index = 0; index < services.size(); index++) {
+      String service = services.get(index);
+      if (!context.application().services().containsKey(service)) {
+        LOGGER.warn(
+            "Open calls to service '{}' wait, because application version {} lacks it; add the jar that has it to application.other-jars",
+            service,
+            context.application().version());
+      }
+      journal.scan(
+          prefix,
+          Table.CALL.startKey().writeString(service).writeByte(0xFF).toByteArray(),
+          addFirstService);
     }
   }
 

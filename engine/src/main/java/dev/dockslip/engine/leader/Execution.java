@@ -2,6 +2,7 @@ package dev.dockslip.engine.leader;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dockslip.api.Application;
 import dev.dockslip.engine.invocation.Invocation;
 import dev.dockslip.engine.invocation.InvocationContext;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
@@ -81,6 +82,11 @@ public final class Execution implements HandlerRun {
   @Override
   public boolean isAbandoned() {
     return isAbandoned;
+  }
+
+  /** Returns the version of the application that this run uses. */
+  Application getApplication() {
+    return invocation.pin().selectApplication(environment.application());
   }
 
   boolean isStarted() {

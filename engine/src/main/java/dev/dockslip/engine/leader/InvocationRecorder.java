@@ -171,7 +171,8 @@ final class InvocationRecorder {
   }
 
   private void recordIntent(Execution run, CallRequest request) {
-    KeyRow row = pinInvocation(run, run.invocation.withOpenCall(request));
+    KeyRow row =
+        pinInvocation(run, run.invocation.withOpenCall(request, run.getApplication().version()));
     row.isWaitingForCall = true;
     calls.add(
         row.id, request, /* isAsync= */ false, isBacklog(run.invocation), run.getTraceContext());
@@ -184,7 +185,7 @@ final class InvocationRecorder {
     RunResult.Recovery recovery = failure.recovery();
     if (recovery == RunResult.Recovery.RETRY) {
       FailurePolicy policy =
-          requireNonNull(context.application().keyTypes().get(run.getKeyType())).failurePolicy();
+          requireNonNull(run.getApplication().keyTypes().get(run.getKeyType())).failurePolicy();
       if (failureCount < policy.maxAttempts()) {
         long initialMillis =
             Math.min(MAX_BACKOFF_MILLIS, TimeUnit.MILLISECONDS.convert(policy.initialBackoff()));
@@ -200,11 +201,15 @@ final class InvocationRecorder {
                 : RunResult.Recovery.DEAD_LETTER;
       }
     }
+    Invocation invocation =
+        recovery == RunResult.Recovery.RETRY
+            ? run.invocation
+            : run.invocation.withFailedVersion(run.getApplication().version());
     if (recovery == RunResult.Recovery.DEAD_LETTER) {
-      recordFailure(keys.load(run.keyId), run.invocation, run.source, failure.error());
+      recordFailure(keys.load(run.keyId), invocation, run.source, failure.error());
       return;
     }
-    KeyRow row = pinInvocation(run, run.invocation.withFailureCount(failureCount));
+    KeyRow row = pinInvocation(run, invocation.withFailureCount(failureCount));
     row.error = failure.error();
     if (recovery == RunResult.Recovery.PAUSE) {
       row.isSuspended = true;

@@ -2,6 +2,7 @@ package dev.dockslip.engine.leader;
 
 import dev.dockslip.engine.invocation.Invocation;
 import dev.dockslip.engine.invocation.Trigger;
+import dev.dockslip.engine.invocation.VersionPin;
 import dev.dockslip.engine.journal.KeyId;
 import java.util.List;
 import java.util.function.Function;
@@ -88,7 +89,15 @@ final class InvocationStarter {
     return new Execution(
         context.invocations(),
         row,
-        new Invocation(id, clock.getTime(), clock.getUncertainty(), trigger, List.of(), 0, false),
+        new Invocation(
+            id,
+            clock.getTime(),
+            clock.getUncertainty(),
+            trigger,
+            List.of(),
+            VersionPin.NONE,
+            0,
+            false),
         source);
   }
 }

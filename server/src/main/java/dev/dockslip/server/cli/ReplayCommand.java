@@ -88,7 +88,8 @@ final class ReplayCommand extends AdminCommand {
     }
     ClusterReplay replay =
         new ClusterReplay(
-            client, new ApplicationSource(jar, providerClass, properties).loadApplication());
+            client,
+            new ApplicationSource(jar, List.of(), providerClass, properties).loadApplication());
     List<Response.KeyName> keys =
         sampleSize != null
             ? replay.sampleKeys(sampleSize)

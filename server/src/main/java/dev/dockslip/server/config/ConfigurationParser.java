@@ -62,6 +62,14 @@ final class ConfigurationParser {
             reader.readRequired("node.data-directory", this::parsePath),
             new ApplicationSource(
                 reader.readOptional("application.jar", this::parsePath).orElse(null),
+                reader
+                    .readOptional(
+                        "application.other-jars",
+                        text ->
+                            Arrays.stream(text.split(","))
+                                .map(path -> parsePath(path.strip()))
+                                .toList())
+                    .orElse(List.of()),
                 reader.readOptional("application.provider", Function.identity()).orElse(null),
                 reader.readPrefixed("application.property.")),
             parseNodeSettings(),

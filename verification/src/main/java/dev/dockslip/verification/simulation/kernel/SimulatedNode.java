@@ -1,5 +1,6 @@
 package dev.dockslip.verification.simulation.kernel;
 
+import dev.dockslip.api.Application;
 import dev.dockslip.engine.Node;
 import dev.dockslip.engine.NodeEnvironment;
 import dev.dockslip.engine.control.ClusterSettings;
@@ -33,6 +34,7 @@ public final class SimulatedNode {
   private @Nullable SimulatedProcess process;
   private @Nullable Node node;
   private int startCount;
+  private Application application;
   private long clockOffsetNanos;
   private long diskStalledUntilNanos;
   private boolean isDiskSpaceLow;
@@ -40,6 +42,7 @@ public final class SimulatedNode {
 
   SimulatedNode(SimulatedCluster cluster, Placement.Member member) {
     this.cluster = cluster;
+    application = cluster.getApplication();
     this.simulator = cluster.getSimulator();
     this.member = member;
     this.storage = NodeStorage.createEmpty(simulator);
@@ -105,6 +108,11 @@ public final class SimulatedNode {
   /** Lets the current process stop on an I/O error, which is otherwise a fatal error of the run. */
   public void expectDiskFailure() {
     expectsDiskFailure = true;
+  }
+
+  /** Sets the application that the node runs from its next start on. */
+  public void setApplication(Application newApplication) {
+    application = newApplication;
   }
 
   public void setDiskSpaceLow(boolean isLow) {
@@ -242,7 +250,7 @@ public final class SimulatedNode {
         new Node(
             member.id(),
             isFounder ? founding : Placement.createEmpty(founding.clusterId(), List.of(member)),
-            cluster.getApplication(),
+            application,
             configuration.nodeSettings(),
             new ClusterSettings(
                 seeds, clusterSettings.deadNodeTimeout(), clusterSettings.rebalanceDelay()),
