@@ -3,6 +3,7 @@ package dev.dockslip.testkit;
 import dev.dockslip.api.Application;
 import dev.dockslip.engine.NodeSettings;
 import dev.dockslip.engine.call.CallScheduler;
+import dev.dockslip.engine.call.PermitNetwork;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.engine.leader.Caller;
 import dev.dockslip.engine.leader.OutboxRoute;
@@ -16,6 +17,7 @@ import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.FrameCodec;
+import dev.dockslip.protocol.message.PermitMessage;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.raft.Entry;
@@ -76,6 +78,28 @@ final class VirtualNode {
     }
   }
 
+  /** Grants every demand at once, so that a rate limit makes no test wait for virtual time. */
+  private final class UnlimitedPermits implements PermitNetwork {
+    @Override
+    public List<Integer> listIssuerCandidates(String service) {
+      return List.of(NODE_ID);
+    }
+
+    @Override
+    public long getLeaseTerm(String service) {
+      return replica.getTerm();
+    }
+
+    @Override
+    public void sendMessage(int nodeId, PermitMessage message) {
+      PermitMessage.Demand demand = (PermitMessage.Demand) message;
+      PermitMessage grant =
+          new PermitMessage.Grant(
+              demand.service(), demand.isBacklog(), demand.permitCount(), demand.timestamp());
+      process.execute(() -> callScheduler.handlePermitMessage(NODE_ID, grant));
+    }
+  }
+
   private final Application application;
   private final VirtualProcess process;
   private final MemoryReplica replica;
@@ -97,8 +121,13 @@ final class VirtualNode {
     process = new VirtualProcess(clock);
     replica = new MemoryReplica(log, process);
     callScheduler =
-        new CallScheduler(application, process, this::queueAttempt, new SplittableRandom(0));
-    callScheduler.setRateShare(1);
+        new CallScheduler(
+            application,
+            new UnlimitedPermits(),
+            process,
+            this::queueAttempt,
+            new SplittableRandom(0));
+
     partition =
         new Partition(
             PARTITION,

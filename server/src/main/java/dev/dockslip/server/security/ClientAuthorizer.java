@@ -44,6 +44,7 @@ final class ClientAuthorizer implements ConnectionListener {
           entry(Request.JoinSubscription.class, Role.CONSUME),
           entry(Request.Claim.class, Role.CONSUME),
           entry(Request.Fetch.class, Role.CONSUME),
+          entry(Request.PeekEmits.class, Role.CONSUME),
           entry(Request.Acknowledge.class, Role.CONSUME));
 
   private final TokenTable tokens;
