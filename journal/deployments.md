@@ -1,0 +1,66 @@
+# Deployments and rate limits
+
+## State whose form changes
+
+Strict JSON already paused a key on an unknown field, but the only way forward was a hand-written
+codec. A lenient codec would also read a newer value as an older one, and overwrite it.
+
+| where the version could go | why not, or why |
+| --- | --- |
+| A field in every stored value | Costs a byte and a decode per event for applications that never migrate; every reader of rows would change |
+| A prefix written only by a codec with migrations | Code from before the first migration does not know the prefix. With a UTF-8 or byte codec it would accept it as data |
+| **An envelope that every state's codec recognizes** | Version 1 is stored as before. The check is one byte comparison on read and on write |
+
+The envelope is `{"$version":2,"value":...}` and not a binary tag. That costs 23 bytes per value from
+version 2 on, and the HTTP API, the command line and the journal show such state as JSON with no
+change. A version-1 value that starts like an envelope is wrapped, so no bytes are ambiguous.
+
+Migrating on read, without writing back, keeps a key readable by the old jar until a handler sets the
+value. A `set` without a read does not look at the stored version: for maps that would add a read per
+write.
+
+## Calls that are open during a deployment
+
+The call id never depended on the code, but a changed handler diverged from the journal and paused the
+key. An invocation now records the version that made its latest call. Invocations without calls store
+nothing. The version is a hash of the jar, because a declared one is forgotten exactly when it matters.
+
+The first design always ran the recorded version when it was available. That breaks "fix the code and
+retry": the retry would run the bug again. Dropping the record on failure leaves no way back if the
+new code diverges. So a pause on the recorded version makes the next run use the current one, and the
+reverse.
+
+The setting is `other-jars`, not `previous-jars`, because an old node can take over from a new one in
+the middle of a rollout, and then needs the newer jar.
+
+## One rate limit for the cluster
+
+| design | a single busy partition gets | live calls before another node's backlog |
+| --- | --- | --- |
+| An equal share per node | 1 ÷ nodes | no |
+| A share per partition led | its node's share; a cut-off leader keeps its own while the successor adds one | no |
+| Shares set by the control group | all, after a report interval; stops adapting without that group | slowly |
+| **Permits from one issuer** | 89%, at once | yes |
+
+The first two were in use; the third was not built. The issuer is the leader of the partition that
+the service's name hashes into, so nothing new has to be elected or stored. It issues only under that
+partition's lease, and starts each term with an empty bucket. A permit expires 100 ms after it was
+requested, by the requester's own clock, so a paused node cannot save permits up.
+
+One second's attempts can use the tokens of that second, of the 100 ms before it, and of a 20 ms
+bucket. Refilling at the limit ÷ 1.12 makes the limit hold in every window, not only on average.
+
+`RateLimitTest`, with five simulated nodes and ten partitions; no one-second window exceeded the limit:
+
+| case | attempts | limit × time |
+| --- | --- | --- |
+| One key has all calls, 200/s | 1,785 | 2,000 |
+| The same at 2/s | 17 | 20 |
+| Five nodes share 3/s | 26 | 30 |
+| 2 s windows after faults of the issuer and during a timer backlog | 353 to 358 | 400 |
+| The issuer is cut off | 536 | 600 |
+| The issuer is drained, with two new nodes | 5,341 | 6,000 |
+
+The costs: a round trip before a limited call, no limited calls while the issuer's partition has no
+leader, and none from a node whose round trip exceeds 100 ms. A validity that adapts to the round trip
+would need a log of grants at the issuer, and a wait of a whole window after each failover.
