@@ -8,8 +8,9 @@ import java.time.Duration;
  * @param timeout the time after which one attempt counts as unanswered and is retried
  * @param idempotencyWindow how long the service remembers a call id. Sending stops after nine
  *     tenths of it, and the key pauses until an operator resolves the call
- * @param maxConcurrency the attempts in flight on one node  * @param maxRatePerSecond the most attempts that the whole cluster starts in any one second.
- *     Sustained, it reaches about 89% of that  *     demand)
+ * @param maxConcurrency the attempts in flight on one node
+ * @param maxRatePerSecond the most attempts that the whole cluster starts in any one second.
+ *     Sustained, it reaches about 89% of that
  */
 public record ServicePolicy(
     Duration timeout, Duration idempotencyWindow, int maxConcurrency, double maxRatePerSecond) {
