@@ -54,9 +54,7 @@ With Homebrew: brew install openjdk@$REQUIRED_JDK_VERSION"
 run_maven() {
   command -v mvn >/dev/null || exit_with_error \
     "Building Dockslip needs Maven 3.8 or newer (apt-get install maven, or brew install maven)."
-  # Without jansi.noreset, Maven prints terminal escape codes even in batch mode.
-  (cd "$ROOT_DIRECTORY" &&
-    MAVEN_OPTS="-Djansi.noreset=true ${MAVEN_OPTS:-}" mvn --batch-mode --no-transfer-progress "$@")
+  (cd "$ROOT_DIRECTORY" && mvn --batch-mode --no-transfer-progress "$@")
 }
 
 # Prints a checksum of the build's inputs. It covers contents, not modification times, so a copy

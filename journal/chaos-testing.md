@@ -4,7 +4,7 @@
 
 The simulator replaces RocksDB, Netty, HTTP and threads, and its authors know the engine. A second
 check has to run the shipped processes at 50,000 events/s, and take its expectations from the
-documentation alone. The checkers were written from the brief, the API's Javadoc and the manual,
+documentation alone. The checkers were written from the API's Javadoc and the manual,
 before reading the engine, Raft or storage.
 
 ## Design

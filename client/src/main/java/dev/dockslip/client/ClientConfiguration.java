@@ -10,7 +10,7 @@ import java.util.function.UnaryOperator;
  * Where a cluster is, and how to connect to it. {@code dockslip init} writes such files:
  *
  * <pre>
- * addresses = node1:7400, node2:7400
+ * addresses = db-a:7400, db-b:7400
  * ca-certificate = ca.crt
  * token = dockslip_...
  * </pre>

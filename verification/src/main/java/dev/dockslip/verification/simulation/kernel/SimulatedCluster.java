@@ -14,7 +14,7 @@ import java.util.UUID;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 
-/** A bootstrapped cluster of production nodes, on hosts {@code node1}, {@code node2} and so on. */
+/** A bootstrapped cluster of production nodes, each on a simulated host of its own. */
 public final class SimulatedCluster {
   private final Simulator simulator;
   private final ClusterConfiguration configuration;
