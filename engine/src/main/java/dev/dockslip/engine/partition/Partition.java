@@ -25,7 +25,6 @@ public final class Partition implements ReplicaListener {
   /** What a request occupies beyond its encoded size. */
   private static final int REQUEST_OVERHEAD_BYTES = 256;
 
-  private static final int MAX_DEFERRED_BYTES = 256 << 10;
   private static final long RETRY_AFTER_MILLIS = 10;
 
   final LoadSampler loadSampler;
@@ -41,7 +40,6 @@ public final class Partition implements ReplicaListener {
   private @Nullable PartitionStore store;
   private boolean isElected;
   private boolean isServing;
-  private long deferredBytes;
   private volatile @Nullable ClockBounds clockBounds;
   private volatile List<Integer> lowDiskNodeIds = List.of();
 
@@ -85,12 +83,12 @@ public final class Partition implements ReplicaListener {
     engine.postToLeader(leader -> leader.handleOutboxResponse(route, nodeId, response));
   }
 
-  /** Wakes the engine if it has deferred entries, timers or timeouts to attend to. */
+  /** Wakes the leader if it has timers or timeouts to attend to. */
   public void tick(long nowNanos, List<Integer> lowDiskNodeIds) {
     this.lowDiskNodeIds = lowDiskNodeIds;
     loadSampler.tick(nowNanos);
-    if (deferredBytes > 0 || (isElected && engine.isRoundDue(nowNanos))) {
-      wakeEngine();
+    if (isElected) {
+      engine.wakeIfDue(nowNanos);
     }
   }
 
@@ -134,12 +132,7 @@ public final class Partition implements ReplicaListener {
 
   @Override
   public void onCommitted(List<Entry> entries) {
-    engine.postWithoutWaking(() -> engine.applyEntries(entries));
-    deferredBytes += Entry.sumSizes(entries);
-    // Nothing waits for a follower, so it applies once per tick and saves a wake-up per entry.
-    if (isElected || deferredBytes >= MAX_DEFERRED_BYTES) {
-      wakeEngine();
-    }
+    engine.post(() -> engine.applyEntries(entries));
   }
 
   @Override
@@ -168,11 +161,6 @@ public final class Partition implements ReplicaListener {
   @Override
   public void onClockUpdated(ClockBounds bounds) {
     clockBounds = bounds;
-  }
-
-  private void wakeEngine() {
-    deferredBytes = 0;
-    engine.wake();
   }
 
   int getId() {

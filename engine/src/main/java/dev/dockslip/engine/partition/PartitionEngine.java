@@ -66,15 +66,6 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
     wakeAction.run();
   }
 
-  /** Runs {@code task} after the next wake-up. */
-  void postWithoutWaking(Runnable task) {
-    mailbox.add(task);
-  }
-
-  void wake() {
-    wakeAction.run();
-  }
-
   void postToLeader(Consumer<Leader> task) {
     post(
         () -> {
@@ -106,8 +97,10 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
     return mailboxRequestBytes.get() + leaderQueuedBytes;
   }
 
-  boolean isRoundDue(long nowNanos) {
-    return nowNanos - nextRoundNanos >= 0;
+  void wakeIfDue(long nowNanos) {
+    if (nowNanos - nextRoundNanos >= 0) {
+      wakeAction.run();
+    }
   }
 
   @Override
