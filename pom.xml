@@ -240,6 +240,8 @@
           <version>3.6.1</version>
           <configuration>
             <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+            <!-- One JVM per four cores, and at least one: many tests start a cluster of their own. -->
+            <forkCount>0.25C</forkCount>
           </configuration>
         </plugin>
         <plugin>

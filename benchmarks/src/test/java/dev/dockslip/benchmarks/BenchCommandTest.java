@@ -96,6 +96,11 @@ class BenchCommandTest {
                 "--in-flight=500",
                 "--warm-up=1",
                 "--duration=3",
+                // By default, each of the three nodes touches a heap of 4 GiB when it starts.
+                "--server-jvm-option=-Xms512m",
+                "--server-jvm-option=-Xmx512m",
+                "--server-jvm-option=-XX:NewSize=128m",
+                "--server-jvm-option=-XX:MaxNewSize=128m",
                 "--data-directory=" + directory));
     arguments.addAll(List.of(extraArguments));
     return CommandRun.execute(new BenchCommand(), arguments.toArray(String[]::new));

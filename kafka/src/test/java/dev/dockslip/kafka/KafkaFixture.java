@@ -62,7 +62,7 @@ final class KafkaFixture implements AutoCloseable {
             // Pings call no service.
             .applicationProperty(
                 FreightApplication.SERVICES_URL,
-                "http://127.0.0.1:" + LoopbackPorts.findFreeRange(1))
+                "http://127.0.0.1:" + LoopbackPorts.reserveRange(1))
             .setting("log.retention", "8MiB")
             .setting("limits.min-free-disk", "16MiB")
             .jvmOptions(JVM_OPTIONS)

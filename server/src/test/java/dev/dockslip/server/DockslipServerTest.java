@@ -38,7 +38,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A single node, embedded in the test's JVM. */
 class DockslipServerTest {
-  private final int basePort = LoopbackPorts.findFreeRange(3);
+  private final int basePort = LoopbackPorts.reserveRange(3);
   private final String clientAddress = "127.0.0.1:" + basePort;
   private final Map<String, String> settings =
       new HashMap<>(

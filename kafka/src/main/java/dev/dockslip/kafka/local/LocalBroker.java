@@ -34,7 +34,7 @@ public final class LocalBroker implements AutoCloseable {
   private final Path directory;
   private final List<String> jvmOptions =
       new ArrayList<>(List.of("-Dorg.slf4j.simpleLogger.defaultLogLevel=warn"));
-  private final int port = LoopbackPorts.findFreeRange(2);
+  private final int port = LoopbackPorts.reserveRange(2);
   private final KafkaClients clients =
       new KafkaClients(Map.of(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, getAddress()));
   private ChildProcess process;

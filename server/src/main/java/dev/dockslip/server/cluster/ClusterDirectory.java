@@ -93,7 +93,7 @@ final class ClusterDirectory {
     int basePort =
         options.basePort != null
             ? options.basePort
-            : LoopbackPorts.findFreeRange(LocalNode.PORT_COUNT)
+            : LoopbackPorts.reserveRange(LocalNode.PORT_COUNT)
                 - members.size() * LocalNode.PORT_COUNT;
     LocalNode node = new LocalNode(options, id, basePort);
     Map<String, String> settings =
@@ -125,7 +125,7 @@ final class ClusterDirectory {
   private int chooseBasePort(int portCount) {
     if (options.basePort == null) {
       return existing == null
-          ? LoopbackPorts.findFreeRange(portCount)
+          ? LoopbackPorts.reserveRange(portCount)
           : LocalCluster.getBasePort(existing);
     }
     if (options.basePort < 1 || options.basePort > MAX_PORT - portCount) {

@@ -29,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 class ClusterCommandsTest {
-  private final int basePort = LoopbackPorts.findFreeRange(2 * LocalNode.PORT_COUNT);
+  private final int basePort = LoopbackPorts.reserveRange(2 * LocalNode.PORT_COUNT);
 
   @TempDir Path directory;
 

@@ -28,7 +28,7 @@ class ConsoleSignInTest {
     SetupDirectory setup = new SetupDirectory(directory);
     setup.createCluster(
         new SetupDirectory.Nodes(
-            List.of(LoopbackPorts.HOST), LoopbackPorts.findFreeRange(3), List.of(), List.of()),
+            List.of(LoopbackPorts.HOST), LoopbackPorts.reserveRange(3), List.of(), List.of()),
         directory.resolve("data"),
         Map.of("cluster.partitions", "1", "log.retention", "8MiB", "limits.min-free-disk", "0"));
     ServerConfiguration node = ServerConfiguration.load(setup.getNodeFile(1));

@@ -77,7 +77,7 @@ class SecuredClusterTest {
     setup.createCluster(
         new SetupDirectory.Nodes(
             Collections.nCopies(3, LoopbackPorts.HOST),
-            LoopbackPorts.findFreeRange(9),
+            LoopbackPorts.reserveRange(9),
             List.of(),
             List.of()),
         directory.resolve("data"),

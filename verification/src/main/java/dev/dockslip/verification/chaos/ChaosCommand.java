@@ -42,8 +42,7 @@ public final class ChaosCommand {
     @Override
     public Integer call() throws IOException {
       RunSettings settings = options.createSettings();
-      int firstPort =
-          basePort != null ? basePort : LoopbackPorts.findFreeRange(Scenario.PORT_COUNT);
+      int firstPort = basePort != null ? basePort : LoopbackPorts.reserveRange(Scenario.PORT_COUNT);
       return options.finishRun(
           scenario.toString(), settings, scenario.runScenario(settings, firstPort));
     }

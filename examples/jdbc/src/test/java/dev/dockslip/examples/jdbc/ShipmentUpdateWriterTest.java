@@ -66,7 +66,7 @@ class ShipmentUpdateWriterTest {
                 .applicationProvider(FreightApplication.class)
                 .applicationProperty(
                     FreightApplication.SERVICES_URL,
-                    "http://127.0.0.1:" + LoopbackPorts.findFreeRange(1))
+                    "http://127.0.0.1:" + LoopbackPorts.reserveRange(1))
                 .setting("log.retention", "8MiB")
                 .setting("limits.min-free-disk", "16MiB")
                 .jvmOptions(List.of("-Xmx256m", "-XX:TieredStopAtLevel=1"))

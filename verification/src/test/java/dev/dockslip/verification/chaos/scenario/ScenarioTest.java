@@ -20,24 +20,23 @@ import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
-import org.junit.jupiter.api.io.CleanupMode;
-import org.junit.jupiter.api.io.TempDir;
 
 @EnabledOnOs(OS.LINUX)
 class ScenarioTest {
   /** A short run mostly waits for elections and timers, so two fit on two cores. */
-  @AutoClose private final ExecutorService executor = Executors.newFixedThreadPool(2);
+  private static final int CONCURRENT_RUN_COUNT =
+      Math.max(2, Runtime.getRuntime().availableProcessors() / 4);
+
+  @AutoClose
+  private final ExecutorService executor = Executors.newFixedThreadPool(CONCURRENT_RUN_COUNT);
 
   @TestFactory
-  List<DynamicTest> keepsEveryPromiseInShortRuns(
-      @TempDir(cleanup = CleanupMode.NEVER) Path parentDirectory) throws IOException {
-    int firstPort = LoopbackPorts.findFreeRange(Scenario.values().length * Scenario.PORT_COUNT);
+  List<DynamicTest> keepsEveryPromiseInShortRuns() throws IOException {
     List<DynamicTest> tests = new ArrayList<>();
     for (Scenario scenario : Scenario.values()) {
-      Path directory =
-          Files.createDirectory(parentDirectory.toRealPath().resolve(scenario.toString()));
+      Path directory = Files.createTempDirectory("dockslip-" + scenario + "-").toRealPath();
       var settings = new RunSettings(directory, 1, RunSettings.SHORT_RATE, /* isShort= */ true);
-      int basePort = firstPort + scenario.ordinal() * Scenario.PORT_COUNT;
+      int basePort = LoopbackPorts.reserveRange(Scenario.PORT_COUNT);
       Future<Report> report = executor.submit(() -> scenario.runScenario(settings, basePort));
       tests.add(dynamicTest(scenario.toString(), () -> checkReport(report.get(), directory)));
     }
