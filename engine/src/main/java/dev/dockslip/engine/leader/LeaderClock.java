@@ -54,6 +54,8 @@ final class LeaderClock {
   /** Returns what the timer clock showed at monotonic time {@code atNanos}. */
   long getTimerTime(long atNanos) {
     long earliest = host.getClockBounds().getEarliestMillis(atNanos);
+    // The bounds change between readings, and a timer must not see a time before its due time.
+    header.time = Math.max(header.time, earliest);
     return earliest < graceEndTime ? Math.min(earliest, outageStartTime) : earliest;
   }
 }
