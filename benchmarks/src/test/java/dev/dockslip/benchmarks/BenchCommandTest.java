@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,11 +19,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 class BenchCommandTest {
+  /** By default, each node touches 4 GiB of heap at its start, and optimizes code for minutes. */
+  private static final List<String> NODE_JVM_OPTIONS =
+      List.of(
+          "-Xms512m",
+          "-Xmx512m",
+          "-XX:NewSize=128m",
+          "-XX:MaxNewSize=128m",
+          "-XX:TieredStopAtLevel=1");
+
   @TempDir Path directory;
 
   @Test
   void measuresAndVerifiesEachRateOnLocalCluster() {
-    CommandRun run = runBench("--rate=500,max");
+    CommandRun run = runLocalBench("--rate=500,max");
 
     assertThat(run.exitStatus()).as(run.toString()).isZero();
     assertThat(run.parseJsonLines())
@@ -71,7 +81,7 @@ class BenchCommandTest {
   @ParameterizedTest
   @ValueSource(strings = {"http", "ndjson", "kafka"})
   void otherInterfacesKeepOrderOfEachKey(String clientInterface) {
-    CommandRun run = runBench("--rate=max", "--interface=" + clientInterface);
+    CommandRun run = runLocalBench("--rate=max", "--interface=" + clientInterface);
 
     assertThat(run.exitStatus()).as(run.toString()).isZero();
     assertThat(run.parseJsonLines().getLast().get("verified").asBoolean()).isTrue();
@@ -86,6 +96,11 @@ class BenchCommandTest {
     assertThat(CommandRun.execute(new BenchCommand(), "--keys=5").exitStatus()).isNotZero();
   }
 
+  private CommandRun runLocalBench(String... extraArguments) {
+    Stream<String> nodeArguments = NODE_JVM_OPTIONS.stream().map("--server-jvm-option="::concat);
+    return runBench(Stream.concat(nodeArguments, Stream.of(extraArguments)).toArray(String[]::new));
+  }
+
   private CommandRun runBench(String... extraArguments) {
     List<String> arguments =
         new ArrayList<>(
@@ -96,11 +111,6 @@ class BenchCommandTest {
                 "--in-flight=500",
                 "--warm-up=1",
                 "--duration=3",
-                // By default, each of the three nodes touches a heap of 4 GiB when it starts.
-                "--server-jvm-option=-Xms512m",
-                "--server-jvm-option=-Xmx512m",
-                "--server-jvm-option=-XX:NewSize=128m",
-                "--server-jvm-option=-XX:MaxNewSize=128m",
                 "--data-directory=" + directory));
     arguments.addAll(List.of(extraArguments));
     return CommandRun.execute(new BenchCommand(), arguments.toArray(String[]::new));

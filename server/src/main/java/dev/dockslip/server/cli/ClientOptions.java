@@ -14,7 +14,7 @@ public class ClientOptions {
       names = "--client-config",
       paramLabel = "FILE",
       description =
-          "A client file from 'dockslip init': addresses, certificate authority and token .")
+          "A client file from 'dockslip init': addresses, certificate authority and token.")
   @Nullable Path file;
 
   /**

@@ -68,7 +68,7 @@ class SecuredClusterTest {
   private final NettyEventLoop eventLoop = new NettyEventLoop("test");
   private Path directory;
   private SetupDirectory setup;
-  private ServerConfiguration node1;
+  private ServerConfiguration firstNode;
 
   @BeforeAll
   void startCluster(@TempDir Path temporaryDirectory) throws IOException {
@@ -82,13 +82,13 @@ class SecuredClusterTest {
             List.of()),
         directory.resolve("data"),
         Map.of("cluster.partitions", "2", "log.retention", "8MiB", "limits.min-free-disk", "0"));
-    node1 = ServerConfiguration.load(setup.getNodeFile(1));
+    firstNode = ServerConfiguration.load(setup.getNodeFile(1));
     Application application =
         new ScriptedApplication()
             .createApplication(
                 Map.of(
                     ScriptedApplication.SERVICE_URL_PROPERTY,
-                    "http://" + node1.listenAddresses().http()));
+                    "http://" + firstNode.listenAddresses().http()));
     for (int nodeId = 1; nodeId <= 2; nodeId++) {
       ServerConfiguration configuration = ServerConfiguration.load(setup.getNodeFile(nodeId));
       DockslipServer.bootstrap(configuration);
@@ -144,14 +144,15 @@ class SecuredClusterTest {
     byte[] request = FrameCodec.encode(new Frame(1, new Request.GetMetadata()));
 
     assertThat(
-            exchangeFrame(new NettyNetwork(eventLoop), node1.getMember().clientAddress(), request)
+            exchangeFrame(
+                    new NettyNetwork(eventLoop), firstNode.getMember().clientAddress(), request)
                 .frame)
         .isNull();
   }
 
   @Test
   void clientVerifiesHostNameAndAuthority() throws IOException {
-    String address = node1.getMember().clientAddress();
+    String address = firstNode.getMember().clientAddress();
     Path otherAuthority =
         Files.writeString(
             directory.resolve("other.crt"),
@@ -174,7 +175,7 @@ class SecuredClusterTest {
   @Test
   void firstFrameMustBeShortToken() {
     NettyNetwork network = createClientNetwork(getAuthorityFile());
-    String address = node1.getMember().clientAddress();
+    String address = firstNode.getMember().clientAddress();
 
     assertThat(exchangeFrame(network, address, TokenFrame.encode("x".repeat(600))).frame).isNull();
     assertThat(
@@ -191,7 +192,7 @@ class SecuredClusterTest {
 
   @Test
   void peerMustBeCertifiedAsTheNodeItNames() throws IOException {
-    UUID clusterId = node1.placement().clusterId();
+    UUID clusterId = firstNode.placement().clusterId();
     CertificateAuthority authority =
         CertificateAuthority.load(getAuthorityFile(), directory.resolve("authority/ca.key"));
 
@@ -216,7 +217,8 @@ class SecuredClusterTest {
     NettyNetwork network = createPeerNetwork(authority, new NodeIdentity(UUID.randomUUID(), 1));
     byte[] request = FrameCodec.encode(new Frame(1, new Request.GetMetadata()));
 
-    assertThat(exchangeFrame(network, node1.getMember().clientAddress(), request).frame).isNull();
+    assertThat(exchangeFrame(network, firstNode.getMember().clientAddress(), request).frame)
+        .isNull();
   }
 
   @Test
@@ -248,7 +250,7 @@ class SecuredClusterTest {
 
   private HttpResponse<String> sendHttp(HttpClient http, String method, String path, String token) {
     HttpRequest.Builder request =
-        HttpRequest.newBuilder(URI.create("https://" + node1.listenAddresses().http() + path));
+        HttpRequest.newBuilder(URI.create("https://" + firstNode.listenAddresses().http() + path));
     if (!token.isEmpty()) {
       request.header("Authorization", "Bearer " + token);
     }
@@ -262,13 +264,13 @@ class SecuredClusterTest {
 
   /** Sends the first message of the peer protocol, and returns the answer. */
   private byte[] greetAsNode3(NettyNetwork network) {
-    UUID clusterId = node1.placement().clusterId();
+    UUID clusterId = firstNode.placement().clusterId();
     ByteWriter hello = new ByteWriter().writeByte(0).writeVarint(1);
     hello
         .writeLong(clusterId.getMostSignificantBits())
         .writeLong(clusterId.getLeastSignificantBits());
     hello.writeVarint(3).writeVarint(1).writeLong(1).writeVarint(0);
-    return exchangeFrame(network, node1.getMember().peerAddress(), hello.toByteArray()).frame;
+    return exchangeFrame(network, firstNode.getMember().peerAddress(), hello.toByteArray()).frame;
   }
 
   /** The first frame that a node sent, or null if it closed the connection without one. */
@@ -321,7 +323,7 @@ class SecuredClusterTest {
   }
 
   private ClientConfiguration loadFirstNode() {
-    return loadClient("admin").withAddresses(List.of(node1.getMember().clientAddress()));
+    return loadClient("admin").withAddresses(List.of(firstNode.getMember().clientAddress()));
   }
 
   private String getToken(String name) {
