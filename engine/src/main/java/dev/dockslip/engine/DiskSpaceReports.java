@@ -52,6 +52,10 @@ final class DiskSpaceReports {
     }
   }
 
+  boolean isLow() {
+    return isLow;
+  }
+
   void onReport(int peerId) {
     expiryNanosByPeerId.put(peerId, environment.eventLoop().getNanoTime() + REPORT_LIFETIME_NANOS);
   }

@@ -195,6 +195,7 @@ public final class Node {
     }
     long nowNanos = environment.eventLoop().getNanoTime();
     diskSpace.tick(nowNanos, placement);
+    replication.setDiskSpaceLow(diskSpace.isLow());
     partitions.forEach(
         (id, partition) -> partition.tick(nowNanos, diskSpace.findLimitingNodeIds(placement, id)));
     callScheduler.tick();

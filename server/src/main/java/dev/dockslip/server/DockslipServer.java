@@ -289,7 +289,7 @@ public final class DockslipServer implements AutoCloseable {
           boolean isLow = dataDirectory.isSpaceLow();
           if (isLow && !isDiskSpaceLow) {
             LOGGER.warn(
-                "The free space of {} is below limits.min-free-disk; refusing input",
+                "The free space of {} is below limits.min-free-disk; handing over leadership, and refusing input as a leader",
                 configuration.dataDirectory());
           }
           isDiskSpaceLow = isLow;

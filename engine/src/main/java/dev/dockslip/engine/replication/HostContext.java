@@ -48,6 +48,7 @@ final class HostContext {
   List<Placement.Partition> localGroups = List.of();
 
   boolean isHandingOver;
+  boolean isDiskSpaceLow;
 
   /** Creates a context that passes the previous placement to {@code placementChangeHandler}. */
   HostContext(

@@ -107,8 +107,9 @@ final class PartitionReplica implements Replica, RaftTransport {
 
   void tick(long now, boolean isDiskStalled) {
     commitQueue.tick(raft.getCommitIndex());
-    // No leader hands over to a lagging replica, so a node that is about to stop poses as one.
-    boolean isLagging = commitQueue.isLagging() || host.isHandingOver;
+    // No leader hands over to a lagging replica, so a node that should not lead reports as one.
+    boolean avoidsLeadership = host.isHandingOver || host.isDiskSpaceLow;
+    boolean isLagging = commitQueue.isLagging() || avoidsLeadership;
     raft.tick(now, isDiskStalled ? Health.STALLED : isLagging ? Health.LAGGING : Health.HEALTHY);
     if (raft.isLeader() && !isSettled()) {
       raft.reconfigure(target, partition.generation());
@@ -117,10 +118,10 @@ final class PartitionReplica implements Replica, RaftTransport {
       long commitIndex = Math.max(raft.getCommitIndex(), log.getBaseIndex());
       hasReplayedLog = log.getTerm(commitIndex) == raft.getTerm();
     }
-    if (host.isHandingOver && !raft.listSuccessors().isEmpty()) {
+    if (avoidsLeadership && !raft.listSuccessors().isEmpty()) {
       List<Integer> successors = raft.listSuccessors();
       raft.transferLeadership(successors.get(partition.id() % successors.size()));
-      hasStartedHandover = true;
+      hasStartedHandover = host.isHandingOver;
     }
     if (snapshotReceiver != null) {
       snapshotReceiver.tick();

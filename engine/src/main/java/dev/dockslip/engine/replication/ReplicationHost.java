@@ -219,6 +219,11 @@ public final class ReplicationHost {
     host.isHandingOver = true;
   }
 
+  /** While {@code isLow}, this node hands over every group that another replica can lead. */
+  public void setDiskSpaceLow(boolean isLow) {
+    host.isDiskSpaceLow = isLow;
+  }
+
   /** Returns whether other nodes have taken over every group that they can. */
   public boolean isHandoverComplete() {
     return host.replicas.values().stream().allMatch(PartitionReplica::isHandoverComplete);

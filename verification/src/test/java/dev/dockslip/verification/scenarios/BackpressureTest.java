@@ -114,6 +114,42 @@ class BackpressureTest extends SimulatedScenario {
   }
 
   @Test
+  void nodeThatIsLowOnDiskSpaceHandsOverAndLeadsAgainOnlyWithSpace() {
+    startCluster();
+    SimulatedNode preferred = findLeader();
+
+    preferred.setDiskSpaceLow(true);
+    processEvent("key", "first");
+    runFor(Duration.ofSeconds(1));
+    processEvent("key", "second");
+    SimulatedNode successor = findLeader();
+    long term = successor.getLeadingTerm(0);
+    runFor(Duration.ofMinutes(2));
+
+    assertThat(successor).isNotSameAs(preferred);
+    assertThat(successor.getLeadingTerm(0)).isEqualTo(term);
+
+    preferred.setDiskSpaceLow(false);
+    waitUntil("the preferred node leads", () -> preferred.getLeadingTerm(0) > term);
+    processEvent("key", "third");
+    assertEmits("key", "first", "second", "third");
+  }
+
+  @Test
+  void leaderStaysWhileEveryReplicaIsLowOnDiskSpace() {
+    startCluster();
+    findFollowers().forEach(follower -> follower.setDiskSpaceLow(true));
+    runFor(Duration.ofSeconds(1));
+    SimulatedNode leader = findLeader();
+    long term = leader.getLeadingTerm(0);
+
+    leader.setDiskSpaceLow(true);
+    runFor(Duration.ofSeconds(30));
+
+    assertThat(leader.getLeadingTerm(0)).isEqualTo(term);
+  }
+
+  @Test
   void inboxOfAPausedKeyGrowsUpToTheQuotaWithoutDelayingOtherKeys() {
     limitBacklog(QUOTA_BYTES);
     startCluster();
