@@ -30,11 +30,11 @@ final class Controller {
   /** A report is outdated after this many report intervals. */
   private static final int MAX_REPORT_AGE_INTERVALS = 3;
 
-  /** Long enough for the moving averages to show the effect of the previous transfers. */
-  private static final int LEADER_BALANCE_INTERVALS = 10;
+  private static final long MIN_LOAD_SAMPLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final ClusterSettings settings;
   private final ReportTable reports = new ReportTable();
+  private final LeaderBalancer leaderBalancer = new LeaderBalancer();
   private final MoveScheduler moves;
   private long nowNanos;
   private long lastLeaderBalanceNanos;
@@ -104,7 +104,8 @@ final class Controller {
       moves.scheduleMoves(placement, draft, minTimeNanos);
     }
     if (!draft.hasChanges()
-        && nowNanos - lastLeaderBalanceNanos >= LEADER_BALANCE_INTERVALS * intervalNanos) {
+        && nowNanos - lastLeaderBalanceNanos
+            >= Math.max(MIN_LOAD_SAMPLE_INTERVAL_NANOS, intervalNanos)) {
       lastLeaderBalanceNanos = nowNanos;
       balanceLeaders(placement, draft, minTimeNanos);
     }
@@ -148,10 +149,9 @@ final class Controller {
   }
 
   private void balanceLeaders(Placement placement, PlacementDraft draft, long minTimeNanos) {
-    LeaderBalancer.planTransfers(
-            placement,
-            reports::getRunsPerSecond,
-            nodeId -> reports.findNodeReport(nodeId, minTimeNanos) != null)
+    leaderBalancer.addSample(placement, reports::getRunsPerSecond);
+    leaderBalancer
+        .planTransfers(placement, nodeId -> reports.findNodeReport(nodeId, minTimeNanos) != null)
         .forEach(
             (partition, nodeId) -> {
               LOGGER.info(

@@ -72,7 +72,7 @@ final class ControllerTest {
     SplittableRandom random = new SplittableRandom(1);
     runsPerSecond = partition -> (partition == 0 ? 6_000 : 600) * random.nextLong(70, 130) / 100;
 
-    runFor(Duration.ofMinutes(1));
+    runFor(Duration.ofSeconds(75));
     long settledVersion = placement.version();
     runFor(Duration.ofHours(1));
 
@@ -93,6 +93,48 @@ final class ControllerTest {
     runFor(Duration.ofHours(1));
 
     assertThat(placement.version()).isEqualTo(1);
+  }
+
+  @Test
+  void nodesThatWarmUpAtDifferentSpeedsKeepTheirLeaders() {
+    startCluster(3);
+
+    runsPerSecond = partition -> partition % 3 == 0 ? 4_000 : 500;
+    runFor(Duration.ofSeconds(45));
+    runsPerSecond = _ -> 4_000;
+    runFor(Duration.ofMinutes(5));
+
+    assertThat(placement.version()).isEqualTo(1);
+  }
+
+  @Test
+  void timerStormsOnOneNodeAfterAnotherMoveNoLeader() {
+    startCluster(3);
+
+    for (int storm = 0; storm < 12; storm++) {
+      int nodeIndex = storm % 3;
+      runsPerSecond = partition -> partition % 3 == nodeIndex ? 40_000 : 4_000;
+      runFor(Duration.ofSeconds(30));
+    }
+
+    assertThat(placement.version()).isEqualTo(1);
+  }
+
+  @Test
+  void hotKeyThatStallsAndCatchesUpSendsNoPartitionBack() {
+    startCluster(3);
+    runsPerSecond = partition -> partition == 0 ? 5_000 : 600;
+    runFor(Duration.ofSeconds(75));
+    assertThat(placement.version()).isEqualTo(2);
+
+    for (int cycle = 0; cycle < 20; cycle++) {
+      runsPerSecond = partition -> partition == 0 ? 100 : 600;
+      runFor(Duration.ofSeconds(20));
+      runsPerSecond = partition -> partition == 0 ? 10_000 : 600;
+      runFor(Duration.ofSeconds(20));
+    }
+
+    assertThat(placement.version()).isEqualTo(2);
   }
 
   @Test

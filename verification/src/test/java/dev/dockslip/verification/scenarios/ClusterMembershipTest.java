@@ -147,7 +147,7 @@ class ClusterMembershipTest extends SimulatedScenario {
     startCluster();
     int hotPartition = client.getPlacement().findPartition("hub").id();
 
-    for (int batch = 0; batch < 300; batch++) {
+    for (int batch = 0; batch < 800; batch++) {
       createNames("event", 60)
           .forEach(
               event -> {
