@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 /** Watches the healed cluster: when it was last unsettled, and whether its leaders stay. */
 final class HealthMonitor {
   /**
-   * The time after the cluster is first ready in which elections may follow from the faults. A new
-   * placement starts it again.
+   * The time after the cluster is first ready in which elections may follow from the faults. A
+   * change of a partition's own assignment starts it again for that partition.
    */
   private static final Duration ELECTION_PERIOD = Duration.ofSeconds(10);
 
@@ -29,9 +29,9 @@ final class HealthMonitor {
   private record Leadership(long term, int leaderId) {}
 
   private final SimulatedCluster cluster;
+  private final Map<Integer, Leadership> settledLeaderships = new HashMap<>();
+  private final Map<Integer, Long> electionPeriodEndsNanos = new HashMap<>();
   private Map<Integer, Leadership> leaderships = Map.of();
-  private Map<Integer, Leadership> settledLeaderships = Map.of();
-  private long electionPeriodEndNanos = Long.MAX_VALUE;
   private long lastUnsettledNanos;
   private Placement placement;
 
@@ -47,18 +47,20 @@ final class HealthMonitor {
     if (!isReady || !current.equals(leaderships)) {
       lastUnsettledNanos = nowNanos;
     }
-    long previousVersion = placement.version();
-    placement = cluster.findNewestPlacement();
-    if (placement.version() != previousVersion || !listMovingGroups().isEmpty()) {
-      electionPeriodEndNanos = Long.MAX_VALUE;
-    }
-    if (isReady) {
-      electionPeriodEndNanos =
-          Math.min(electionPeriodEndNanos, nowNanos + ELECTION_PERIOD.toNanos());
-    }
     leaderships = current;
-    if (nowNanos <= electionPeriodEndNanos) {
-      settledLeaderships = current;
+    Placement previous = placement;
+    placement = cluster.findNewestPlacement();
+    for (Placement.Partition partition : placement.partitions()) {
+      int id = partition.id();
+      if (partition.isMoving() || !partition.equals(previous.getGroup(id))) {
+        electionPeriodEndsNanos.remove(id);
+      }
+      if (isReady) {
+        electionPeriodEndsNanos.putIfAbsent(id, nowNanos + ELECTION_PERIOD.toNanos());
+      }
+      if (nowNanos <= electionPeriodEndsNanos.getOrDefault(id, Long.MAX_VALUE)) {
+        settledLeaderships.put(id, current.get(id));
+      }
     }
   }
 

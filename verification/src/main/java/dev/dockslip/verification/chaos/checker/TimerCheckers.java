@@ -129,14 +129,20 @@ final class TimerCheckers {
     }
   }
 
-  /** A timer fires within 5 s of its due time if the cluster is healthy meanwhile. */
+  /**
+   * A timer fires within 5 s of its due time if the cluster is healthy meanwhile. While the clients
+   * catch up, its receipt waits behind their backlog, so the invocation's own time counts.
+   */
   static void checkDeadlines(HistoryIndex index, Reporter reporter) {
-    for (Delivery delivery : index.getHistory().deliveries()) {
+    History history = index.getHistory();
+    for (Delivery delivery : history.deliveries()) {
       long dueTimeUs = getDueTimeUs(delivery.getInvocation());
       Interval allowed = new Interval(dueTimeUs, dueTimeUs + MAX_HEALTHY_LATENESS_US);
       if (delivery.getInvocation().trigger() == Trigger.TIMER
           && delivery.timeUs() > allowed.endUs()
-          && index.getHistory().isHealthyDuring(allowed)) {
+          && history.isHealthyDuring(allowed)
+          && (delivery.getInvocation().nowMs() * 1000 > allowed.endUs()
+              || history.catchUps().stream().noneMatch(allowed::overlaps))) {
         reporter.report("a timer fired more than 5 s late", delivery);
       }
     }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param deadLetters the input id of each dead letter
  * @param finalStates the state of each key that had an input or invocation, after the run
  * @param faults the times during which the cluster was not healthy
+ * @param catchUps the times after faults during which the producer or the consumer had a backlog
  * @param clockToleranceUs how far a correct node's clock may differ from the recorder's
  */
 public record History(
@@ -31,6 +32,7 @@ public record History(
     List<CallAttempt> callAttempts,
     Map<Integer, Ledger> finalStates,
     List<Interval> faults,
+    List<Interval> catchUps,
     long clockToleranceUs) {
 
   /** A sequence of inputs whose order is promised: a named producer, or an anonymous instance. */
@@ -74,6 +76,7 @@ public record History(
         new ArrayList<>(),
         new ArrayList<>(),
         new HashMap<>(),
+        new ArrayList<>(),
         new ArrayList<>(),
         clockToleranceUs);
   }

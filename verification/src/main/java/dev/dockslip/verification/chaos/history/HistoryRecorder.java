@@ -96,6 +96,10 @@ public final class HistoryRecorder {
     history.faults().add(interval);
   }
 
+  public synchronized void recordCatchUp(Interval interval) {
+    history.catchUps().add(interval);
+  }
+
   /** Records every request in the mock services' logs. */
   public synchronized void recordCallAttempts(Path logDirectory) throws IOException {
     for (ServiceName name : ServiceName.values()) {
@@ -165,6 +169,7 @@ public final class HistoryRecorder {
         List.copyOf(history.callAttempts()),
         new HashMap<>(history.finalStates()),
         List.copyOf(history.faults()),
+        List.copyOf(history.catchUps()),
         history.clockToleranceUs());
   }
 

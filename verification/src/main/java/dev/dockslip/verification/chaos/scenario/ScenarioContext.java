@@ -71,7 +71,7 @@ record ScenarioContext(
 
   /**
    * Runs {@code fault}, which also ends the fault, and records that the cluster was unhealthy. In a
-   * full run, the outermost fault lasts until its backlog is gone, since that is an overload.
+   * full run, the outermost fault then waits until its backlog is gone.
    */
   Interval injectFault(String description, Runnable fault) {
     LOGGER.info("Begin: {}", description);
@@ -79,13 +79,13 @@ record ScenarioContext(
     activeFaults.push(description);
     try {
       fault.run();
-      if (activeFaults.size() == 1) {
-        awaitCatchUp();
-      }
     } finally {
       activeFaults.pop();
       run.getRecorder()
           .recordFault(new Interval(startUs, RunClock.computeDeadlineUs(RECOVERY_TIME)));
+    }
+    if (activeFaults.isEmpty()) {
+      awaitCatchUp();
     }
     LOGGER.info("End: {}", description);
     return new Interval(startUs, RunClock.getTimeUs());
@@ -94,7 +94,12 @@ record ScenarioContext(
   /** Waits until the live load has no backlog, unless the run is short and so requires no speed. */
   void awaitCatchUp() {
     if (!run.getSettings().isShort()) {
-      workload.awaitCatchUp();
+      long startUs = RunClock.getTimeUs();
+      try {
+        workload.awaitCatchUp();
+      } finally {
+        run.getRecorder().recordCatchUp(new Interval(startUs, RunClock.getTimeUs()));
+      }
     }
   }
 

@@ -287,6 +287,25 @@ class PromiseTest {
     assertViolated();
   }
 
+  @Test
+  void detectsLateTimerWhileClientsCatchUp() {
+    sample.fireTimer(sample.setTimer(0, 2000), 7001);
+    history.catchUps().add(new Interval(1_000_000, 9_000_000));
+    assertViolated(Promise.TIMER_DEADLINE);
+  }
+
+  @Test
+  void detectsLateReceiptOfTimelyTimerUnlessClientsCatchUp() {
+    sample.fireTimer(sample.setTimer(0, 2000), 2000);
+    History.Delivery timely = history.deliveries().removeLast();
+    history
+        .deliveries()
+        .add(new History.Delivery(timely.receipt(), timely.invocationId(), 7_001_000));
+    assertViolated(Promise.TIMER_DEADLINE);
+    history.catchUps().add(new Interval(1_000_000, 9_000_000));
+    assertViolated();
+  }
+
   private Event sendMessage() {
     return sample.processEvent(sample.submitEvent(Operation.SEND, OTHER_KEY));
   }
