@@ -183,9 +183,18 @@ final class Leadership implements LeaderHost, RowReader {
         });
   }
 
-  /** A failed read stops the node here, because the handler that asked for it might catch it. */
   private <T> T readRows(Supplier<T> read) {
     StackReserve.checkAvailable();
+    engine.readingThreads.add(Thread.currentThread());
+    try {
+      return readUnderLock(read);
+    } finally {
+      engine.readingThreads.remove(Thread.currentThread());
+    }
+  }
+
+  /** A failed read stops the node here, because the handler that asked for it might catch it. */
+  private <T> T readUnderLock(Supplier<T> read) {
     synchronized (engine) {
       if (!isLeading) {
         throw new IllegalStateException(

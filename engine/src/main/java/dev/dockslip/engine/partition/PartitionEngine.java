@@ -15,6 +15,8 @@ import dev.dockslip.storage.state.PartitionStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener {
   private static final int MAX_TASKS_PER_ROUND = 4096;
+
+  /** The threads of handlers that wait for this monitor or hold it, to read rows. */
+  final Set<Thread> readingThreads = ConcurrentHashMap.newKeySet();
 
   private final Partition partition;
   private final NodeServices services;
@@ -141,6 +146,11 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
     } else {
       postToLeader(leader -> leader.completeRun((Execution) run));
     }
+  }
+
+  @Override
+  public boolean isReadingState(Thread thread) {
+    return readingThreads.contains(thread);
   }
 
   synchronized void close() {

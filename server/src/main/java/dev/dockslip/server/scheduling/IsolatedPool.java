@@ -63,7 +63,7 @@ final class IsolatedPool {
     }
 
     void execute() {
-      try (RunMonitor monitor = watchdog.monitorCurrentThread(this)) {
+      try (RunMonitor monitor = watchdog.monitorCurrentThread(worker, this)) {
         if (monitor.execute(run)) {
           predictor.recordFastIsolatedRun(run);
         }

@@ -3,6 +3,7 @@ package dev.dockslip.server.scheduling;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.engine.spi.HandlerRun;
+import dev.dockslip.engine.spi.PartitionWorker;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.lang.management.ThreadMXBean;
@@ -40,6 +41,7 @@ final class RunMonitor implements AutoCloseable {
   private static final ThreadLocal<RunMonitor> OPEN_MONITOR = new ThreadLocal<>();
 
   private final Thread thread = Thread.currentThread();
+  private final PartitionWorker worker;
   private final SlowRunPredictor predictor;
   private final Listener listener;
   private final Consumer<RunMonitor> closeAction;
@@ -60,7 +62,12 @@ final class RunMonitor implements AutoCloseable {
   private long startCpuNanos;
   private boolean isRunaway;
 
-  RunMonitor(SlowRunPredictor predictor, Listener listener, Consumer<RunMonitor> closeAction) {
+  RunMonitor(
+      PartitionWorker worker,
+      SlowRunPredictor predictor,
+      Listener listener,
+      Consumer<RunMonitor> closeAction) {
+    this.worker = worker;
     this.predictor = predictor;
     this.listener = listener;
     this.closeAction = closeAction;
@@ -109,15 +116,24 @@ final class RunMonitor implements AutoCloseable {
     }
   }
 
-  /** Returns null if the thread only waits for a core, which a replacement would do too. */
+  /**
+   * Returns null if the thread only waits for a core or for its partition's rows, which a
+   * replacement would do too.
+   */
   private @Nullable SlowRunCause findCause() {
     if (getUsedCpuNanos() >= SLOW_CPU_NANOS) {
       return SlowRunCause.CPU_BOUND;
     }
+    return tickCount >= MAX_TICK_COUNT || isBlockedInHandler() ? SlowRunCause.BLOCKING : null;
+  }
+
+  private boolean isBlockedInHandler() {
+    boolean wasReadingState = worker.isReadingState(thread);
     ThreadInfo info = THREADS.getThreadInfo(thread.threadId());
-    boolean isBlocked =
-        info != null && (info.getThreadState() != Thread.State.RUNNABLE || info.isInNative());
-    return isBlocked || tickCount >= MAX_TICK_COUNT ? SlowRunCause.BLOCKING : null;
+    return info != null
+        && (info.getThreadState() != Thread.State.RUNNABLE || info.isInNative())
+        && !wasReadingState
+        && !worker.isReadingState(thread);
   }
 
   private void inspectSlowRun(boolean mayReport) {

@@ -123,7 +123,7 @@ public final class ThreadedWorkerScheduler implements WorkerScheduler {
       if (run == null) {
         return true;
       }
-      try (RunMonitor monitor = watchdog.monitorCurrentThread(this)) {
+      try (RunMonitor monitor = watchdog.monitorCurrentThread(worker, this)) {
         for (; run != null; run = worker.poll()) {
           SlowRunCause expectedCause = predictor.predictCause(run);
           if (expectedCause != null) {

@@ -1,5 +1,6 @@
 package dev.dockslip.server.scheduling;
 
+import dev.dockslip.engine.spi.PartitionWorker;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -28,8 +29,8 @@ final class Watchdog {
   }
 
   /** Monitors the calling thread until the result is closed. */
-  RunMonitor monitorCurrentThread(RunMonitor.Listener listener) {
-    RunMonitor monitor = new RunMonitor(predictor, listener, monitors::remove);
+  RunMonitor monitorCurrentThread(PartitionWorker worker, RunMonitor.Listener listener) {
+    RunMonitor monitor = new RunMonitor(worker, predictor, listener, monitors::remove);
     monitors.add(monitor);
     wasUsedSinceTick = true;
     LockSupport.unpark(parkedThread);

@@ -10,6 +10,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 final class FakePartition implements PartitionWorker {
   private static final int BATCH_SIZE = 16;
 
+  volatile Thread readingThread;
+
   private final Queue<FakeRun> pendingRuns = new ConcurrentLinkedQueue<>();
   private final Runnable wakeAction;
   private FakeRun inlineRun;
@@ -47,6 +49,11 @@ final class FakePartition implements PartitionWorker {
       inlineRun.wasDetached = true;
       inlineRun = null;
     }
+  }
+
+  @Override
+  public boolean isReadingState(Thread thread) {
+    return thread.equals(readingThread);
   }
 
   @Override
