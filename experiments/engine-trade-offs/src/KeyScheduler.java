@@ -27,6 +27,7 @@ import java.util.function.Consumer;
  * of its keys is idle or waits for a call. Both designs encode the same row and the same intent.
  */
 abstract class KeyScheduler {
+  private static final int MAX_RESUMED_CALLS_PER_ROUND = 2048;
   private static final RowReader NO_ROWS = new InMemoryStateStore().openPartition(0);
 
   static final class Key {
@@ -71,7 +72,11 @@ abstract class KeyScheduler {
       }
     }
     idleKeys.forEach(this::startKey);
-    for (OpenCall call; (call = openCalls.peek()) != null && call.dueNanos() <= nowNanos; ) {
+    for (int count = 0; count < MAX_RESUMED_CALLS_PER_ROUND; count++) {
+      OpenCall call = openCalls.peek();
+      if (call == null || call.dueNanos() > nowNanos) {
+        break;
+      }
       openCalls.remove().resume().accept(PartitionEvents.createResponse(call.callId()));
     }
     awaitRound();
