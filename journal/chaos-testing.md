@@ -25,11 +25,7 @@ majority's fsync.
 
 ## Bugs in the system
 
-| symptom | found by | root cause | fix |
-| --- | --- | --- | --- |
-| 265 timers were set five minutes late, with one wrong clock and all nodes up | `clock` | A stall of 500 ms expired a correct peer's sample, so the stored upper bound was the wrong clock | Expired samples count for the upper bound (`majority-clock.md`) |
-| 2 million overdue timers took 104 s | `timer-storm` | A payload above 64 bytes moved a key's only timer into two rows, with reads and a seek per firing | A key's inline timers share 1 KiB. The next run took 27 s, but on other cores, so the gain by itself is not known |
-| `NotYetConnectedException` about once per run | the logs | A new socket reused a descriptor during Netty's dispatch, and got the old one's event | Sockets open in a task. A loop failed in 41 of 100 rounds before, and in none after |
+They are listed in [bugs](bugs.md), with a review of the test changes below.
 
 No complete history shows a lost, repeated or reordered input, emit, message or call. Two runs
 (`hot-key` seed 2, `random` seed 22) timed out with effects still pending, so they prove nothing.
@@ -41,8 +37,9 @@ No complete history shows a lost, repeated or reordered input, emit, message or 
   takes the best of 100 samples and trails by 0 µs. The checker still has no tolerance.
 - The cluster counted as healthy 5 s after a fault, while the producer and the consumer were still
   working off its backlog at full capacity. `overload` then reported 40,037 late timers; the three
-  examples had fired within 0.8 s and waited for the consumer. A fault, and the warm-up, now last
-  until the backlog is gone, and a backlog that does not go away is a violation.
+  examples had fired within 0.8 s and waited for the consumer. Until the backlog is gone, a timer
+  is now judged by its invocation's time, and a backlog that does not go away is a violation. Some
+  results below come from a version that checked no deadline in that time.
 - The recorder's G1 pauses, 50 to 300 ms every second or two, counted as latency. It now uses ZGC.
   Without a soft limit that grew to 20 GiB per run.
 - The limit on resident memory was a constant, meant as the heap plus 1 GiB. It is now derived.
@@ -60,7 +57,7 @@ run, also those from before the fixes. Figures in bold miss their limit.
 | `zombie` | 1 | 2.7 M | passed; failover 1,203 ms, no forced election |
 | `partition` | 1 | 2.7 M | passed; single cuts cost 122 to 1,130 ms |
 | `disk` | 1 | 7.1 M | passed |
-| `clock` | 1 | 4.3 M | **265 late timers**, the first bug above, and **one** past its deadline |
+| `clock` | 1 | 4.3 M | **265 late timers**, a bug since fixed, and **one** past its deadline |
 | `timers` | 11 | 2.9 M | p99 lateness **1,235 ms**, with the warm-up's backlog; burst in 2.1 s |
 | | 12 | 3.1 M | p99 lateness **100 ms**; burst in 2.0 s |
 | | 13 | 3.0 M | passed; p99 lateness 88 ms, burst in 2.6 s |
@@ -77,8 +74,9 @@ run, also those from before the fixes. Figures in bold miss their limit.
 At 8,000 events/s on cores with a load average above 100, `disk` (seed 21) and `clock` (22) passed.
 `random` with
 seed 22 **failed** `PROGRESS`: after an outage, its hot key's inbox drained at under 7,000 events/s and
-timed out, so that history is incomplete too. The run was starved of CPU, and the hot partition's
-leader moved every 10 s; the share of each cause is not known.
+timed out, so that history is incomplete too. It made at most 3 calls a second while it ran at 12 to
+290 events/s, so calls were not the limit. The same code passed that seed at a load average of 20 to
+50. Starving `hot-key` of CPU reproduced the collapse ([scheduling](handler-scheduling.md)).
 
 ## Open
 
@@ -88,4 +86,7 @@ leader moved every 10 s; the share of each cause is not known.
   40 to 160 ms.
 - `service-outage`: live latency rises while 100,000 calls drain at 20,000/s, and while they start.
   CPU saturation is likely, and not shown.
-- One node that is low on disk space makes all its partitions refuse input, despite a healthy majority.
+- With 24 spinning processes on the cluster's 3 cores, three `hot-key` runs each had over 80 elections,
+  and reported `TIMER_DEADLINE` (57, 101, 29) and `TIMER_ORDER` (15, 24, 37). The checker did not know
+  of that fault. All 18 printed examples lie within 0.9 s of an election, so the grace period is the
+  likely reason for the order; the others were not examined.

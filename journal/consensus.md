@@ -41,11 +41,9 @@ One run of an uncommitted test program: three hosts in one JVM, Netty on loopbac
 Tripling the entries added 4 points, so the loop's cost is mostly per pass and not per entry; the load generator's 1 ms timer is part of it. A linger under load would cut it, and has not been tried. Stopping a node paused its partitions for 423 ms. Returning leadership to it later paused none for more than 103 ms.
 
 ## Verification
-`RaftSimulationTest` passed 120,000 runs (30,000 seeds for each of four group shapes) after the fixes below. Twelve bugs were then injected one at a time. 600 random runs caught seven. Scripted tests catch the other five: no stickiness after a restart, committing an earlier term's entry by counting replicas, counting a recovering replica, voting before fsync, and the second bug below. Two of those scripted tests were written only because the injected bug survived.
+`RaftSimulationTest` passed 120,000 runs (30,000 seeds for each of four group shapes) after two fixes. Twelve bugs were then injected one at a time. 600 random runs caught seven. Scripted tests catch the other five: no stickiness after a restart, committing an earlier term's entry by counting replicas, counting a recovering replica, voting before fsync, and a learner that never campaigns. Two of those scripted tests were written only because the injected bug survived.
 
-Real bugs found:
-1. A restarted replica took its durable position for 0, and withheld responses that wait for an fsync until its next write.
-2. An uncommitted promotion of a learner plus a wiped leader blocked all elections (3 seeds in about 7,000): the learner had the newest log, refused its vote, and never campaigned. The usual rule, that a voter whose removal is uncommitted may campaign, was too narrow. Now any non-voter that refuses a candidate for its log campaigns itself.
+It also found two real [bugs](bugs.md). For the learner that blocked all elections, the usual rule, that a voter whose removal is uncommitted may campaign, was too narrow.
 
 ## Limits
 Heartbeats share a connection with entries: on a link too slow to drain its write buffer within the election timeout, a follower can time out.

@@ -60,6 +60,23 @@ run lowers the score that caused the isolation. A key runs inline again after at
 and a key type after at most 512. One slow run offsets 128 fast ones of its type, which is about
 the ratio of a 10 ms stall to a hand-off. These weights are reasoned, not tuned.
 
+### Waits for state
+
+That rule still took a wait in a state read for a blocking handler. Detaching gains nothing there,
+because it needs the partition's lock that the read holds. Worse, an isolated run competes with the
+worker for that lock, is found slow again, and so prolongs its isolation, with two thread hand-offs
+per event.
+
+We ran `bin/chaos hot-key --seed 22 --rate 2000` on 3 cores, with 24 spinning processes on them for
+50 s. In one run, 291 of 386 stacks that the watchdog was about to call slow were in a state read.
+
+| rule | slow runs | isolated runs of the hot key |
+| --- | --- | --- |
+| Any wait counts (two runs) | 192 and 272 | 1,155 and 1,740; in the first, as few as 12 runs in 2 s |
+| **Waits for state do not count** (one run) | 22 | 8 |
+
+The starved cluster missed its latency limits in all three runs.
+
 ## Calls
 
 Each HTTP service has its own Netty threads, so a header supplier or DNS look-up that blocks delays
@@ -72,4 +89,4 @@ a first round of 50,000, at the same cost per call. At low rates only one thread
 
 - The JVM cannot stop a thread. A handler that ignores its interrupt keeps a thread, and perhaps a
   core, until the node restarts. Above 2,048 threads in handlers, none is replaced.
-- A state read that waits over 8 ms for the disk counts as a blocking handler.
+- A handler that makes many slow state reads is detached only after 50 ticks, or 3 ms of CPU.

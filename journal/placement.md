@@ -32,4 +32,6 @@ Four partitions per node keep the three-node default at 12. More would balance m
 ## Leaders
 Load is handler runs per second, sampled at one run in 32, with a floor of 100 per partition so that idle clusters even out by count. The balancer changes only the preferred leader; Raft's own handover does the rest, once the receiver has been in sync for 3 s.
 
-A transfer needs a load ratio above 1.25, and a difference of 1.9 times the partition's load. With a factor of 1.5, the two nodes that took over from a hot node passed their odd partition between them four times in a simulated hour of ±30% noise. With 1.9 they did not. Runs are a proxy: a partition with slow handlers weighs no more than one with fast ones.
+A transfer needs a load ratio above 1.4, and a difference of 1.9 times the partition's load. With a factor of 1.5, the two nodes that took over from a hot node passed their odd partition between them four times in a simulated hour of ±30% noise. With 1.9 they did not. Runs are a proxy: a partition with slow handlers weighs no more than one with fast ones.
+
+The first version decided on one sample of a moving average of about four seconds, with a ratio of 1.25. Independent noise had been the wrong model: real rates change for tens of seconds at a time, and one three-node run changed 13 preferred leaders in two minutes. A transfer must now be justified by each of seven samples, 10 s apart. An average over that minute was rejected by reasoning, because a short tenfold storm dominates it. Samples are kept per partition, so they stay valid after a transfer and forbid its reversal without a separate cool-down. `ControllerTest` models warm-up, timer storms and a stalling hot key; the first version fails all three. The price is that a hot key's neighbours move after 70 s instead of 10 s, and that shorter simulations no longer reach the balancer.

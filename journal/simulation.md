@@ -43,12 +43,7 @@ Discarded runs rose from 0.74 to 1.68 per seed with these changes and with fault
 handler runs; the changes were not measured separately. The weakest detection left is `BoundedLog`,
 1 seed in 100, because its slack of 2 MiB exceeds what most runs write.
 
-## Bugs found
-
-- **Every anonymous producer was refused as expired.** The client used epoch 1, and the partition
-  read an epoch as a time.
-- **A restored peer blocked a partition for good** (4 of 200 seeds). Its backup remembered a
-  rollback from which another node had since recovered. See [disk loss](disk-loss.md).
+The bugs that it found are listed in [bugs](bugs.md).
 
 ## Wrong guesses
 

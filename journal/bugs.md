@@ -1,0 +1,60 @@
+# Bugs found
+
+Bugs of the product, by the method that found them, and then a review of the changes to the tests.
+
+## Simulation
+
+| symptom | found by | root cause | fix |
+| --- | --- | --- | --- |
+| A wiped replica never became a voter | `RecoveryTest` | A restarted peer took its durable position for 0, so its responses waited for an fsync that an idle log never performs | It starts from the storage's position |
+| No leader after a disk loss during a learner's promotion | `RaftSimulationTest`, 3 of about 7,000 seeds | The learner had the newest log, refused its vote, and never campaigned | A non-voter that refuses a candidate for its log campaigns |
+| A crash while replacing a corrupt log deleted the damaged files | `LogConditionTest` | Damaged files without a new manifest counted as a second corruption | The new log is created as corrupt, and nothing is set aside |
+| Every anonymous producer was refused as expired | `NoFatalError`, a third of the seeds | The client used epoch 1, and the partition read an epoch as a time | Epochs are counters |
+| A restored peer blocked a partition for good | `Progress`, 4 of 200 seeds | Its backup remembered a rollback from which another node had since recovered | A recovering node numbers its boot above all that peers report |
+| A dead node was never replaced | `ClusterMembershipTest` | Moves that waited for it filled the limit of concurrent moves, which their redirection needed too | Redirections are exempt |
+
+## Real processes and the real store
+
+| symptom | found by | root cause | fix |
+| --- | --- | --- | --- |
+| One wrong clock set 265 timers five minutes late | `clock`, seed 1 | A stall of 500 ms expired a correct peer's sample, so the stored upper bound was the wrong clock | Expired samples count for the upper bound for 10 s |
+| A timer's handler saw `now()` 1 ms before the due time | `random`, seed 103 | The timer clock and the invocation read the majority's bounds separately | Reading the timer clock advances the partition's time |
+| 2 million overdue timers took 104 s | `timer-storm`, seed 11 | A payload above 64 bytes moved a key's only timer into two rows, with reads and a seek per firing | A key's inline timers share 1 KiB. The next run took 27 s, but on other cores |
+| A hot key fell to 12 to 290 events/s for 11 s on busy cores | `random`, seed 22 | Waits for state counted as blocking handlers, which isolated the key ([scheduling](handler-scheduling.md)) | They no longer count |
+| Leaders moved every 10 s | the nodes' logs | The balancer acted on one sample, and so followed warm-up, timer storms and stalls | An imbalance must last a minute ([placement](placement.md)) |
+| One node that was low on disk space stopped all input | listed as open after the chaos runs | Its partitions refused input, and it kept leading them | It reports as lagging, and hands over |
+| `NotYetConnectedException` about once per run | the logs; then 41 of 100 rounds of a loop | A new socket reused a descriptor during Netty's dispatch, and got the old one's event | Sockets open in a task |
+| Obsolete files stayed after compaction | a store test, 23 of 25 runs | RocksDB does not search for them when an overlapping ingestion ends | Each checkpoint triggers the search |
+
+## Reading the code
+
+The last row has no failing test. Each of the others failed one first ([method](engine-review.md)).
+
+| symptom | root cause | fix |
+| --- | --- | --- |
+| An event was applied twice after three days in a paused key's inbox | Its idempotency key expired with the day of its admission | The window starts at the outcome |
+| A handler's exception stopped every replica | Its `toString()` and the logging of its causes ran unguarded | Both are guarded |
+| `cancel("\uD800")` corrupted a key and stopped every replica | Only `set` validated names, so the rows of timer `?` were deleted | Every use validates |
+| A null response or an endless idempotency window stopped the node | Engine threads used the application's values unchecked | Null is an ambiguous attempt; conversions saturate |
+| Closing a node hung | A stack overflow in a state read leaked the store's lock | A handler overflows before it enters shared code |
+| 40 replies of 1 MiB were resent forever | One frame held all replies of a batch | Past 8 MiB they follow as late outcomes |
+| 200 pipelined reads of 1 MiB closed the connection | Only requests were counted | 32 MiB of unsent responses per partition |
+| 40 timed-out runs made an entry of 10.5 MB; a larger one is fatal | One tick paused up to 1,024 keys | It stops when the entry is full |
+| A whole map, 6 million inputs or a 32 MiB producer name could be loaded | No limit but the frame's | 16 MiB, 131,072 inputs, 512 bytes |
+| At a rate limit, none of 100 calls of overdue timers was sent | Live calls had strict priority | The backlog gets every fourth turn |
+| 300 failing keys delayed another key's call by 15.4 s | First attempts queued behind their probes | After three attempts a call joins the backlog; the delay is under 0.2 s |
+| A leader with free disk space filled both followers | Only its own disk was checked | Input needs a majority with space |
+| An acknowledgement could rely on a write that the peer never heard of | The log position stood at the start of its frame | See [disk loss](disk-loss.md) |
+
+## Review of changes to the tests
+
+The reviewer wrote none of the changes. The two corrections are the reviewer's own.
+
+| change | verdict |
+| --- | --- |
+| `HealthMonitor` allows one handover to the preferred leader | As strict, except for that planned handover. It needs exactly one new term, from another node to the preferred one, so a failed or second election still fails |
+| `HealthMonitor` restarts at each placement change | **Too lax.** Any change excused elections in every partition. Now only a change of a partition's own assignment does. An oscillating balancer would still pass; `ControllerTest` covers that |
+| The recorder's clock takes the best of 100 samples | As strict. No sample can exceed the true offset, so the recorder never leads the wall clock, and an early timer cannot look punctual |
+| The recorder uses ZGC | As strict. The nodes keep G1 and the limits are unchanged. A receipt is recorded sooner, which tightens `TIMER_NEVER_EARLY` |
+| A fault lasts until its backlog is gone | **Too lax.** It suspended `TIMER_DEADLINE` and part of `TIMER_ORDER` for up to 90 s, so a slow recovery excused its own late timers. A fault again ends 5 s after its removal. During the catch-up, only the receipt's delay is excused, and the invocation's time must meet the deadline |
+| Resident memory is limited to the heap plus 1 GiB | As strict for native memory. The limit rose from 4 to 5 GiB with the default heap, which is pre-touched. The figure therefore says nothing about heap use, of which the scenario checks only that the nodes survive |
