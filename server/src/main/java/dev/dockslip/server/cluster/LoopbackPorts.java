@@ -17,7 +17,7 @@ public final class LoopbackPorts {
 
   // Below the ephemeral range, where an outgoing connection could take a stopped node's port.
   private static final int FIRST_PORT = 10_000;
-  private static final int LAST_PORT = 20_000;
+  private static final int LAST_PORT = 16_384;
   private static final int MAX_ATTEMPT_COUNT = 100;
 
   /** Keeps the reserving sockets reachable, since the garbage collector would close them. */
