@@ -46,7 +46,7 @@ Reference set-up, `skewed`, 1,000,000 keys; every run verified. The machine's ot
 
 Batches hold the rate, but not a p99 of 100 ms. In the profile of single events, the workers had 1,723 samples and the HTTP loop 960. About 600 of the workers' were in the tree of ordered rows, where every idempotency key lands on all three replicas; a hashed table would be the next gain.
 
-A client that waits for each answer can send a key about 100 events a second, and the hub key needs 1,667. The generator therefore pipelines a request behind an unanswered one of its key.
+A client that waits for each answer can send a key about 100 events a second, and the hub key needs 1,667. The generator therefore pipelines a request behind an unanswered one of its key. That order is not guaranteed: on a saturated machine, a run had 7 of 2,000 keys with the right event count in the wrong order, although every response was 200. The probable cause is a change of leader, after which the node resends a refused event behind an accepted successor. The benchmark then fails verification; `--no-pipelining` follows the documented rule instead.
 
 ## What failed
 

@@ -190,7 +190,7 @@ final class Bench {
             : cluster.getNodes().stream().map(LocalNode::getHttpUrl).toList();
     return switch (options.clientInterface) {
       case JAVA -> new ProducerSubmitter(clientConfiguration, senderIndex);
-      case HTTP -> new SingleEventSubmitter(httpUrls);
+      case HTTP -> new SingleEventSubmitter(httpUrls, !options.disablesPipelining);
       case KAFKA -> requireNonNull(kafka).createSubmitter();
       case NDJSON -> new BatchSubmitter(httpUrls, senderIndex);
     };

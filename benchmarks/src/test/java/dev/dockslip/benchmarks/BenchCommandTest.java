@@ -81,7 +81,9 @@ class BenchCommandTest {
   @ParameterizedTest
   @ValueSource(strings = {"http", "ndjson", "kafka"})
   void otherInterfacesKeepOrderOfEachKey(String clientInterface) {
-    CommandRun run = runLocalBench("--rate=max", "--interface=" + clientInterface);
+    // Pipelined requests have no guaranteed order, and a slow machine changes leaders at any time.
+    CommandRun run =
+        runLocalBench("--rate=max", "--interface=" + clientInterface, "--no-pipelining");
 
     assertThat(run.exitStatus()).as(run.toString()).isZero();
     assertThat(run.parseJsonLines().getLast().get("verified").asBoolean()).isTrue();

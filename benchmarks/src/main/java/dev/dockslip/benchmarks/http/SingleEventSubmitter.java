@@ -14,8 +14,9 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Sends one request, with an idempotency key, for each event. A request takes an idle connection.
- * It is pipelined only behind an unanswered request of its own key, which keeps the key's order, or
- * if no connection is idle.
+ * It is pipelined only if no connection is idle, or, with {@code pipelinesKey}, behind an
+ * unanswered request of its own key. The latter keeps the key's order only while the partition
+ * keeps its leader; without it, an event waits for the outcome of its key's previous one.
  */
 public final class SingleEventSubmitter implements EventSubmitter {
   private static final int CONNECTION_COUNT = 512;
@@ -27,21 +28,35 @@ public final class SingleEventSubmitter implements EventSubmitter {
   private final List<HttpClientLoop.Connection> connections = new ArrayList<>();
   private final ArrayDeque<HttpClientLoop.Connection> idleConnections = new ArrayDeque<>();
   private final Map<String, OpenRequest> openRequestsByKey = new HashMap<>();
+  private final Map<String, CompletableFuture<Outcome>> latestResultsByKey = new HashMap<>();
+  private final boolean pipelinesKey;
 
-  public SingleEventSubmitter(List<URI> nodeUrls) {
+  public SingleEventSubmitter(List<URI> nodeUrls, boolean pipelinesKey) {
+    this.pipelinesKey = pipelinesKey;
     loop = new HttpClientLoop(nodeUrls);
   }
 
   @Override
   public CompletableFuture<Outcome> submitEvent(int sequence, String key, byte[] event) {
     CompletableFuture<Outcome> result = new CompletableFuture<>();
-    loop.execute(() -> sendEvent(sequence, key, event, result));
+    Runnable send = () -> sendEvent(sequence, key, event, result);
+    loop.execute(pipelinesKey ? send : () -> sendAfterPrevious(key, result, send));
     return result;
   }
 
   @Override
   public void close() {
     loop.close();
+  }
+
+  private void sendAfterPrevious(String key, CompletableFuture<Outcome> result, Runnable send) {
+    CompletableFuture<Outcome> previous = latestResultsByKey.put(key, result);
+    var _ = result.thenRun(() -> latestResultsByKey.remove(key, result));
+    if (previous == null) {
+      send.run();
+    } else {
+      var _ = previous.thenRun(send);
+    }
   }
 
   private void sendEvent(
