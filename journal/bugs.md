@@ -25,6 +25,7 @@ Bugs of the product, by the method that found them, and then a review of the cha
 | One node that was low on disk space stopped all input | listed as open after the chaos runs | Its partitions refused input, and it kept leading them | It reports as lagging, and hands over |
 | `NotYetConnectedException` about once per run | the logs; then 41 of 100 rounds of a loop | A new socket reused a descriptor during Netty's dispatch, and got the old one's event | Sockets open in a task |
 | Obsolete files stayed after compaction | a store test, 23 of 25 runs | RocksDB does not search for them when an overlapping ingestion ends | Each checkpoint triggers the search |
+| Pipelined HTTP events of a key ran out of order, although all answered 200 | `BenchCommandTest` on saturated cores | The benchmark relied on an order that concurrent events do not have, probably across a change of leader ([HTTP](http-api.md)) | The manual says so, and the test waits for each key's response. The server is unchanged |
 
 ## Reading the code
 
