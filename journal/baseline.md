@@ -7,7 +7,7 @@ emit and call. Later versions are measured against it. Nothing in it had been tu
     bin/bench --server-cores 0-7 --client-cores 8-15 --distribution D --rate R
 
 Single runs on a 32-vCPU AMD EPYC virtual machine whose other 16 vCPUs and disk were busy with
-builds and tests. `performance-tuning.md` has runs of this commit on a quiet machine.
+builds and tests. `docs/performance.md` has runs of this commit on an idle machine.
 
 | distribution | rate | seconds | events/s | commit p50 / p99 ms | CPU µs/event | RSS of three nodes |
 | --- | --- | --- | --- | --- | --- | --- |
