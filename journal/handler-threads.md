@@ -20,11 +20,14 @@ cores of an AMD EPYC VM.
 | 256, all but the hub keys' events call | 12.5, 12.4, 14.1 | 25, 25, 24 |
 | Heap of 100,000 waiting keys | 50 MB | 2,290 MB |
 
-That comparison was unfair to virtual threads. `JsonCodec` keeps its buffers in a thread-local
-pool, so each thread allocated and held its own, and idle carriers' wake-ups count as CPU. The script
-now gives them a shared pool, and also tries one carrier.
+These figures overstate the cost of virtual threads. `JsonCodec` keeps its buffers in a thread-local
+pool, so each thread allocated and held its own, which probably accounts for most of the 23 KB per
+waiting key. The script now gives them a shared pool and also tries one carrier; **neither variant
+has been measured yet**. An earlier run on a busy machine also showed that a `Phaser` takes at most
+65,535 parties, so a round now resumes a bounded number of calls.
 
 ## Decision
 
-Handlers stay inline. Replay also keeps the simulator single-threaded, makes every call exercise
-the recovery path, and leaves waiting keys as rows that can spill to disk.
+Handlers stay inline. The pool does not explain why the gap grows from 9 to 49 µs as rounds shrink;
+that points to the hand-off between threads. Replay also keeps the simulator single-threaded,
+makes every call exercise the recovery path, and leaves waiting keys as rows that can spill to disk.

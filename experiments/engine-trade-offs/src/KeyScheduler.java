@@ -100,12 +100,12 @@ abstract class KeyScheduler {
     Input input = key.inbox.remove();
     Trigger trigger = new Trigger.Event("producer", input.position(), input.payload(), null);
     long time = PartitionEvents.START_MILLIS + nowNanos / 1_000_000;
-    return new Invocation(input.position(), time, 0, trigger, List.of(), 0, false);
+    return new Invocation(input.position(), time, 0, trigger, List.of(), VersionPin.NONE, 0, false);
   }
 
   final void openCall(
       Key key, Invocation invocation, CallRequest request, Consumer<byte[]> resume) {
-    key.intent = invocation.withOpenCall(request).writeTo(new ByteWriter(512)).toByteArray();
+    key.intent = invocation.withOpenCall(request, APPLICATION.version()).writeTo(new ByteWriter(512)).toByteArray();
     long dueNanos = nowNanos + PartitionEvents.SERVICE_LATENCY_NANOS;
     openCalls.add(new OpenCall(dueNanos, request.callId(), resume));
   }
