@@ -25,7 +25,8 @@ final class Reconfiguration {
   /** See {@link RaftNode#reconfigure}. */
   void takeStep(List<Integer> target, int generation) {
     Membership current = context.log.getMembership();
-    if (generation < current.generation()) {
+    // A leader that is no voter steps down at its first commit, so its successor takes the step.
+    if (generation < current.generation() || !current.isVoter(context.nodeId)) {
       return;
     }
     List<Integer> voters = current.voters();

@@ -102,6 +102,26 @@ final class RecoveryTest extends GroupScenario {
 
   @Test
   void learnerWithNewestLogUnblocksElection() {
+    SimulatedNode wiped = blockElectionOnLearner();
+
+    group.runUntil("the wiped replica recovers", 5_000, () -> !wiped.isRecovering());
+    assertThat(group.getNode(4).isLeader()).isFalse();
+  }
+
+  @Test
+  void leadingLearnerTakesNoReconfigurationStep() {
+    blockElectionOnLearner();
+    SimulatedNode learner = group.getNode(4);
+    group.runUntil("the learner is elected", 5_000, learner::isLeader);
+    long lastIndex = learner.storage.getLastIndex();
+
+    learner.raft.reconfigure(List.of(1, 2, 3, 4), /* generation= */ 0);
+
+    assertThat(learner.storage.getLastIndex()).isEqualTo(lastIndex);
+  }
+
+  /** Leaves the newest log on node 4, a learner, and returns the voter that was wiped. */
+  private SimulatedNode blockElectionOnLearner() {
     SimulatedNode first = startGroup(4, 3);
     SimulatedNode learner = group.getNode(4);
     first.raft.changeMembership(new Membership(List.of(1, 2, 3), List.of(4)));
@@ -121,8 +141,6 @@ final class RecoveryTest extends GroupScenario {
     group.unblockRoutes();
     assertThat(learner.storage.getTerm(3)).isEqualTo(2);
     assertThat(third.storage.getLastIndex()).isEqualTo(2);
-
-    group.runUntil("the wiped replica recovers", 5_000, () -> !second.isRecovering());
-    assertThat(learner.isLeader()).isFalse();
+    return second;
   }
 }
