@@ -178,7 +178,8 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
       updateLinks();
       placement.partitions().forEach(partition -> getRoute(partition.id()).setPartition(partition));
     }
-    if (handshake) {
+    // updateLinks has stopped the link if its own metadata removes the node or changes its address.
+    if (handshake && link.isReady()) {
       observers.forEach(observer -> observer.onLinkReady(link));
     }
     for (Response.Leader leader : metadata.leaders()) {

@@ -142,6 +142,22 @@ class QueriesTest {
         .noneMatch(watch -> watch.request().enabled());
   }
 
+  @Test
+  void doesNotRenewPreviewWatchOnNodeWhoseHandshakeReportsItsRemoval() {
+    client.watchPreviews(ScriptedCluster.OUTPUT, "key", preview -> {});
+    assertThat(cluster.takeRequests(Request.WatchPreviews.class)).hasSize(3);
+
+    cluster.removeMember(3);
+    cluster.getNode(3).closeConnections();
+    cluster.advanceMillis(100);
+    assertThat(cluster.takeRequests(Request.WatchPreviews.class)).isEmpty();
+
+    client.watchPreviews(ScriptedCluster.OUTPUT, "other", preview -> {});
+    assertThat(cluster.takeRequests(Request.WatchPreviews.class))
+        .extracting(ScriptedCluster.Exchange::nodeId)
+        .containsExactly(1, 2);
+  }
+
   private static Response.NamedValue createValue(String name, String value) {
     return new Response.NamedValue(name, value.getBytes(UTF_8));
   }

@@ -34,7 +34,7 @@ final class ScriptedCluster implements Network {
 
   final ManualEventLoop loop = new ManualEventLoop();
   private final List<Node> nodes = List.of(new Node(1), new Node(2), new Node(3));
-  private final Placement placement =
+  private Placement placement =
       Placement.createUniform(
           new UUID(1, 1),
           nodes.stream()
@@ -87,6 +87,23 @@ final class ScriptedCluster implements Network {
     leaders.set(
         partition, new Response.Leader(partition, leaders.get(partition).term() + 1, nodeId));
     return leaders.get(partition);
+  }
+
+  /** Marks {@code nodeId} as removed in every node's metadata, without a notification. */
+  void removeMember(int nodeId) {
+    placement =
+        new Placement(
+            placement.clusterId(),
+            placement.version() + 1,
+            placement.members().stream()
+                .map(
+                    member ->
+                        member.id() == nodeId
+                            ? member.withState(Placement.MemberState.REMOVED, member.dead())
+                            : member)
+                .toList(),
+            placement.partitions(),
+            placement.controlGroup());
   }
 
   /** Removes and returns the received requests of {@code type}, in arrival order. */
