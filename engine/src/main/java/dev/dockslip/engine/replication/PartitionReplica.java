@@ -146,6 +146,8 @@ final class PartitionReplica implements Replica, RaftTransport {
     snapshotSenders.values().stream()
         .filter(sender -> !isReplicatedOn(sender.getFollowerId()))
         .forEach(SnapshotSender::close);
+    // A sender that has completed its transfer would retain the log until its catch-up timeout.
+    snapshotSenders.keySet().removeIf(followerId -> !isReplicatedOn(followerId));
   }
 
   /** Stops the replica for good, so that its log and rows can be deleted. */

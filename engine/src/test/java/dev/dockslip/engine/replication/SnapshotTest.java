@@ -2,6 +2,7 @@ package dev.dockslip.engine.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.protocol.Placement;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -69,6 +70,34 @@ final class SnapshotTest extends ClusterScenario {
     follower.crash();
     clock.runFor(1_000);
     assertThat(getNode(1).logStore.getLog(0).getBaseIndex()).isEqualTo(14);
+  }
+
+  @Test
+  void logIsReleasedWhenFollowerIsMovedAwayAfterTransfer() {
+    follower.backgroundDelayMillis = 200;
+    follower.start();
+    clock.runFor(300);
+    commitAndCheckpoint(10);
+    follower.getListener().storeOpenedAction = () -> follower.logStore.isStalled = true;
+    clock.runUntil(
+        "the snapshot is installed", 10_000, () -> follower.getListener().openCount == 2);
+    follower.crash();
+    commitAndCheckpoint(10);
+    clock.runFor(1_000);
+    assertThat(getNode(1).logStore.getLog(0).getBaseIndex()).isEqualTo(13);
+
+    Placement.Partition moved = placement.getGroup(0).startMove(List.of(1, 2)).finishMove();
+    getNode(1)
+        .host
+        .offerPlacement(
+            new Placement(
+                placement.clusterId(),
+                placement.version() + 1,
+                placement.members(),
+                List.of(moved),
+                placement.controlGroup()));
+    clock.runFor(1_000);
+    assertThat(getNode(1).logStore.getLog(0).getBaseIndex()).isEqualTo(15);
   }
 
   private void commitAndCheckpoint(int byteCount) {
