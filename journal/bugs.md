@@ -11,6 +11,8 @@ Bugs of the product, by the method that found them, and then a review of the cha
 | A crash while replacing a corrupt log deleted the damaged files | `LogConditionTest` | Damaged files without a new manifest counted as a second corruption | The new log is created as corrupt, and nothing is set aside |
 | Every anonymous producer was refused as expired | `NoFatalError`, a third of the seeds | The client used epoch 1, and the partition read an epoch as a time | Epochs are counters |
 | A restored peer blocked a partition for good | `Progress`, 4 of 200 seeds | Its backup remembered a rollback from which another node had since recovered | A recovering node numbers its boot above all that peers report |
+| A restored backup sent an intact peer into recovery, and a partition lost its quorum | `Progress`, seeds 1044527 and 1099884 | The backup held a position from before that peer's own disk loss. No node had reported it during the peer's recovery, so the peer had not renumbered its boot | A node discards the peer positions in a copied log |
+| Two of a partition's replicas were wiped at once (a bug of the simulator) | `Progress`, seed 1014597 | A wiped node counted as recovered under an outdated placement that gave it no replica, so the next fault exceeded the fault model | It counts as damaged until its placement is as new as before |
 | A dead node was never replaced | `ClusterMembershipTest` | Moves that waited for it filled the limit of concurrent moves, which their redirection needed too | Redirections are exempt |
 | A node stopped with a `NullPointerException` during a move | `NoFatalError`, seeds 1032008 and 1088414 | A learner that led to unblock an election looked up its own replicator, to decide on its promotion | A leader that is no voter takes no step of a move |
 | A client that watched previews failed with "link has no connection" | `NoFatalError`, seeds 1030238, 1031353 and 1035569 | A node's handshake reported its own removal, which stopped the link before the watches were renewed on it | Only a link that is still ready is announced |

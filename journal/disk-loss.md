@@ -40,6 +40,8 @@ The first version put the position at the start of each frame. An acknowledgemen
 
 False evidence is dangerous too, since two recovering nodes of three wait forever. A peer therefore saves a new boot before it answers a recovery request, and evidence is ignored while all partitions shared with its source are already recovering. That was not enough: the whole-cluster simulator restored a second node from a backup that predated the first node's recovery, and its old memory sent the first node into recovery again, for good. A recovering node now forgets its earlier boots and numbers the current one above every boot that peers report, so evidence from before a recovery is recognizably old.
 
+That covers only the boots that some peer reports during the recovery, and a backup can hold others. So a node whose files are copies also discards the peer positions in them. A block device that is rolled back without a local trace can still present such a position, and start a needless recovery on a peer. That loses no data, but the partition stops if a majority is then recovering.
+
 ## What needs an operator
 - **A majority was copied**, for instance a cluster moved to new disks. A move and a restored backup look the same from inside, even after a clean shutdown, and resuming a backup would repeat invocations under ids already used. So the nodes wait. The operator states that the directories are current, through `ReplicationHost.trustStore` on a majority of each partition's replicas; the others then recover by themselves.
 - **A group of one or two** tolerates no loss.

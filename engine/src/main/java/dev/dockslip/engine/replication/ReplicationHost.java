@@ -105,6 +105,10 @@ public final class ReplicationHost {
       host.placement
           .listGroups(nodeId)
           .forEach(group -> host.metadata.setRecovering(group.id(), true));
+      // A backup's peer positions can predate a loss that the peer has since recovered from.
+      host.placement
+          .members()
+          .forEach(member -> host.metadata.putPeerPosition(member.id(), DiskPosition.UNKNOWN));
     }
     logStore.markIntact();
     seedAddresses.addAll(seeds);

@@ -109,6 +109,34 @@ final class DiskLossTest extends ClusterScenario {
   }
 
   @Test
+  void restoredPeerDiscardsPositionThatNoRecoveryHasSeen() {
+    startCluster(3, 1);
+    commitCommand(1, 10);
+    clock.runFor(2_500);
+    TestNode restored = getNode(3);
+    FakeLogStore oldLog = restored.logStore.reopen();
+    InMemoryStateStore oldState = restored.stateStore.copy();
+    getNode(2).wipe();
+    // Peers discard the position of a node that leaves their last shared group.
+    for (TestNode peer : List.of(getNode(1), restored)) {
+      peer.crash();
+      new NodeMetadata(peer.logStore).putPeerPosition(2, DiskPosition.UNKNOWN);
+      peer.logStore.syncUpTo(peer.logStore.getWrittenPosition());
+      peer.logStore = peer.logStore.reopen();
+    }
+    nodes.forEach(TestNode::start);
+    awaitCommands(List.of(1));
+    clock.runFor(2_500);
+
+    restored.crash();
+    restored.logStore = oldLog.reopenAsCopy();
+    restored.stateStore = oldState;
+    restored.start();
+    clock.runFor(5_000);
+    assertThat(nodes).noneMatch(node -> node.host.isRecovering());
+  }
+
+  @Test
   void emptyNodesNeverFormCluster() {
     createCluster(3, 1);
     nodes.forEach(TestNode::start);

@@ -16,10 +16,13 @@ import org.junit.jupiter.api.Test;
 final class SimulationTest {
   private static final int SEED_COUNT = 100;
 
+  /** Seeds that once had a violation. See journal/bugs.md. */
+  private static final long[] REGRESSION_SEEDS = {1_014_597, 1_044_527, 1_099_884};
+
   @Test
   void fixedSeedsKeepEveryPromiseAndReachEveryFault() {
     List<RunResult> results =
-        LongStream.rangeClosed(1, SEED_COUNT)
+        LongStream.concat(LongStream.rangeClosed(1, SEED_COUNT), Arrays.stream(REGRESSION_SEEDS))
             .parallel()
             .mapToObj(seed -> Simulation.runSeed(seed, null))
             .toList();

@@ -114,12 +114,16 @@ final class DataLossFaults {
   }
 
   /**
-   * A node counts as damaged until one of its processes is seen to start and finish a recovery.
+   * A node counts as damaged until one of its processes is seen to start and finish a recovery. A
+   * recovery under an outdated placement does not count, because it can omit lost replicas.
    *
    * @param recoveringProcess the start count at which the node was last seen recovering
    */
   private void pollRecovery(SimulatedNode node, int recoveringProcess) {
-    if (node.getStartCount() == recoveringProcess && node.isRunning() && !node.isRecovering()) {
+    if (node.getStartCount() == recoveringProcess
+        && node.isRunning()
+        && !node.isRecovering()
+        && !node.hasPlacementRegressed()) {
       damagedNodes.remove(node);
       simulator.incrementCounter("storage.recoveries_completed");
     } else {

@@ -34,6 +34,7 @@ public final class SimulatedNode {
   private @Nullable SimulatedProcess process;
   private @Nullable Node node;
   private int startCount;
+  private long maxStoppedPlacementVersion;
   private Application application;
   private long clockOffsetNanos;
   private long diskStalledUntilNanos;
@@ -163,6 +164,11 @@ public final class SimulatedNode {
   /** Returns the placement that the running node has seen last. */
   public Optional<Placement> findPlacement() {
     return Optional.ofNullable(node).map(running -> running.getReplication().getPlacement());
+  }
+
+  /** Returns whether an earlier process of this node had a newer placement than it has now. */
+  public boolean hasPlacementRegressed() {
+    return getPlacementVersion() < maxStoppedPlacementVersion;
   }
 
   /** Returns the status of each replica, or nothing if the node is down. */
@@ -296,10 +302,15 @@ public final class SimulatedNode {
     kill();
   }
 
+  private long getPlacementVersion() {
+    return findPlacement().map(Placement::version).orElse(0L);
+  }
+
   private void stopProcess(boolean isPowerLoss) {
     if (process != null) {
       simulator.trace(getHost(), () -> isPowerLoss ? "loses power" : "is killed");
       cluster.getNetwork().killProcess(process, isPowerLoss);
+      maxStoppedPlacementVersion = Math.max(maxStoppedPlacementVersion, getPlacementVersion());
       process = null;
       node = null;
       expectsDiskFailure = false;
