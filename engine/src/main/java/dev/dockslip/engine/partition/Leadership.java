@@ -185,11 +185,12 @@ final class Leadership implements LeaderHost, RowReader {
 
   private <T> T readRows(Supplier<T> read) {
     StackReserve.checkAvailable();
-    engine.readingThreads.add(Thread.currentThread());
+    long threadId = engine.getCurrentThreadId();
+    engine.readingThreadIds.add(threadId);
     try {
       return readUnderLock(read);
     } finally {
-      engine.readingThreads.remove(Thread.currentThread());
+      engine.readingThreadIds.remove(threadId);
     }
   }
 

@@ -32,7 +32,7 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   private static final int MAX_TASKS_PER_ROUND = 4096;
 
   /** The threads of handlers that wait for this monitor or hold it, to read rows. */
-  final Set<Thread> readingThreads = ConcurrentHashMap.newKeySet();
+  final Set<Long> readingThreadIds = ConcurrentHashMap.newKeySet();
 
   private final Partition partition;
   private final NodeServices services;
@@ -149,8 +149,12 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   }
 
   @Override
-  public boolean isReadingState(Thread thread) {
-    return readingThreads.contains(thread);
+  public boolean isReadingState(long threadId) {
+    return readingThreadIds.contains(threadId);
+  }
+
+  long getCurrentThreadId() {
+    return services.environment().workerScheduler().getCurrentThreadId();
   }
 
   synchronized void close() {

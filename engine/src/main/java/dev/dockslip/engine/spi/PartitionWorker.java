@@ -19,6 +19,6 @@ public interface PartitionWorker {
   /** Takes the result of {@code run}. If the run was detached, this also wakes the worker. */
   void complete(HandlerRun run);
 
-  /** Returns whether a handler on {@code thread} is inside a read of state. Never blocks. */
-  boolean isReadingState(Thread thread);
+  /** Returns whether a handler on {@code threadId} is inside a read of state. Never blocks. */
+  boolean isReadingState(long threadId);
 }

@@ -18,4 +18,12 @@ public interface WorkerScheduler {
    * own. An exception from the worker is fatal to the node.
    */
   Runnable register(PartitionWorker worker);
+
+  /**
+   * Returns the id of the calling thread, as {@link PartitionWorker#isReadingState} takes it. The
+   * default suits a scheduler that has one thread.
+   */
+  default long getCurrentThreadId() {
+    return 0;
+  }
 }

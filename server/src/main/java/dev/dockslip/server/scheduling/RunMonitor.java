@@ -128,12 +128,12 @@ final class RunMonitor implements AutoCloseable {
   }
 
   private boolean isBlockedInHandler() {
-    boolean wasReadingState = worker.isReadingState(thread);
+    boolean wasReadingState = worker.isReadingState(thread.threadId());
     ThreadInfo info = THREADS.getThreadInfo(thread.threadId());
     return info != null
         && (info.getThreadState() != Thread.State.RUNNABLE || info.isInNative())
         && !wasReadingState
-        && !worker.isReadingState(thread);
+        && !worker.isReadingState(thread.threadId());
   }
 
   private void inspectSlowRun(boolean mayReport) {

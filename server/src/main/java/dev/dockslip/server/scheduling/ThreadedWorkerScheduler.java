@@ -58,6 +58,11 @@ public final class ThreadedWorkerScheduler implements WorkerScheduler {
   }
 
   @Override
+  public long getCurrentThreadId() {
+    return Thread.currentThread().threadId();
+  }
+
+  @Override
   public Runnable register(PartitionWorker worker) {
     return new Partition(worker)::wake;
   }

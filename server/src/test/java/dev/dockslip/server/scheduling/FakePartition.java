@@ -52,8 +52,9 @@ final class FakePartition implements PartitionWorker {
   }
 
   @Override
-  public boolean isReadingState(Thread thread) {
-    return thread.equals(readingThread);
+  public boolean isReadingState(long threadId) {
+    Thread thread = readingThread;
+    return thread != null && thread.threadId() == threadId;
   }
 
   @Override
