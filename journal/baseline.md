@@ -7,7 +7,7 @@ emit and call. Later versions are measured against it. Nothing in it had been tu
     bin/bench --server-cores 0-7 --client-cores 8-15 --distribution D --rate R
 
 Single runs on a 32-vCPU AMD EPYC virtual machine whose other 16 vCPUs and disk were busy with
-builds and tests. `docs/performance.md` has runs of this commit on an idle machine.
+builds and tests.
 
 | distribution | rate | seconds | events/s | commit p50 / p99 ms | CPU µs/event | RSS of three nodes |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -18,3 +18,6 @@ builds and tests. `docs/performance.md` has runs of this commit on an idle machi
 
 The last two rows are far from the estimate of 15 µs per event, and saturation is below a rate that
 the same cluster had just carried, so something other than CPU collapses under load.
+
+On a separate, otherwise idle machine, three runs of 15 s at `max` gave 96,145, 286,153 and 237,322
+events/s, alternating with 433,348, 288,128 and 380,876 for commit `2964e87`.
