@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws docs/peers.svg from results.csv, whose latencies end at the receipt of the output."""
+"""Draws docs/images/peers.svg from results.csv, whose latencies end at the receipt of the output."""
 
 import csv
 from math import log10
@@ -59,4 +59,4 @@ def draw_plot(rows):
 
 with open(DIRECTORY / "results.csv", newline="") as results_file:
     svg = "\n".join(draw_plot(list(csv.DictReader(results_file))))
-(DIRECTORY.parents[1] / "docs" / "peers.svg").write_text(svg)
+(DIRECTORY.parents[1] / "docs" / "images" / "peers.svg").write_text(svg)
