@@ -121,7 +121,7 @@ final class InputCheckers {
   /** Returns the input id of each event's receipt and of each dead letter. */
   private static int[] listConsumptions(History history) {
     IntStream processedInputIds =
-        history.deliveries().stream()
+        history.deliveries().parallelStream()
             .map(Delivery::getInvocation)
             .filter(invocation -> invocation.trigger() == Trigger.EVENT)
             .mapToInt(Invocation::inputId);

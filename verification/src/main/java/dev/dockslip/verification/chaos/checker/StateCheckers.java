@@ -21,15 +21,7 @@ final class StateCheckers {
 
   /** The consumer received the emit of each committed invocation once, in the key's order. */
   static void checkEmits(HistoryIndex index, Reporter reporter) {
-    for (List<Delivery> deliveries : index.getDeliveriesByKey().values()) {
-      int lastVersion = 0;
-      for (Delivery delivery : deliveries) {
-        if (delivery.getVersion() != lastVersion + 1) {
-          reporter.report("an emit does not follow version " + lastVersion, delivery);
-        }
-        lastVersion = delivery.getVersion();
-      }
-    }
+    index.forEachKey(deliveries -> checkVersions(deliveries, reporter));
     index
         .getHistory()
         .finalStates()
@@ -45,25 +37,7 @@ final class StateCheckers {
 
   /** Each invocation started from the state that the previous one committed. */
   static void checkSingleWriter(HistoryIndex index, Reporter reporter) {
-    for (List<Delivery> deliveries : index.getDeliveriesByKey().values()) {
-      Set<Long> invocationIds = new HashSet<>();
-      Ledger ledger = Ledger.EMPTY;
-      long previousNowMs = 0;
-      for (Delivery delivery : deliveries) {
-        Invocation invocation = delivery.getInvocation();
-        if (!ledger.append(invocation).equals(delivery.receipt().ledger())) {
-          reporter.report("an invocation did not start from the previous state", delivery, ledger);
-        }
-        if (!invocationIds.add(delivery.invocationId())) {
-          reporter.report("an invocation id was reused", delivery);
-        }
-        if (invocation.nowMs() < previousNowMs) {
-          reporter.report("now() decreased from " + previousNowMs, delivery);
-        }
-        ledger = delivery.receipt().ledger();
-        previousNowMs = invocation.nowMs();
-      }
-    }
+    index.forEachKey(deliveries -> checkStateChain(deliveries, reporter));
   }
 
   /** Values and map entries hold the changes of exactly the invocations that emitted. */
@@ -79,10 +53,7 @@ final class StateCheckers {
                     "the state of key " + key + " is not that of its last emit", ledger, expected);
               }
             });
-    index
-        .getDeliveriesByKey()
-        .values()
-        .forEach(deliveries -> checkMapEntries(history, deliveries, reporter));
+    index.forEachKey(deliveries -> checkMapEntries(history, deliveries, reporter));
     for (Delivery delivery : history.deliveries()) {
       if (history.getEvent(delivery.getInvocation().inputId()).operation() == Operation.FAIL) {
         reporter.report("a failed invocation had an effect", delivery);
@@ -92,6 +63,36 @@ final class StateCheckers {
       if (history.getEvent(inputId).operation() != Operation.FAIL) {
         reporter.report("a valid input became a dead letter", history.getEvent(inputId));
       }
+    }
+  }
+
+  private static void checkVersions(List<Delivery> deliveries, Reporter reporter) {
+    int lastVersion = 0;
+    for (Delivery delivery : deliveries) {
+      if (delivery.getVersion() != lastVersion + 1) {
+        reporter.report("an emit does not follow version " + lastVersion, delivery);
+      }
+      lastVersion = delivery.getVersion();
+    }
+  }
+
+  private static void checkStateChain(List<Delivery> deliveries, Reporter reporter) {
+    Set<Long> invocationIds = new HashSet<>();
+    Ledger ledger = Ledger.EMPTY;
+    long previousNowMs = 0;
+    for (Delivery delivery : deliveries) {
+      Invocation invocation = delivery.getInvocation();
+      if (!ledger.append(invocation).equals(delivery.receipt().ledger())) {
+        reporter.report("an invocation did not start from the previous state", delivery, ledger);
+      }
+      if (!invocationIds.add(delivery.invocationId())) {
+        reporter.report("an invocation id was reused", delivery);
+      }
+      if (invocation.nowMs() < previousNowMs) {
+        reporter.report("now() decreased from " + previousNowMs, delivery);
+      }
+      ledger = delivery.receipt().ledger();
+      previousNowMs = invocation.nowMs();
     }
   }
 

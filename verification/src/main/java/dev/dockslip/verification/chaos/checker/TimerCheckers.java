@@ -35,10 +35,11 @@ final class TimerCheckers {
     }
 
     long findFirstDueTimeUs() {
-      return byName.values().stream()
-          .mapToLong(TimerCheckers::getDueTimeUs)
-          .min()
-          .orElse(Long.MAX_VALUE);
+      long firstUs = Long.MAX_VALUE;
+      for (Invocation invocation : byName.values()) {
+        firstUs = Math.min(firstUs, getDueTimeUs(invocation));
+      }
+      return firstUs;
     }
   }
 
@@ -46,28 +47,7 @@ final class TimerCheckers {
 
   /** Exactly the timers that were neither cancelled nor replaced fire, once each. */
   static void checkExactlyOnce(HistoryIndex index, Reporter reporter) {
-    for (List<Delivery> deliveries : index.getDeliveriesByKey().values()) {
-      ArmedTimers timers = new ArmedTimers();
-      for (Delivery delivery : deliveries) {
-        Invocation invocation = delivery.getInvocation();
-        Event event = index.getHistory().getEvent(invocation.inputId());
-        Invocation armed = timers.byName.get(event.operand());
-        if (invocation.trigger() == Trigger.TIMER
-            && (armed == null
-                || armed.inputId() != invocation.inputId()
-                || armed.dueTimeMs() != invocation.dueTimeMs())) {
-          reporter.report("a timer fired that was not set", delivery, armed);
-        }
-        timers.applyInvocation(invocation, event);
-      }
-      timers
-          .byName
-          .values()
-          .forEach(
-              armed ->
-                  reporter.report(
-                      "a timer never fired", armed, index.getHistory().getEvent(armed.inputId())));
-    }
+    index.forEachKey(deliveries -> checkFirings(index, deliveries, reporter));
   }
 
   /** No effect of a timer is visible before the time that its event asked for. */
@@ -96,37 +76,7 @@ final class TimerCheckers {
 
   /** A key runs timers by due time, after the inputs that arrived earlier and before the others. */
   static void checkOrder(HistoryIndex index, Reporter reporter) {
-    History history = index.getHistory();
-    for (List<Delivery> deliveries : index.getDeliveriesByKey().values()) {
-      ArmedTimers timers = new ArmedTimers();
-      long lastFiredDueTimeUs = 0;
-      for (Delivery delivery : deliveries) {
-        Invocation invocation = delivery.getInvocation();
-        Input input = history.inputs().get(invocation.inputId());
-        long firstDueTimeUs = timers.findFirstDueTimeUs();
-        if (invocation.trigger() == Trigger.TIMER) {
-          lastFiredDueTimeUs = Math.max(lastFiredDueTimeUs, getDueTimeUs(invocation));
-          if (firstDueTimeUs < getDueTimeUs(invocation)) {
-            reporter.report("a timer overtook one that was due at " + firstDueTimeUs, delivery);
-          }
-        } else if (invocation.trigger() == Trigger.EVENT) {
-          Acknowledgement acknowledgement = index.findDurableAcknowledgement(invocation.inputId());
-          if (acknowledgement != null
-              && acknowledgement.timeUs() + history.clockToleranceUs() < lastFiredDueTimeUs) {
-            reporter.report(
-                "an input ran after a timer that was due later, at " + lastFiredDueTimeUs,
-                delivery,
-                acknowledgement);
-          }
-          if (input.submitUs() - CLOCK_UNCERTAINTY_US > firstDueTimeUs
-              && history.isHealthyDuring(new Interval(firstDueTimeUs, delivery.timeUs()))) {
-            reporter.report(
-                "an input overtook a timer that was due at " + firstDueTimeUs, delivery, input);
-          }
-        }
-        timers.applyInvocation(invocation, input.event());
-      }
-    }
+    index.forEachKey(deliveries -> checkKeyOrder(index, deliveries, reporter));
   }
 
   /**
@@ -145,6 +95,63 @@ final class TimerCheckers {
               || history.catchUps().stream().noneMatch(allowed::overlaps))) {
         reporter.report("a timer fired more than 5 s late", delivery);
       }
+    }
+  }
+
+  private static void checkFirings(
+      HistoryIndex index, List<Delivery> deliveries, Reporter reporter) {
+    ArmedTimers timers = new ArmedTimers();
+    for (Delivery delivery : deliveries) {
+      Invocation invocation = delivery.getInvocation();
+      Event event = index.getHistory().getEvent(invocation.inputId());
+      Invocation armed = timers.byName.get(event.operand());
+      if (invocation.trigger() == Trigger.TIMER
+          && (armed == null
+              || armed.inputId() != invocation.inputId()
+              || armed.dueTimeMs() != invocation.dueTimeMs())) {
+        reporter.report("a timer fired that was not set", delivery, armed);
+      }
+      timers.applyInvocation(invocation, event);
+    }
+    timers
+        .byName
+        .values()
+        .forEach(
+            armed ->
+                reporter.report(
+                    "a timer never fired", armed, index.getHistory().getEvent(armed.inputId())));
+  }
+
+  private static void checkKeyOrder(
+      HistoryIndex index, List<Delivery> deliveries, Reporter reporter) {
+    History history = index.getHistory();
+    ArmedTimers timers = new ArmedTimers();
+    long lastFiredDueTimeUs = 0;
+    for (Delivery delivery : deliveries) {
+      Invocation invocation = delivery.getInvocation();
+      Input input = history.inputs().get(invocation.inputId());
+      long firstDueTimeUs = timers.findFirstDueTimeUs();
+      if (invocation.trigger() == Trigger.TIMER) {
+        lastFiredDueTimeUs = Math.max(lastFiredDueTimeUs, getDueTimeUs(invocation));
+        if (firstDueTimeUs < getDueTimeUs(invocation)) {
+          reporter.report("a timer overtook one that was due at " + firstDueTimeUs, delivery);
+        }
+      } else if (invocation.trigger() == Trigger.EVENT) {
+        Acknowledgement acknowledgement = index.findDurableAcknowledgement(invocation.inputId());
+        if (acknowledgement != null
+            && acknowledgement.timeUs() + history.clockToleranceUs() < lastFiredDueTimeUs) {
+          reporter.report(
+              "an input ran after a timer that was due later, at " + lastFiredDueTimeUs,
+              delivery,
+              acknowledgement);
+        }
+        if (input.submitUs() - CLOCK_UNCERTAINTY_US > firstDueTimeUs
+            && history.isHealthyDuring(new Interval(firstDueTimeUs, delivery.timeUs()))) {
+          reporter.report(
+              "an input overtook a timer that was due at " + firstDueTimeUs, delivery, input);
+        }
+      }
+      timers.applyInvocation(invocation, input.event());
     }
   }
 

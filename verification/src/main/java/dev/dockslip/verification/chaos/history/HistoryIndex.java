@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The look-ups on a complete {@link History} that checkers and measurements share. */
@@ -27,22 +29,10 @@ public final class HistoryIndex {
     eventDeliveries = new Delivery[history.inputs().size()];
     derivedDeliveries = new Delivery[history.inputs().size()];
     durableAcknowledgements = new Acknowledgement[history.inputs().size()];
-    for (Delivery delivery : history.deliveries()) {
-      deliveriesByKey
-          .computeIfAbsent(delivery.receipt().key(), _ -> new ArrayList<>(2))
-          .add(delivery);
-    }
-    for (Delivery delivery : history.deliveries().reversed()) {
-      Invocation invocation = delivery.getInvocation();
-      (invocation.trigger() == Trigger.EVENT ? eventDeliveries : derivedDeliveries)
-              [invocation.inputId()] =
-          delivery;
-    }
-    for (Acknowledgement acknowledgement : history.acknowledgements().reversed()) {
-      if (acknowledgement.isDurable()) {
-        durableAcknowledgements[acknowledgement.inputId()] = acknowledgement;
-      }
-    }
+    Stream.<Runnable>of(
+            this::indexDeliveriesByKey, this::indexDeliveriesByInput, this::indexAcknowledgements)
+        .parallel()
+        .forEach(Runnable::run);
   }
 
   public History getHistory() {
@@ -52,6 +42,11 @@ public final class HistoryIndex {
   /** Returns each key's receipts in delivery order. */
   public Map<Integer, List<Delivery>> getDeliveriesByKey() {
     return deliveriesByKey;
+  }
+
+  /** Passes each key's receipts to {@code action}, on several threads. */
+  public void forEachKey(Consumer<List<Delivery>> action) {
+    List.copyOf(deliveriesByKey.values()).parallelStream().forEach(action);
   }
 
   public List<Delivery> getDeliveries(int key) {
@@ -76,5 +71,33 @@ public final class HistoryIndex {
       return null;
     }
     return version == 0 ? Ledger.EMPTY : deliveries.get(version - 1).receipt().ledger();
+  }
+
+  private void indexDeliveriesByKey() {
+    List<Delivery> deliveries = history.deliveries();
+    int[] keys =
+        deliveries.parallelStream().mapToInt(delivery -> delivery.receipt().key()).toArray();
+    for (int index = 0; index < keys.length; index++) {
+      deliveriesByKey
+          .computeIfAbsent(keys[index], _ -> new ArrayList<>(2))
+          .add(deliveries.get(index));
+    }
+  }
+
+  private void indexDeliveriesByInput() {
+    for (Delivery delivery : history.deliveries().reversed()) {
+      Invocation invocation = delivery.getInvocation();
+      (invocation.trigger() == Trigger.EVENT ? eventDeliveries : derivedDeliveries)
+              [invocation.inputId()] =
+          delivery;
+    }
+  }
+
+  private void indexAcknowledgements() {
+    for (Acknowledgement acknowledgement : history.acknowledgements().reversed()) {
+      if (acknowledgement.isDurable()) {
+        durableAcknowledgements[acknowledgement.inputId()] = acknowledgement;
+      }
+    }
   }
 }

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -104,11 +105,15 @@ public final class CheckedRun implements AutoCloseable {
     LOGGER.info("Checking the history");
     recorder.recordCallAttempts(getServiceLogDirectory());
     HistoryIndex index = new HistoryIndex(recorder.copyHistory());
+    var timeline = CompletableFuture.supplyAsync(() -> new Timeline(index.getHistory()));
+    var figures =
+        CompletableFuture.supplyAsync(
+            () -> measurements.computeFigures(new Statistics(index, placement), violations));
     Promise.checkAll(index, violations);
-    new Timeline(index.getHistory()).writeCsv(settings.directory().resolve("timeline.csv"));
-    Map<String, Long> figures =
-        measurements.computeFigures(new Statistics(index, placement), violations);
-    return new Report(violations.getCounts(), violations.getExamples(), figures);
+    timeline.join().writeCsv(settings.directory().resolve("timeline.csv"));
+    Map<String, Long> figureValues = figures.join();
+    LOGGER.info("Checked {} inputs", index.getHistory().inputs().size());
+    return new Report(violations.getCounts(), violations.getExamples(), figureValues);
   }
 
   @Override

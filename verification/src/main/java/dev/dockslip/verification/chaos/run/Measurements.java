@@ -47,8 +47,13 @@ public final class Measurements {
   /** Returns the figures, and adds those outside their limits to {@code violations}. */
   Map<String, Long> computeFigures(Statistics statistics, Violations violations) {
     Map<String, Long> figures = new LinkedHashMap<>();
-    for (Measurement measurement : measurements) {
-      long value = measurement.function().applyAsLong(statistics);
+    long[] values =
+        measurements.parallelStream()
+            .mapToLong(measurement -> measurement.function().applyAsLong(statistics))
+            .toArray();
+    for (int index = 0; index < values.length; index++) {
+      Measurement measurement = measurements.get(index);
+      long value = values[index];
       figures.merge(measurement.name(), value, Math::max);
       if (value > measurement.maxValue()) {
         violations

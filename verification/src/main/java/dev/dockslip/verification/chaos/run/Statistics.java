@@ -26,9 +26,11 @@ public final class Statistics {
   Statistics(HistoryIndex index, Placement placement) {
     this.index = index;
     history = index.getHistory();
-    int maxKey = history.inputs().stream().mapToInt(input -> input.event().key()).max().orElse(0);
+    int maxKey =
+        history.inputs().parallelStream().mapToInt(input -> input.event().key()).max().orElse(0);
     partitionsByKey =
         IntStream.rangeClosed(0, maxKey)
+            .parallel()
             .map(key -> placement.findPartition(Integer.toString(key)).id())
             .toArray();
   }
@@ -66,7 +68,7 @@ public final class Statistics {
   /** Like {@link #computeP99Ms(String, Interval)}, for the keys of some {@code partitions}. */
   public long computeP99Ms(String load, Interval interval, IntPredicate partitions) {
     return findP99Ms(
-        history.inputs().stream()
+        history.inputs().parallelStream()
             .filter(
                 input -> input.source().name().equals(load) && interval.contains(input.submitUs()))
             .filter(input -> partitions.test(findPartition(input)))
@@ -100,7 +102,7 @@ public final class Statistics {
 
   /** Counts the inputs of {@code load} that were acknowledged before {@code timeUs}. */
   public long countAcknowledgedBefore(String load, long timeUs) {
-    return history.inputs().stream()
+    return history.inputs().parallelStream()
         .filter(
             input ->
                 input.source().name().equals(load) && findAcknowledgementTimeUs(input) < timeUs)
@@ -109,7 +111,7 @@ public final class Statistics {
 
   /** Counts the inputs of all loads that were first acknowledged in {@code interval}. */
   public long countAcknowledged(Interval interval) {
-    return history.inputs().stream()
+    return history.inputs().parallelStream()
         .filter(input -> index.findDurableAcknowledgement(input.event().inputId()) != null)
         .filter(input -> interval.contains(findAcknowledgementTimeUs(input)))
         .count();
@@ -117,7 +119,7 @@ public final class Statistics {
 
   /** Counts the inputs that were both submitted and acknowledged in {@code interval}. */
   public long countRoundTrips(Interval interval) {
-    return history.inputs().stream()
+    return history.inputs().parallelStream()
         .filter(
             input ->
                 interval.contains(input.submitUs())
@@ -131,7 +133,7 @@ public final class Statistics {
   }
 
   private Stream<Delivery> streamFirings() {
-    return history.deliveries().stream()
+    return history.deliveries().parallelStream()
         .filter(delivery -> delivery.getInvocation().trigger() == Trigger.TIMER);
   }
 
@@ -154,13 +156,13 @@ public final class Statistics {
 
   /** Counts the inputs that ended as unknown or not applied in {@code interval}. */
   public long countErrors(Interval interval) {
-    return history.acknowledgements().stream()
+    return history.acknowledgements().parallelStream()
         .filter(outcome -> !outcome.isDurable() && interval.contains(outcome.timeUs()))
         .count();
   }
 
   public long countOutcomes(Outcome.Status status) {
-    return getHistory().acknowledgements().stream()
+    return getHistory().acknowledgements().parallelStream()
         .filter(outcome -> outcome.status() == status)
         .count();
   }
