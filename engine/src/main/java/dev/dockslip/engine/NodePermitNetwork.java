@@ -8,28 +8,22 @@ import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.FrameCodec;
 import dev.dockslip.protocol.message.PermitMessage;
 import java.util.List;
-import java.util.function.IntFunction;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Connects the rate limits to a node's partitions and peers. */
-record NodePermitNetwork(
-    Supplier<Placement> placement,
-    IntFunction<@Nullable Partition> localPartitions,
-    ReplicationHost replication)
+record NodePermitNetwork(LocalPartitions partitions, ReplicationHost replication)
     implements PermitNetwork {
   @Override
   public List<Integer> listIssuerCandidates(String service) {
-    return placement.get().findPartition(service).replicas();
+    return partitions.getPlacement().findPartition(service).replicas();
   }
 
   @Override
   public long getLeaseTerm(String service) {
-    Placement current = placement.get();
+    Placement current = partitions.getPlacement();
     Partition partition =
         current.partitions().isEmpty()
             ? null
-            : localPartitions.apply(current.findPartition(service).id());
+            : partitions.findPartition(current.findPartition(service).id());
     return partition == null ? 0 : partition.getLeaseTerm();
   }
 

@@ -1,7 +1,7 @@
 package dev.dockslip.server;
 
 import dev.dockslip.engine.replication.ForcedRecovery;
-import dev.dockslip.engine.replication.ReplicationHost;
+import dev.dockslip.engine.replication.LogTrust;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.Placement;
@@ -53,8 +53,7 @@ final class DataDirectory {
           "cannot bootstrap node %d: %s already holds a node's data"
               .formatted(configuration.nodeId(), path));
     }
-    updateLog(
-        log -> ReplicationHost.bootstrap(log, configuration.nodeId(), configuration.placement()));
+    updateLog(log -> LogTrust.bootstrap(log, configuration.nodeId(), configuration.placement()));
   }
 
   /** Records that the log is complete, although its files are copies. */
@@ -66,7 +65,7 @@ final class DataDirectory {
             throw new ConfigurationException(
                 "cannot trust %s: its log is %s".formatted(path, log.getCondition()));
           }
-          ReplicationHost.trustStore(log, configuration.nodeId(), configuration.placement());
+          LogTrust.trustStore(log, configuration.nodeId(), configuration.placement());
         });
   }
 

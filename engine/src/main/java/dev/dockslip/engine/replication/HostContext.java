@@ -47,6 +47,7 @@ final class HostContext {
   /** The groups of {@link #placement} that have a replica on this node. */
   List<Placement.Partition> localGroups = List.of();
 
+  boolean isStarted;
   boolean isHandingOver;
   boolean isDiskSpaceLow;
 

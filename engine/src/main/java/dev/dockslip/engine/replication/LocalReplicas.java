@@ -5,6 +5,7 @@ import dev.dockslip.storage.log.PartitionLog;
 import dev.dockslip.storage.state.PartitionStore;
 import dev.dockslip.storage.state.StateStore;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
@@ -62,6 +63,15 @@ final class LocalReplicas {
         openNewReplica(group.id());
       }
     }
+  }
+
+  /** Returns the local groups in which this node must catch up before it votes. */
+  List<Integer> listRecoveringGroups(boolean includesJoining) {
+    return host.localGroups.stream()
+        .filter(group -> includesJoining || !group.joining().contains(host.nodeId))
+        .map(Placement.Partition::id)
+        .filter(id -> !host.replicas.containsKey(id) || host.replicas.get(id).isRecovering())
+        .toList();
   }
 
   private void openNewReplica(int group) {

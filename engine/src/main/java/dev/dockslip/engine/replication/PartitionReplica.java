@@ -8,7 +8,6 @@ import dev.dockslip.raft.EntryId;
 import dev.dockslip.raft.Health;
 import dev.dockslip.raft.Membership;
 import dev.dockslip.raft.Message;
-import dev.dockslip.raft.Message.AppendAccepted;
 import dev.dockslip.raft.RaftNode;
 import dev.dockslip.raft.RaftStorage;
 import dev.dockslip.raft.RaftTransport;
@@ -16,10 +15,7 @@ import dev.dockslip.storage.log.PartitionLog;
 import dev.dockslip.storage.state.Checkpoint;
 import dev.dockslip.storage.state.PartitionStore;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -27,21 +23,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Connects one partition's Raft replica to the log, the peers and the state machine. */
-final class PartitionReplica implements Replica, RaftTransport {
+final class PartitionReplica implements Replica {
   private static final Logger LOGGER = LoggerFactory.getLogger(PartitionReplica.class);
 
-  private static final long LEADERSHIP_RAMP_NANOS = TimeUnit.SECONDS.toNanos(6);
-
   private final HostContext host;
-
   private final PartitionLog log;
   private final RaftStorage storage;
   private final RaftNode raft;
   private final CommitQueue commitQueue;
-  private final Executor snapshotExecutor;
-  private final Map<Integer, SnapshotSender> snapshotSenders = new TreeMap<>();
+  private final SnapshotTransfers snapshots;
+  private final LeaderChoice leaderChoice;
   private final ReplicaListener listener;
-  private @Nullable SnapshotReceiver snapshotReceiver;
   private PartitionStore store;
   private Placement.Partition partition;
   private List<Integer> target;
@@ -59,8 +51,6 @@ final class PartitionReplica implements Replica, RaftTransport {
   private boolean isFlushScheduled;
   private boolean isClosed;
   private boolean hasReplayedLog;
-  private boolean hasStartedHandover;
-  private @Nullable AppendAccepted lastAcceptance;
 
   PartitionReplica(
       HostContext host,
@@ -84,10 +74,12 @@ final class PartitionReplica implements Replica, RaftTransport {
     RaftNode.Options options =
         new RaftNode.Options(
             host.nodeId, partition.replicas().getFirst(), host.environment.random());
-    this.raft = new RaftNode(options, storage, this, checkpoint, host.loop.getNanoTime());
-    setPreferredLeader();
+    RaftTransport transport = new ReplicaTransport(host, partition.id(), this);
+    this.raft = new RaftNode(options, storage, transport, checkpoint, host.loop.getNanoTime());
+    this.leaderChoice = new LeaderChoice(host, partition.id(), raft);
+    leaderChoice.setAssignment(partition);
     this.commitQueue = new CommitQueue(storage, this::scheduleFlush);
-    this.snapshotExecutor = snapshotExecutor;
+    this.snapshots = new SnapshotTransfers(host, this, snapshotExecutor);
     this.listener = listenerFactory.apply(this);
   }
 
@@ -108,8 +100,8 @@ final class PartitionReplica implements Replica, RaftTransport {
   void tick(long now, boolean isDiskStalled) {
     commitQueue.tick(raft.getCommitIndex());
     // No leader hands over to a lagging replica, so a node that should not lead reports as one.
-    boolean avoidsLeadership = host.isHandingOver || host.isDiskSpaceLow;
-    boolean isLagging = commitQueue.isLagging() || avoidsLeadership;
+
+    boolean isLagging = commitQueue.isLagging() || leaderChoice.avoidsLeadership();
     raft.tick(now, isDiskStalled ? Health.STALLED : isLagging ? Health.LAGGING : Health.HEALTHY);
     if (raft.isLeader() && !isSettled()) {
       raft.reconfigure(target, partition.generation());
@@ -118,22 +110,8 @@ final class PartitionReplica implements Replica, RaftTransport {
       long commitIndex = Math.max(raft.getCommitIndex(), log.getBaseIndex());
       hasReplayedLog = log.getTerm(commitIndex) == raft.getTerm();
     }
-    if (avoidsLeadership && !raft.listSuccessors().isEmpty()) {
-      List<Integer> successors = raft.listSuccessors();
-      raft.transferLeadership(successors.get(partition.id() % successors.size()));
-      hasStartedHandover = host.isHandingOver;
-    }
-    if (snapshotReceiver != null) {
-      snapshotReceiver.tick();
-    }
-    if (!snapshotSenders.isEmpty()) {
-      snapshotSenders
-          .values()
-          .forEach(
-              sender ->
-                  sender.tick(raft.getFollowerIndex(sender.getFollowerId()), checkpointIndex));
-      snapshotSenders.values().removeIf(SnapshotSender::isFinished);
-    }
+    leaderChoice.tick();
+    snapshots.tick(raft::getFollowerIndex, checkpointIndex);
     releaseLog();
     isClockUpdateDue = true;
     scheduleFlush();
@@ -142,30 +120,20 @@ final class PartitionReplica implements Replica, RaftTransport {
   void setAssignment(Placement.Partition assignment) {
     partition = assignment;
     target = assignment.getTarget();
-    setPreferredLeader();
-    snapshotSenders.values().stream()
-        .filter(sender -> !isReplicatedOn(sender.getFollowerId()))
-        .forEach(SnapshotSender::close);
-    // A sender that has completed its transfer would retain the log until its catch-up timeout.
-    snapshotSenders.keySet().removeIf(followerId -> !isReplicatedOn(followerId));
+    leaderChoice.setAssignment(assignment);
+    snapshots.retainSenders(assignment.replicas());
   }
 
   /** Stops the replica for good, so that its log and rows can be deleted. */
   void close() {
     isClosed = true;
     raft.startRecovery();
-    snapshotSenders.values().forEach(SnapshotSender::close);
-    if (snapshotReceiver != null) {
-      snapshotReceiver.close();
-    }
+    snapshots.close();
     listener.onRemoved();
   }
 
-  /**
-   * Returns whether a successor leads, or none can. Until then, its election may need this vote.
-   */
   boolean isHandoverComplete() {
-    return raft.listSuccessors().isEmpty() && !(hasStartedHandover && raft.getLeaderId() == 0);
+    return leaderChoice.isHandoverComplete();
   }
 
   /**
@@ -253,14 +221,17 @@ final class PartitionReplica implements Replica, RaftTransport {
 
   /** Returns the receiver of an offered snapshot, or null if the snapshot is not needed now. */
   @Nullable SnapshotReceiver acceptSnapshot(Connection connection, SnapshotOffer offer) {
-    if (isInstallingSnapshot() || !canInstallSnapshot(offer)) {
-      return null;
-    }
-    if (snapshotReceiver != null) {
-      snapshotReceiver.close();
-    }
-    snapshotReceiver = new SnapshotReceiver(host, this, snapshotExecutor, connection, offer);
-    return snapshotReceiver;
+    return canInstallSnapshot(offer) ? snapshots.startReceiver(connection, offer) : null;
+  }
+
+  /** Starts to send the current checkpoint to {@code followerId}, unless a limit forbids it. */
+  void sendSnapshot(int followerId) {
+    snapshots.startSender(partition.id(), raft.getTerm(), followerId, store);
+    releaseLog();
+  }
+
+  long countOutgoingSnapshots() {
+    return snapshots.countActiveSenders();
   }
 
   boolean canInstallSnapshot(SnapshotOffer offer) {
@@ -269,7 +240,7 @@ final class PartitionReplica implements Replica, RaftTransport {
 
   void onSnapshotInstalled(PartitionStore newStore) {
     if (isClosed) {
-      snapshotExecutor.execute(newStore::close);
+      snapshots.discardStore(newStore);
       return;
     }
     LOGGER.info(
@@ -277,7 +248,7 @@ final class PartitionReplica implements Replica, RaftTransport {
         host.nodeId,
         newStore.getCheckpoint(),
         partition.id());
-    snapshotReceiver = null;
+    snapshots.onInstalled();
     store = newStore;
     raft.restoreSnapshot(toEntryId(newStore.getCheckpoint()));
     announceRole();
@@ -285,7 +256,7 @@ final class PartitionReplica implements Replica, RaftTransport {
   }
 
   boolean isReplicatedOn(int nodeId) {
-    return partition.replicas().contains(nodeId);
+    return !isClosed && partition.replicas().contains(nodeId);
   }
 
   boolean isRecovering() {
@@ -342,7 +313,7 @@ final class PartitionReplica implements Replica, RaftTransport {
   @Override
   public void onCheckpointWritten(PartitionStore checkpointedStore) {
     // During an installation, the old store's checkpoint may pass the one that will replace it.
-    if (checkpointedStore.equals(store) && !isInstallingSnapshot() && isRunning()) {
+    if (checkpointedStore.equals(store) && !snapshots.isInstalling() && isRunning()) {
       checkpointIndex = store.getCheckpoint().index();
       releaseLog();
     }
@@ -375,40 +346,6 @@ final class PartitionReplica implements Replica, RaftTransport {
     return raft.getTerm();
   }
 
-  @Override
-  public void send(int nodeId, Message message) {
-    if (isClosed || !isReplicatedOn(nodeId)) {
-      return;
-    }
-    PeerMessage envelope = new PeerMessage.Raft(partition.id(), message);
-    if (message instanceof AppendAccepted acceptance && recordAcceptance(acceptance)) {
-      host.getOutboundLink(nodeId).sendWithNextFrame(envelope);
-    } else {
-      host.getOutboundLink(nodeId).send(envelope);
-    }
-  }
-
-  @Override
-  public boolean isWritable(int nodeId) {
-    return !isClosed && isReplicatedOn(nodeId) && host.getOutboundLink(nodeId).checkWritable();
-  }
-
-  @Override
-  public void requestSnapshot(int nodeId) {
-    long transferCount =
-        host.replicas.values().stream()
-            .flatMap(replica -> replica.snapshotSenders.values().stream())
-            .filter(SnapshotSender::isTransferring)
-            .count();
-    SnapshotSender previous = snapshotSenders.get(nodeId);
-    if (transferCount < SnapshotSender.MAX_CONCURRENT_TRANSFERS
-        && (previous == null || previous.canRetry())) {
-      snapshotSenders.put(
-          nodeId, new SnapshotSender(host, partition.id(), raft.getTerm(), nodeId, store));
-      releaseLog();
-    }
-  }
-
   /** Returns whether the group has committed the target of its assignment. */
   private boolean isSettled() {
     Membership membership = raft.getMembership();
@@ -419,32 +356,8 @@ final class PartitionReplica implements Replica, RaftTransport {
         && membership.voters().containsAll(target);
   }
 
-  /** A node that has just started runs cold code, so it takes its partitions one after another. */
-  private void setPreferredLeader() {
-    int preferredId = partition.replicas().getFirst();
-    List<Integer> preferredPartitions =
-        host.placement.partitions().stream()
-            .filter(other -> other.replicas().getFirst() == preferredId)
-            .map(Placement.Partition::id)
-            .toList();
-    int rank = preferredPartitions.indexOf(partition.id());
-    raft.setPreferredLeader(
-        preferredId, rank < 0 ? 0 : LEADERSHIP_RAMP_NANOS * rank / preferredPartitions.size());
-  }
-
   private boolean isRunning() {
     return !isClosed && !host.loop.isStopped();
-  }
-
-  /** Returns whether {@code acceptance} only answers a heartbeat, and repeats the previous one. */
-  private boolean recordAcceptance(AppendAccepted acceptance) {
-    AppendAccepted previous = lastAcceptance;
-    lastAcceptance = acceptance;
-    return previous != null
-        && previous.term() == acceptance.term()
-        && previous.matchIndex() == acceptance.matchIndex()
-        && previous.durableIndex() == acceptance.durableIndex()
-        && previous.health() == acceptance.health();
   }
 
   private void announceRole() {
@@ -454,8 +367,7 @@ final class PartitionReplica implements Replica, RaftTransport {
     }
     if (announcedTerm != 0) {
       LOGGER.info("Node {} no longer leads partition {}", host.nodeId, partition.id());
-      snapshotSenders.values().forEach(SnapshotSender::close);
-      snapshotSenders.clear();
+      snapshots.retainSenders(List.of());
       releaseLog();
       listener.onSteppedDown();
     }
@@ -474,15 +386,11 @@ final class PartitionReplica implements Replica, RaftTransport {
     }
   }
 
-  private boolean isInstallingSnapshot() {
-    return snapshotReceiver != null && snapshotReceiver.isInstalling();
-  }
-
   private void releaseLog() {
-    long index = Math.min(checkpointIndex, commitQueue.getDeliveredIndex());
-    for (SnapshotSender sender : snapshotSenders.values()) {
-      index = Math.min(index, sender.getRetainedIndex());
-    }
+    long index =
+        Math.min(
+            Math.min(checkpointIndex, commitQueue.getDeliveredIndex()),
+            snapshots.getRetainedIndex());
     if (index != releasedIndex) {
       releasedIndex = index;
       log.release(index);

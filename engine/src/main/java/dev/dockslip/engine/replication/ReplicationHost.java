@@ -1,8 +1,5 @@
 package dev.dockslip.engine.replication;
 
-import dev.dockslip.engine.replication.PeerMessage.Hello;
-import dev.dockslip.engine.replication.PeerMessage.SnapshotOffer;
-import dev.dockslip.protocol.MalformedDataException;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.transport.Connection;
 import dev.dockslip.protocol.transport.ConnectionListener;
@@ -11,10 +8,7 @@ import dev.dockslip.protocol.transport.Network;
 import dev.dockslip.raft.Timeouts;
 import dev.dockslip.storage.log.LogStore;
 import dev.dockslip.storage.state.StateStore;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -72,10 +66,8 @@ public final class ReplicationHost {
   private final HostListener listener;
   private final LocalReplicas localReplicas;
   private final DiskMonitor diskMonitor;
-  private final Map<Integer, InboundLink> inboundLinks = new LinkedHashMap<>();
-  private final List<String> seedAddresses = new ArrayList<>();
-  private int nextSeedIndex;
-  private boolean isStarted;
+  private final InboundConnections inboundConnections;
+  private final SeedRotation seedRotation;
   private long tickCount;
 
   /**
@@ -100,68 +92,14 @@ public final class ReplicationHost {
             nodeId, configuredPlacement, environment, this::acceptConnection, this::applyPlacement);
     localReplicas = new LocalReplicas(host, listener);
     diskMonitor = new DiskMonitor(logStore);
-    // An empty or corrupt store holds no hard states, which already means recovery.
-    if (logStore.getCondition() == LogStore.Condition.COPIED) {
-      host.placement
-          .listGroups(nodeId)
-          .forEach(group -> host.metadata.setRecovering(group.id(), true));
-      // A backup's peer positions can predate a loss that the peer has since recovered from.
-      host.placement
-          .members()
-          .forEach(member -> host.metadata.putPeerPosition(member.id(), DiskPosition.UNKNOWN));
-    }
-    logStore.markIntact();
-    seedAddresses.addAll(seeds);
-    configuredPlacement.members().stream()
-        .filter(member -> member.id() != nodeId)
-        .forEach(member -> seedAddresses.add(member.peerAddress()));
-  }
-
-  /**
-   * Marks an empty store as that of a founding member of a new cluster. The caller flushes it.
-   *
-   * @throws IllegalStateException if the store is not empty
-   */
-  public static void bootstrap(LogStore logStore, int nodeId, Placement placement) {
-    if (logStore.getCondition() != LogStore.Condition.EMPTY) {
-      throw new IllegalStateException(
-          "cannot bootstrap node %d: its log is %s, not EMPTY"
-              .formatted(nodeId, logStore.getCondition()));
-    }
-    if (placement.version() == 0 || placement.findMember(nodeId) == null) {
-      throw new IllegalArgumentException(
-          "node %d is not a founding member of cluster %s"
-              .formatted(nodeId, placement.clusterId()));
-    }
-    new NodeMetadata(logStore).putPlacement(placement);
-    trustStore(logStore, nodeId, placement);
-  }
-
-  /**
-   * Records an operator's statement that the store holds everything this node ever wrote, so that
-   * it votes without recovery. This is needed when a majority of a partition's replicas were moved
-   * to new disks. If the statement is false, committed entries can be lost. The caller flushes and
-   * reopens the store.
-   */
-  public static void trustStore(LogStore logStore, int nodeId, Placement configuredPlacement) {
-    NodeMetadata metadata = new NodeMetadata(logStore);
-    metadata.claimStore(configuredPlacement.clusterId(), nodeId);
-    Placement placement = metadata.getPlacement();
-    if (placement == null) {
-      throw new IllegalStateException("the log of node " + nodeId + " holds no placement");
-    }
-    for (Placement.Partition group : placement.listGroups(nodeId)) {
-      // A joining replica's log may still be incomplete.
-      if (!group.joining().contains(nodeId)) {
-        metadata.setRecovering(group.id(), false);
-      }
-    }
-    logStore.markIntact();
+    inboundConnections = new InboundConnections(host, listener);
+    seedRotation = new SeedRotation(host, seeds, configuredPlacement);
+    LogTrust.distrustIfCopied(host);
   }
 
   /** Opens the local replicas, which blocks, connects to their peers and starts the heartbeats. */
   public void start() {
-    isStarted = true;
+    host.isStarted = true;
     if (host.placement.version() > 0) {
       listener.onPlacementChanged(host.placement);
     }
@@ -191,15 +129,7 @@ public final class ReplicationHost {
 
   /** Asks the next seed or member for a newer placement. */
   public void fetchPlacement() {
-    List<String> addresses = new ArrayList<>(seedAddresses);
-    host.placement.members().stream()
-        .filter(
-            member -> member.id() != host.nodeId && member.state() != Placement.MemberState.REMOVED)
-        .forEach(member -> addresses.add(host.getPeerAddress(member.id())));
-    if (!addresses.isEmpty()) {
-      nextSeedIndex %= addresses.size();
-      PlacementFetcher.sendRequest(host, addresses.get(nextSeedIndex++));
-    }
+    seedRotation.fetchPlacement();
   }
 
   /** Returns whether this node is {@code nodeId}, or its link to that node is established. */
@@ -276,7 +206,7 @@ public final class ReplicationHost {
    */
   public boolean isRecovering() {
     return host.placement.version() == 0
-        || !listRecoveringGroups(/* includesJoining= */ true).isEmpty();
+        || !localReplicas.listRecoveringGroups(/* includesJoining= */ true).isEmpty();
   }
 
   /**
@@ -285,7 +215,7 @@ public final class ReplicationHost {
    */
   public boolean isCaughtUp() {
     return host.placement.version() > 0
-        && listRecoveringGroups(/* includesJoining= */ false).isEmpty()
+        && localReplicas.listRecoveringGroups(/* includesJoining= */ false).isEmpty()
         && host.replicas.entrySet().stream()
             .allMatch(
                 entry ->
@@ -312,24 +242,11 @@ public final class ReplicationHost {
     }
   }
 
-  private List<Integer> listRecoveringGroups(boolean includesJoining) {
-    return host.localGroups.stream()
-        .filter(group -> includesJoining || !group.joining().contains(host.nodeId))
-        .map(Placement.Partition::id)
-        .filter(id -> !host.replicas.containsKey(id) || host.replicas.get(id).isRecovering())
-        .toList();
-  }
-
   private void applyPlacement(Placement previous) {
     listener.onPlacementChanged(host.placement);
     localReplicas.applyPlacement(previous);
-    host.updateReplicationPeers().forEach(peerId -> getInboundLink(peerId).forgetPeerPosition());
-  }
-
-  private InboundLink getInboundLink(int peerId) {
-    return inboundLinks.computeIfAbsent(
-        peerId,
-        _ -> new InboundLink(host, peerId, message -> listener.onNodeMessage(peerId, message)));
+    host.updateReplicationPeers()
+        .forEach(peerId -> inboundConnections.getLink(peerId).forgetPeerPosition());
   }
 
   private void tick() {
@@ -344,7 +261,7 @@ public final class ReplicationHost {
       replica.tick(host.loop.getNanoTime(), isDiskStalled);
     }
     if (tickCount % PEER_POSITION_SAVE_INTERVAL_TICKS == 0) {
-      inboundLinks.values().forEach(InboundLink::savePeerPosition);
+      inboundConnections.savePeerPositions();
     }
     if (host.placement.version() == 0 && tickCount % PLACEMENT_FETCH_INTERVAL_TICKS == 0) {
       fetchPlacement();
@@ -357,50 +274,23 @@ public final class ReplicationHost {
   }
 
   private void warnIfRecovering() {
+    List<Integer> groups = localReplicas.listRecoveringGroups(/* includesJoining= */ false);
     if (host.placement.version() == 0) {
       LOGGER.warn(
           "Node {} has no data, and waits for a placement from one of {}",
           host.nodeId,
-          seedAddresses);
-    } else if (!listRecoveringGroups(/* includesJoining= */ false).isEmpty()) {
+          seedRotation.listAddresses());
+    } else if (!groups.isEmpty()) {
       LOGGER.warn(
           "Node {} may have lost data and does not vote in partitions {}. Recovery needs every other replica to be reachable, and a majority of the replicas to be intact",
           host.nodeId,
-          listRecoveringGroups(/* includesJoining= */ false));
+          groups);
     }
   }
 
   private PeerConnections.@Nullable Handler acceptConnection(
       Connection connection, List<PeerMessage> messages) {
-    if (!(messages.getFirst() instanceof Hello hello)) {
-      throw messages.getFirst().createUnexpectedError();
-    }
-    PeerConnections.checkCertifiedNodeId(connection, hello.senderId());
-    if (hello.senderId() == host.nodeId
-        || (hello.receiverId() != host.nodeId && hello.receiverId() != Hello.ANY_RECEIVER)
-        || !hello.clusterId().equals(host.placement.clusterId())) {
-      throw new MalformedDataException(
-          "node %d of cluster %s expected node %d, but reached node %d of cluster %s"
-              .formatted(
-                  hello.senderId(),
-                  hello.clusterId(),
-                  hello.receiverId(),
-                  host.nodeId,
-                  host.placement.clusterId()));
-    }
-    if (!isStarted) {
-      return null;
-    }
-    if (hello.receiverId() == Hello.ANY_RECEIVER) {
-      return PlacementFetcher.answerRequest(host, connection, hello);
-    }
-    if (messages.getLast() instanceof SnapshotOffer offer) {
-      PartitionReplica replica = host.findSharedReplica(offer.partition(), hello.senderId());
-      return replica == null ? null : replica.acceptSnapshot(connection, offer);
-    }
-    InboundLink link = getInboundLink(hello.senderId());
-    link.attach(connection, hello);
-    return link;
+    return inboundConnections.acceptConnection(connection, messages);
   }
 
   private final class LogListener implements LogStore.Listener {
@@ -421,7 +311,7 @@ public final class ReplicationHost {
       host.loop.execute(
           () -> {
             PartitionReplica replica = host.replicas.get(partition);
-            if (isStarted && replica != null) {
+            if (host.isStarted && replica != null) {
               replica.onCheckpointNeeded(index);
             }
           });

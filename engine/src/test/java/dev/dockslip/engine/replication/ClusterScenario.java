@@ -40,7 +40,7 @@ abstract class ClusterScenario {
   void startCluster(int nodeCount, int partitionCount) {
     createCluster(nodeCount, partitionCount);
     for (TestNode node : nodes) {
-      ReplicationHost.bootstrap(node.logStore, node.id, placement);
+      LogTrust.bootstrap(node.logStore, node.id, placement);
       node.start();
     }
     clock.runFor(600);

@@ -158,7 +158,7 @@ final class DiskLossTest extends ClusterScenario {
 
     for (TestNode node : nodes.subList(1, 3)) {
       node.crash();
-      ReplicationHost.trustStore(node.logStore, node.id, placement);
+      LogTrust.trustStore(node.logStore, node.id, placement);
       node.logStore.syncUpTo(node.logStore.getWrittenPosition());
       node.logStore = node.logStore.reopen();
       node.start();
@@ -184,7 +184,7 @@ final class DiskLossTest extends ClusterScenario {
     nodes.forEach(TestNode::crash);
     getNode(1).logStore = getNode(2).logStore;
     assertThatThrownBy(getNode(1)::start).hasMessageContaining("belongs to node 2");
-    assertThatThrownBy(() -> ReplicationHost.bootstrap(getNode(3).logStore, 3, placement))
+    assertThatThrownBy(() -> LogTrust.bootstrap(getNode(3).logStore, 3, placement))
         .hasMessageContaining("INTACT");
   }
 }

@@ -106,11 +106,12 @@ public final class CheckedRun implements AutoCloseable {
     recorder.recordCallAttempts(getServiceLogDirectory());
     HistoryIndex index = new HistoryIndex(recorder.copyHistory());
     var timeline = CompletableFuture.supplyAsync(() -> new Timeline(index.getHistory()));
+    Statistics statistics = new Statistics(index, placement);
     var figures =
-        CompletableFuture.supplyAsync(
-            () -> measurements.computeFigures(new Statistics(index, placement), violations));
+        CompletableFuture.supplyAsync(() -> measurements.computeFigures(statistics, violations));
     Promise.checkAll(index, violations);
     timeline.join().writeCsv(settings.directory().resolve("timeline.csv"));
+    Timeline.writeStallsCsv(statistics, settings.directory().resolve("stalls.csv"));
     Map<String, Long> figureValues = figures.join();
     LOGGER.info("Checked {} inputs", index.getHistory().inputs().size());
     return new Report(violations.getCounts(), violations.getExamples(), figureValues);

@@ -10,7 +10,9 @@ import dev.dockslip.verification.chaos.history.History.Input;
 import dev.dockslip.verification.chaos.history.HistoryIndex;
 import dev.dockslip.verification.chaos.history.Interval;
 import dev.dockslip.verification.chaos.load.Workload;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -19,6 +21,9 @@ import java.util.stream.Stream;
 
 /** Computes figures from a complete history. Latency counts from an input's scheduled time. */
 public final class Statistics {
+  /** A time in which a partition acknowledged nothing although an input of the live load waited. */
+  record Stall(int partition, Interval interval) {}
+
   private final HistoryIndex index;
   private final History history;
   private final int[] partitionsByKey;
@@ -44,20 +49,31 @@ public final class Statistics {
    * although an input of the live load was waiting.
    */
   public long computeMaxUnavailableMs(Interval interval) {
+    return listStalls(/* minDurationUs= */ 1000).stream()
+            .map(Stall::interval)
+            .filter(interval::overlaps)
+            .mapToLong(stall -> stall.endUs() - Math.max(stall.startUs(), interval.startUs()))
+            .max()
+            .orElse(0)
+        / 1000;
+  }
+
+  /** Returns the stalls that lasted {@code minDurationUs} or longer, in the order of their ends. */
+  List<Stall> listStalls(long minDurationUs) {
     Map<Integer, Long> lastTimesUs = new HashMap<>();
-    long maxGapUs = 0;
+    List<Stall> stalls = new ArrayList<>();
     for (Acknowledgement acknowledgement : history.acknowledgements()) {
       Input input = history.inputs().get(acknowledgement.inputId());
       if (acknowledgement.isDurable() && input.source().name().equals(Workload.LIVE_LOAD)) {
         Long previousUs = lastTimesUs.put(findPartition(input), acknowledgement.timeUs());
         long startUs = Math.max(input.submitUs(), previousUs == null ? 0 : previousUs);
-        if (interval.overlaps(new Interval(startUs, acknowledgement.timeUs()))) {
-          maxGapUs =
-              Math.max(maxGapUs, acknowledgement.timeUs() - Math.max(startUs, interval.startUs()));
+        if (acknowledgement.timeUs() - startUs >= minDurationUs) {
+          stalls.add(
+              new Stall(findPartition(input), new Interval(startUs, acknowledgement.timeUs())));
         }
       }
     }
-    return maxGapUs / 1000;
+    return stalls;
   }
 
   /** Returns the p99 latency of the inputs of {@code load} that were due in {@code interval}. */

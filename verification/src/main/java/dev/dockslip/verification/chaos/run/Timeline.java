@@ -3,6 +3,7 @@ package dev.dockslip.verification.chaos.run;
 import dev.dockslip.verification.chaos.application.Invocation;
 import dev.dockslip.verification.chaos.history.History;
 import dev.dockslip.verification.chaos.history.History.Acknowledgement;
+import dev.dockslip.verification.chaos.history.Interval;
 import dev.dockslip.verification.chaos.load.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalTime;
 import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +19,8 @@ import java.util.TreeMap;
 
 /** Summarizes a history by second, to be read next to the nodes' logs. */
 final class Timeline {
+  private static final long MIN_STALL_US = 80_000;
+
   private static final class Second {
     long acknowledgedCount;
     long maxLiveLatencyUs;
@@ -62,6 +66,23 @@ final class Timeline {
                         second.emitCount,
                         second.firedTimerCount,
                         second.callAttemptCount)));
+    Files.write(file, lines);
+  }
+
+  /** Lists the stalls that a latency limit could notice. */
+  static void writeStallsCsv(Statistics statistics, Path file) throws IOException {
+    List<String> lines = new ArrayList<>(List.of("start_time,partition,duration_ms"));
+    for (Statistics.Stall stall : statistics.listStalls(MIN_STALL_US)) {
+      Interval interval = stall.interval();
+      lines.add(
+          "%tT.%<tL,%d,%d"
+              .formatted(
+                  Instant.EPOCH
+                      .plus(interval.startUs(), ChronoUnit.MICROS)
+                      .atZone(ZoneId.systemDefault()),
+                  stall.partition(),
+                  (interval.endUs() - interval.startUs()) / 1000));
+    }
     Files.write(file, lines);
   }
 

@@ -5,6 +5,7 @@ import dev.dockslip.engine.Node;
 import dev.dockslip.engine.NodeEnvironment;
 import dev.dockslip.engine.control.ClusterSettings;
 import dev.dockslip.engine.replication.ForcedRecovery;
+import dev.dockslip.engine.replication.LogTrust;
 import dev.dockslip.engine.replication.PartitionStatus;
 import dev.dockslip.engine.replication.ReplicationHost;
 import dev.dockslip.protocol.Placement;
@@ -53,7 +54,7 @@ public final class SimulatedNode {
   void bootstrap() {
     updateLog(
         log -> {
-          ReplicationHost.bootstrap(log, member.id(), cluster.getPlacement());
+          LogTrust.bootstrap(log, member.id(), cluster.getPlacement());
           return true;
         });
   }

@@ -1,0 +1,113 @@
+package dev.dockslip.engine;
+
+import dev.dockslip.api.Application;
+import dev.dockslip.engine.control.ControlPlane;
+import dev.dockslip.engine.leader.Caller;
+import dev.dockslip.protocol.MalformedDataException;
+import dev.dockslip.protocol.message.ErrorCode;
+import dev.dockslip.protocol.message.Frame;
+import dev.dockslip.protocol.message.FrameCodec;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import dev.dockslip.protocol.transport.Connection;
+import dev.dockslip.protocol.transport.ConnectionListener;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decodes the frames of a node's clients, and passes each request to the part that answers it. */
+final class ClientConnections implements ConnectionListener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnections.class);
+
+  private final int nodeId;
+  private final Application application;
+  private final LocalPartitions partitions;
+  private final ControlPlane controlPlane;
+  private final Previews previews;
+  private final Map<Connection, ClientSession> sessions = new LinkedHashMap<>();
+
+  ClientConnections(
+      int nodeId,
+      Application application,
+      LocalPartitions partitions,
+      ControlPlane controlPlane,
+      Previews previews) {
+    this.nodeId = nodeId;
+    this.application = application;
+    this.partitions = partitions;
+    this.controlPlane = controlPlane;
+    this.previews = previews;
+  }
+
+  @Override
+  public void onFrame(Connection connection, byte[] bytes) {
+    if (partitions.getPlacement().version() == 0) {
+      connection.close();
+      return;
+    }
+    ClientSession session = sessions.computeIfAbsent(connection, ClientSession::new);
+    if (!session.isOpen()) {
+      return;
+    }
+    try {
+      Frame frame = FrameCodec.decode(bytes);
+      if (!(frame.message() instanceof Request request)) {
+        throw new MalformedDataException(
+            "expected a request, found " + frame.message().getClass().getSimpleName());
+      }
+      Caller caller = new Caller(session, frame.requestId());
+      switch (request) {
+        case Request.ToPartition partitionRequest ->
+            partitions.routeRequest(caller, partitionRequest, bytes.length);
+        case Request.Ping _ -> caller.respond(new Response.Done());
+        case Request.GetNodeStatus _ -> caller.respond(controlPlane.getStatus());
+        case Request.SetMemberState command ->
+            controlPlane.setMemberState(command, caller::respond);
+        case Request.GetMetadata _ -> caller.respond(getMetadata());
+        case Request.WatchPreviews watch ->
+            caller.respond(
+                application.outputs().containsKey(watch.output())
+                    ? previews.updateWatch(session, watch)
+                    : new Response.Failure(
+                        ErrorCode.INVALID_REQUEST,
+                        "the application has no output '" + watch.output() + "'"));
+      }
+    } catch (MalformedDataException exception) {
+      String message = "malformed frame: " + exception.getMessage();
+      LOGGER.warn("Closing a client connection after a {}", message);
+      new Caller(session, Frame.NOTIFICATION_ID)
+          .respond(new Response.Failure(ErrorCode.INVALID_REQUEST, message));
+      session.markClosed();
+      connection.close();
+    }
+  }
+
+  @Override
+  public void onClose(Connection connection) {
+    ClientSession session = sessions.remove(connection);
+    if (session != null) {
+      session.markClosed();
+      previews.removeSession(session);
+    }
+  }
+
+  void notifyClients(Response notification) {
+    byte[] frame = FrameCodec.encode(new Frame(Frame.NOTIFICATION_ID, notification));
+    sessions.values().forEach(session -> session.sendFrame(frame));
+  }
+
+  void close() {
+    List.copyOf(sessions.keySet()).forEach(Connection::close);
+  }
+
+  private Response.Metadata getMetadata() {
+    return new Response.Metadata(
+        nodeId,
+        partitions.getPlacement(),
+        partitions.listLeaders(),
+        List.copyOf(application.keyTypes().keySet()),
+        List.copyOf(application.outputs().keySet()));
+  }
+}

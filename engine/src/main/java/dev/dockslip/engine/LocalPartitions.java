@@ -1,0 +1,97 @@
+package dev.dockslip.engine;
+
+import dev.dockslip.engine.leader.Caller;
+import dev.dockslip.engine.partition.LoadSampler;
+import dev.dockslip.engine.partition.Partition;
+import dev.dockslip.engine.replication.GroupProgress;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.ErrorCode;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The partitions that have a replica on this node, and the placement that assigns them. */
+final class LocalPartitions {
+  private final int nodeId;
+  private final Map<Integer, Partition> partitions = new LinkedHashMap<>();
+  private volatile Placement placement;
+
+  LocalPartitions(int nodeId, Placement placement) {
+    this.nodeId = nodeId;
+    this.placement = placement;
+  }
+
+  /**
+   * Returns the current placement, with the addresses of this node's configuration. Thread-safe.
+   */
+  Placement getPlacement() {
+    return placement;
+  }
+
+  /** Adopts {@code newPlacement}, and forgets the partitions that have left this node. */
+  void setPlacement(Placement newPlacement) {
+    placement = newPlacement;
+    partitions.keySet().removeIf(id -> !newPlacement.getGroup(id).replicas().contains(nodeId));
+  }
+
+  void addPartition(int id, Partition partition) {
+    partitions.put(id, partition);
+  }
+
+  @Nullable Partition findPartition(int id) {
+    return partitions.get(id);
+  }
+
+  void routeRequest(Caller caller, Request.ToPartition request, int byteCount) {
+    Partition partition = partitions.get(request.partition());
+    if (partition != null) {
+      partition.handleRequest(caller, request, byteCount);
+    } else {
+      ErrorCode code =
+          placement.findPartitionById(request.partition()) == null
+              ? ErrorCode.INVALID_REQUEST
+              : ErrorCode.NOT_LEADER;
+      caller.respond(
+          new Response.Failure(
+              code, "node " + nodeId + " has no replica of partition " + request.partition()));
+    }
+  }
+
+  void tick(long nowNanos, DiskSpaceReports diskSpace) {
+    partitions.forEach(
+        (id, partition) -> partition.tick(nowNanos, diskSpace.findLimitingNodeIds(placement, id)));
+  }
+
+  /** Returns whether each partition has a leader that serves, unless it is moving. */
+  boolean areReady() {
+    return partitions.entrySet().stream()
+        .allMatch(
+            entry -> entry.getValue().isReady() || placement.getGroup(entry.getKey()).isMoving());
+  }
+
+  List<Response.Leader> listLeaders() {
+    return partitions.values().stream().map(Partition::getLeader).toList();
+  }
+
+  Response.GroupStatus createGroupStatus(GroupProgress progress) {
+    Partition partition = partitions.get(progress.group());
+    LoadSampler.Load load = partition == null ? LoadSampler.Load.NONE : partition.getLoad();
+    return new Response.GroupStatus(
+        progress.group(),
+        progress.term(),
+        progress.generation(),
+        progress.settled(),
+        progress.inSyncReplicas(),
+        progress.maxLagEntries(),
+        load.runsPerSecond(),
+        load.hotKeys(),
+        partition != null && partition.areCallsSuspended());
+  }
+
+  void close() {
+    partitions.values().forEach(Partition::close);
+  }
+}

@@ -1,0 +1,62 @@
+package dev.dockslip.engine;
+
+import dev.dockslip.engine.call.CallScheduler;
+import dev.dockslip.engine.control.ControlPlane;
+import dev.dockslip.engine.leader.Caller;
+import dev.dockslip.engine.leader.OutboxRoute;
+import dev.dockslip.engine.leader.Session;
+import dev.dockslip.engine.partition.Partition;
+import dev.dockslip.engine.replication.ReplicationHost;
+import dev.dockslip.protocol.message.Frame;
+import dev.dockslip.protocol.message.FrameCodec;
+import dev.dockslip.protocol.message.PermitMessage;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+
+/** Passes each message that another node sends outside of Raft to the part that handles it. */
+record PeerMessages(
+    ReplicationHost replication,
+    LocalPartitions partitions,
+    ControlPlane controlPlane,
+    CallScheduler callScheduler,
+    DiskSpaceReports diskSpace) {
+  /** Handles a batch of messages between keys, a report to the control group, or their answers. */
+  void handleMessage(int peerId, byte[] bytes) {
+    Frame frame = FrameCodec.decode(bytes);
+    if (frame.message() instanceof Request.Produce batch) {
+      partitions.routeRequest(
+          new Caller(new PeerSession(replication, peerId), frame.requestId()), batch, bytes.length);
+    } else if (frame.message() instanceof Response.DiskSpaceLow) {
+      diskSpace.onReport(peerId);
+    } else if (frame.message() instanceof PermitMessage message) {
+      callScheduler.handlePermitMessage(peerId, message);
+    } else if (frame.message() instanceof Response.NodeStatus report) {
+      controlPlane.handleReport(peerId, report);
+    } else if (frame.message() instanceof Response.Leader hint) {
+      controlPlane.handleControllerHint(hint);
+    } else if (frame.message() instanceof Response response) {
+      OutboxRoute route = OutboxRoute.fromRequestId(frame.requestId());
+      Partition source = partitions.findPartition(route.sourcePartition());
+      if (source != null) {
+        source.handleOutboxResponse(route, peerId, response);
+      }
+    }
+  }
+
+  private record PeerSession(ReplicationHost replication, int peerId) implements Session {
+    @Override
+    public void sendFrame(byte[] frame) {
+      replication.sendToNode(peerId, frame);
+    }
+
+    @Override
+    public boolean isOpen() {
+      return true;
+    }
+
+    @Override
+    public boolean isPeer() {
+      return true;
+    }
+  }
+}

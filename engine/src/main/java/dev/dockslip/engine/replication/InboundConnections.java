@@ -1,0 +1,66 @@
+package dev.dockslip.engine.replication;
+
+import dev.dockslip.engine.replication.PeerMessage.Hello;
+import dev.dockslip.engine.replication.PeerMessage.SnapshotOffer;
+import dev.dockslip.protocol.MalformedDataException;
+import dev.dockslip.protocol.transport.Connection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the first frame of each connection that a peer opens, and chooses its handler. */
+final class InboundConnections {
+  private final HostContext host;
+  private final HostListener listener;
+  private final Map<Integer, InboundLink> links = new LinkedHashMap<>();
+
+  InboundConnections(HostContext host, HostListener listener) {
+    this.host = host;
+    this.listener = listener;
+  }
+
+  InboundLink getLink(int peerId) {
+    return links.computeIfAbsent(
+        peerId,
+        _ -> new InboundLink(host, peerId, message -> listener.onNodeMessage(peerId, message)));
+  }
+
+  void savePeerPositions() {
+    links.values().forEach(InboundLink::savePeerPosition);
+  }
+
+  /** Returns the handler of {@code connection}, or null to close it. */
+  PeerConnections.@Nullable Handler acceptConnection(
+      Connection connection, List<PeerMessage> messages) {
+    if (!(messages.getFirst() instanceof Hello hello)) {
+      throw messages.getFirst().createUnexpectedError();
+    }
+    PeerConnections.checkCertifiedNodeId(connection, hello.senderId());
+    if (hello.senderId() == host.nodeId
+        || (hello.receiverId() != host.nodeId && hello.receiverId() != Hello.ANY_RECEIVER)
+        || !hello.clusterId().equals(host.placement.clusterId())) {
+      throw new MalformedDataException(
+          "node %d of cluster %s expected node %d, but reached node %d of cluster %s"
+              .formatted(
+                  hello.senderId(),
+                  hello.clusterId(),
+                  hello.receiverId(),
+                  host.nodeId,
+                  host.placement.clusterId()));
+    }
+    if (!host.isStarted) {
+      return null;
+    }
+    if (hello.receiverId() == Hello.ANY_RECEIVER) {
+      return PlacementFetcher.answerRequest(host, connection, hello);
+    }
+    if (messages.getLast() instanceof SnapshotOffer offer) {
+      PartitionReplica replica = host.findSharedReplica(offer.partition(), hello.senderId());
+      return replica == null ? null : replica.acceptSnapshot(connection, offer);
+    }
+    InboundLink link = getLink(hello.senderId());
+    link.attach(connection, hello);
+    return link;
+  }
+}
