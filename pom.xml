@@ -29,6 +29,7 @@
     <module>kafka</module>
     <module>examples/freight</module>
     <module>examples/jdbc</module>
+    <module>examples/settlement</module>
     <module>verification</module>
     <module>benchmarks</module>
   </modules>

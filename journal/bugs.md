@@ -52,6 +52,17 @@ The last row has no failing test. Each of the others failed one first ([method](
 | A leader with free disk space filled both followers | Only its own disk was checked | Input needs a majority with space |
 | An acknowledgement could rely on a write that the peer never heard of | The log position stood at the start of its frame | See [disk loss](disk-loss.md) |
 
+## Audit
+
+[The audit](audit.md) has the method.
+
+| symptom | root cause | fix |
+| --- | --- | --- |
+| A payer was debited twice, under two ids | An uncaught refusal of a later call dead-lettered the invocation, whose state would have recorded the debit | The key pauses |
+| An amount of 12.5 was processed as 12, and null as 0 | Jackson's coercions | They are off |
+| State silently lost private fields and time zones, and a derived property made it undecodable | State was written from getters, like a message | It is written from fields |
+| A service that follows the Idempotency-Key draft would refuse every call | The id was sent without the quotes that the draft requires | It is quoted; `CallIdHeader` serves other conventions |
+
 ## Review of changes to the tests
 
 The reviewer wrote none of the changes. The two corrections are the reviewer's own.

@@ -1,6 +1,11 @@
 package dev.dockslip.api;
 
-/** A service definitely refused a call. The refusal is journaled, so every replay sees it. */
+/**
+ * A service definitely refused a call. The refusal is journaled, so every replay sees it.
+ *
+ * <p>If the handler does not catch it, the input becomes a dead letter, unless another call of the
+ * invocation has succeeded. The key then pauses, because its state would not show that call.
+ */
 public final class CallRefusedException extends TerminalException {
   private static final long serialVersionUID = 1;
 

@@ -13,10 +13,18 @@ public record CallResult(String name, String callId, int refusalStatus, byte[] b
    * Decodes the response.
    *
    * @throws CallRefusedException if the service refused the call
+   * @throws IllegalStateException if the service's codec rejects the response
    */
   public <R> R decodeResponse(Service<?, R> service) {
     throwIfRefused();
-    return service.responseCodec().decode(body);
+    try {
+      return service.responseCodec().decode(body);
+    } catch (RuntimeException exception) {
+      throw new IllegalStateException(
+          "call '%s' to service '%s' with id %s succeeded, but its response cannot be decoded: %s"
+              .formatted(name, service.name(), callId, exception),
+          exception);
+    }
   }
 
   /** Throws {@link CallRefusedException} if the service refused the call. */

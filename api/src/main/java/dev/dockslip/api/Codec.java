@@ -19,18 +19,26 @@ public interface Codec<T> {
    */
   T decode(byte[] bytes);
 
-  /** Returns a Jackson codec that ignores unknown properties: the default except for state. */
+  /**
+   * Returns a Jackson codec that ignores unknown properties: the default except for state. It
+   * rejects a fraction for an integer, null for a primitive, and a number for a boolean or an enum.
+   * An absent property becomes null, 0 or false. Maps and sets of comparable elements are written
+   * sorted.
+   */
   static <T> Codec<T> json(Class<T> type) {
-    return new JsonCodec<>(type, /* rejectUnknownProperties= */ false);
+    return new JsonCodec<>(type, /* isStrict= */ false);
   }
 
   /**
    * Returns a Jackson codec that rejects unknown properties: the default for state. Stored data
    * that the class has no field for then pauses its key, instead of being dropped by the next
    * write. To drop a field on purpose, name it in {@code @JsonIgnoreProperties}.
+   *
+   * <p>It stores a record's components, or all of a class's fields that are not transient, and no
+   * derived property. Maps are stored sorted by key.
    */
   static <T> Codec<T> strictJson(Class<T> type) {
-    return new JsonCodec<>(type, /* rejectUnknownProperties= */ true);
+    return new JsonCodec<>(type, /* isStrict= */ true);
   }
 
   /** Returns a codec made of two functions. */

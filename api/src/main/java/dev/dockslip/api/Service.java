@@ -10,4 +10,12 @@ public record Service<Q, R>(String name, Codec<Q> requestCodec, Codec<R> respons
   public static <Q, R> Service<Q, R> of(String name, Class<Q> requestType, Class<R> responseType) {
     return new Service<>(name, Codec.json(requestType), Codec.json(responseType));
   }
+
+  /**
+   * Returns a service whose requests are JSON, and whose responses are returned as text, which is
+   * empty for {@code 204 No Content}.
+   */
+  public static <Q> Service<Q, String> of(String name, Class<Q> requestType) {
+    return new Service<>(name, Codec.json(requestType), Codec.utf8());
+  }
 }

@@ -63,7 +63,10 @@ public final class RecordingService implements AutoCloseable {
       String topic = request.split(" ", 2)[0];
       int status = topic.equals("refuse") ? 402 : unavailableTopics.contains(topic) ? 503 : 200;
       getAttempts(topic)
-          .add(new Attempt(exchange.getRequestHeaders().getFirst("Idempotency-Key"), request));
+          .add(
+              new Attempt(
+                  exchange.getRequestHeaders().getFirst("Idempotency-Key").replace("\"", ""),
+                  request));
       traceHeadersByTopic.put(
           topic,
           exchange.getRequestHeaders().getFirst("traceparent")

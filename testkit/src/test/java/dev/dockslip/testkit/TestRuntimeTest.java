@@ -66,6 +66,40 @@ class TestRuntimeTest {
   }
 
   @Test
+  void uncaughtRefusalPausesTheKeyOnlyAfterAnotherCallHasSucceeded() {
+    AtomicBoolean isFixed = new AtomicBoolean();
+    TestRuntime runtime =
+        startRuntime(
+            (context, event) -> {
+              if (event.equals("dependent")) {
+                context.call("hold", ECHO, event);
+              }
+              try {
+                context.call("book", REMOTE, event);
+              } catch (CallRefusedException refusal) {
+                if (!isFixed.get()) {
+                  throw refusal;
+                }
+                context.emit(NOTES, context.call("release", ECHO, "released"));
+              }
+            });
+    runtime.fakeService(
+        REMOTE,
+        (_, _) -> {
+          throw new CallRefusedException(422, "no dock");
+        });
+
+    assertThat(runtime.submit(KEYS, "a", "single").status()).isEqualTo(EventResult.Status.FAILED);
+    assertThat(runtime.submit(KEYS, "a", "dependent").error()).contains("call 'hold'", "no dock");
+    assertThat(runtime.getKeyState(KEYS, "a").paused()).isTrue();
+
+    isFixed.set(true);
+    runtime.retryKey(KEYS, "a");
+    assertThat(runtime.getEmits(NOTES)).containsExactly("released");
+    assertThat(runtime.getCalls(ECHO)).hasSize(2);
+  }
+
+  @Test
   void retriesPausesSkipsAndRedrives() {
     AtomicBoolean isBroken = new AtomicBoolean(true);
     TestRuntime runtime =

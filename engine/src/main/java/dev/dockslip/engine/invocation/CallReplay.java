@@ -2,6 +2,7 @@ package dev.dockslip.engine.invocation;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dockslip.api.CallRefusedException;
 import dev.dockslip.api.CallResult;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.protocol.Limits;
@@ -59,6 +60,23 @@ final class CallReplay {
     if (isReplaying()) {
       throw abortAsDivergent("it returned before that call");
     }
+  }
+
+  /**
+   * A dead letter discards the run's changes. After a call that took effect, the key would continue
+   * without a trace of that call and could make it again under a new id, so it pauses instead.
+   */
+  RunResult.Failed describeUncaughtRefusal(CallRefusedException refusal) {
+    for (JournaledCall call : journal) {
+      if (call.result() != null && call.result().refusalStatus() == 0) {
+        return new RunResult.Failed(
+            RunResult.Recovery.PAUSE,
+            "call '%s' with id %s took effect, and the handler did not catch the refusal of another call: %s"
+                .formatted(call.request().name(), call.request().callId(), refusal),
+            refusal);
+      }
+    }
+    return RunResult.Failed.fromThrowable(RunResult.Recovery.DEAD_LETTER, refusal);
   }
 
   private CallRequest createRequest(String name, String service, byte[] body) {

@@ -1,6 +1,7 @@
 package dev.dockslip.engine.invocation;
 
 import dev.dockslip.api.Application;
+import dev.dockslip.api.CallRefusedException;
 import dev.dockslip.api.CallResult;
 import dev.dockslip.api.Codec;
 import dev.dockslip.api.Context;
@@ -73,6 +74,8 @@ public final class InvocationContext implements Context {
       calls.checkFullyReplayed();
       checkEffectSize();
       result = new RunResult.Succeeded(effects);
+    } catch (CallRefusedException refusal) {
+      result = calls.describeUncaughtRefusal(refusal);
     } catch (Throwable throwable) {
       RunResult.Recovery recovery =
           throwable instanceof TerminalException

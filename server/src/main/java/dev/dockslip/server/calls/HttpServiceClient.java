@@ -1,5 +1,6 @@
 package dev.dockslip.server.calls;
 
+import dev.dockslip.api.CallIdHeader;
 import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.protocol.Limits;
@@ -49,9 +50,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class HttpServiceClient {
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
-  private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("Idempotency-Key");
 
   private final Supplier<Map<String, String>> headerSupplier;
+  private final CallIdHeader callIdHeader;
   private final Duration timeout;
   private final String host;
   private final int port;
@@ -67,6 +68,7 @@ final class HttpServiceClient {
   HttpServiceClient(String serviceName, ServiceEndpoint.Http endpoint, Duration timeout) {
     URI uri = URI.create(endpoint.uri().toASCIIString());
     this.headerSupplier = endpoint.headers();
+    callIdHeader = endpoint.callIdHeader();
     this.timeout = timeout;
     host = uri.getHost().replaceAll("[\\[\\]]", "");
     usesTls = uri.getScheme().equals("https");
@@ -151,7 +153,7 @@ final class HttpServiceClient {
     // Set last, so that the application cannot change the call's identity or framing.
     headers.remove(HttpHeaderNames.TRANSFER_ENCODING);
     headers.setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
-    headers.set(IDEMPOTENCY_KEY, callId);
+    headers.set(callIdHeader.name(), callIdHeader.formatValue(callId));
     return request;
   }
 

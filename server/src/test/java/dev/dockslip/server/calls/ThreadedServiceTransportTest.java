@@ -10,6 +10,7 @@ import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import dev.dockslip.api.Application;
+import dev.dockslip.api.CallIdHeader;
 import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.engine.spi.AttemptResult;
@@ -97,9 +98,22 @@ class ThreadedServiceTransportTest {
                         exchange.getRequestHeaders().get("Idempotency-Key"),
                         exchange.getRequestHeaders().get("Authorization")))
         .containsExactly(
-            "POST /holds?unit=%E2%82%AC [id-1] [token-1]",
-            "POST /holds?unit=%E2%82%AC [id-2] [token-2]");
+            "POST /holds?unit=%E2%82%AC [\"id-1\"] [token-1]",
+            "POST /holds?unit=%E2%82%AC [\"id-2\"] [token-2]");
     assertThat(exchanges.stream().map(HttpExchange::getRemoteAddress).distinct()).hasSize(1);
+  }
+
+  @Test
+  void sendsTheCallIdInTheHeaderThatTheServiceExpects() throws IOException {
+    URI uri = startServer(ThreadedServiceTransportTest::echoRequest);
+    bindService(
+        new ServiceEndpoint.Http(uri, Map::of, new CallIdHeader("Request-Id", false)),
+        LONG_TIMEOUT);
+
+    assertThat(readBody(sendAttempt("id-1", "first"))).isEqualTo("first");
+
+    assertThat(exchanges.element().getRequestHeaders().get("Request-Id")).containsExactly("id-1");
+    assertThat(exchanges.element().getRequestHeaders().get("Idempotency-Key")).isNull();
   }
 
   @Test

@@ -67,7 +67,7 @@ final class MockHttpHandler extends SimpleChannelInboundHandler<FullHttpRequest>
     MockService.Outcome outcome =
         service.handleAttempt(
             System.currentTimeMillis(),
-            request.headers().get("Idempotency-Key", ""),
+            request.headers().get("Idempotency-Key", "").replace("\"", ""),
             request.content().toString(UTF_8));
     // The task runs after the loop has read all ready connections, whose attempts share one write.
     context.executor().execute(() -> completeAttempt(context, service, outcome));

@@ -1,0 +1,91 @@
+package dev.dockslip.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.DayOfWeek;
+import java.time.OffsetDateTime;
+import java.time.ZonedDateTime;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class JsonCodecTest {
+  record Payment(long cents, boolean urgent, DayOfWeek day) {}
+
+  record Appointment(OffsetDateTime start, ZonedDateTime end) {
+    public boolean isInstantaneous() {
+      return start.toInstant().equals(end.toInstant());
+    }
+  }
+
+  record Tags(Set<String> names) {}
+
+  static final class Basket {
+    private final List<String> items = new ArrayList<>();
+    private int totalCents;
+
+    public boolean isEmpty() {
+      return items.isEmpty() && totalCents == 0;
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"cents, 12.5", "cents, null", "cents, '\"\"'", "urgent, 7", "day, 1"})
+  void rejectsAValueThatItWouldHaveToChange(String property, String value) {
+    byte[] json = "{\"%s\": %s}".formatted(property, value).getBytes(UTF_8);
+
+    assertThatThrownBy(() -> Codec.json(Payment.class).decode(json)).hasMessageContaining(property);
+  }
+
+  @Test
+  void givesAnAbsentPropertyItsDefaultSoThatStateCanGainFields() {
+    assertThat(Codec.strictJson(Payment.class).decode("{}".getBytes(UTF_8)))
+        .isEqualTo(new Payment(0, false, null));
+  }
+
+  @Test
+  void restoresARecordWithTimeZonesAndADerivedProperty() {
+    Appointment appointment =
+        new Appointment(
+            OffsetDateTime.parse("2030-01-01T10:00+02:00"),
+            ZonedDateTime.parse("2030-01-01T10:00-06:00[America/Chicago]"));
+    Codec<Appointment> codec = Codec.strictJson(Appointment.class);
+
+    assertThat(codec.decode(codec.encode(appointment))).isEqualTo(appointment);
+  }
+
+  @Test
+  void restoresPrivateFieldsWithoutAccessors() {
+    Basket basket = new Basket();
+    basket.items.add("pallet");
+    basket.totalCents = 950;
+    Codec<Basket> codec = Codec.strictJson(Basket.class);
+
+    assertThat(codec.decode(codec.encode(basket))).usingRecursiveComparison().isEqualTo(basket);
+  }
+
+  @Test
+  void encodesEqualSetsOfARequestToEqualBytes() {
+    byte[] json = Codec.json(Tags.class).encode(new Tags(new LinkedHashSet<>(List.of("b", "a"))));
+
+    assertThat(json).asString(UTF_8).isEqualTo("{\"names\":[\"a\",\"b\"]}");
+  }
+
+  @Test
+  void namesTheCallWhoseResponseCannotBeDecoded() {
+    CallResult noContent = new CallResult("pay", "id-1", 0, new byte[0]);
+
+    assertThatThrownBy(
+            () -> noContent.decodeResponse(Service.of("bank", Payment.class, Tags.class)))
+        .hasMessageContaining("call 'pay' to service 'bank' with id id-1 succeeded");
+    assertThat(noContent.decodeResponse(Service.of("bank", Payment.class))).isEmpty();
+    assertThatThrownBy(() -> Service.of("bank", Payment.class, Void.class))
+        .hasMessageContaining("Service.of(name, requestType)");
+  }
+}
