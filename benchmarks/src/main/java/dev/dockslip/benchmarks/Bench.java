@@ -8,13 +8,16 @@ import dev.dockslip.benchmarks.kafka.KafkaPipeline;
 import dev.dockslip.benchmarks.load.EventSubmitter;
 import dev.dockslip.benchmarks.load.LoadGenerator;
 import dev.dockslip.benchmarks.load.Measurement;
+import dev.dockslip.benchmarks.load.Observation;
 import dev.dockslip.benchmarks.load.ProducerSubmitter;
 import dev.dockslip.benchmarks.load.Rate;
+import dev.dockslip.benchmarks.load.Rendezvous;
 import dev.dockslip.benchmarks.load.SubscriptionReader;
 import dev.dockslip.benchmarks.verify.EmitChecker;
 import dev.dockslip.benchmarks.verify.ExpectedResults;
 import dev.dockslip.benchmarks.verify.RunVerifier;
 import dev.dockslip.benchmarks.verify.Violations;
+import dev.dockslip.benchmarks.workload.Shard;
 import dev.dockslip.benchmarks.workload.Workload;
 import dev.dockslip.benchmarks.workload.WorkloadApplication;
 import dev.dockslip.client.ClientConfiguration;
@@ -24,6 +27,7 @@ import dev.dockslip.examples.freight.FreightApplication;
 import dev.dockslip.examples.freight.mock.Behavior;
 import dev.dockslip.examples.freight.mock.MockProcess;
 import dev.dockslip.examples.freight.mock.ServiceName;
+import dev.dockslip.protocol.Placement;
 import dev.dockslip.server.cluster.JavaCommand;
 import dev.dockslip.server.cluster.LocalCluster;
 import dev.dockslip.server.cluster.LocalClusterBuilder;
@@ -49,17 +53,18 @@ final class Bench {
 
   private record Result(Measurement measurement, @Nullable ServerFootprint footprint) {}
 
+  record Verdict(int generatorIndex, long violationCount, List<String> descriptions) {}
+
   private final BenchOptions options;
   private final PrintWriter progress;
-  private final Workload workload;
+
   private final Violations violations = new Violations();
   private final List<Result> results = new ArrayList<>();
+  private int keyCount;
 
   Bench(BenchOptions options, PrintWriter progress) {
     this.options = options;
     this.progress = progress;
-    workload =
-        new Workload(options.distribution, options.keyCount, options.seed, options.variation);
   }
 
   List<BenchReport> run() throws IOException, InterruptedException {
@@ -136,6 +141,14 @@ final class Bench {
         throw new IllegalStateException(
             "key " + Workload.formatKey(0) + " already has state; a run needs an empty cluster");
       }
+      Workload workload = createWorkload(client.getPlacement());
+      keyCount = workload.getKeyCount();
+      Rendezvous rendezvous = new Rendezvous(client, workload.getShard());
+      List<String> loads =
+          rendezvous.exchangeValues("options", String.class, options.describeLoad());
+      if (loads.stream().distinct().count() > 1) {
+        throw new IllegalStateException("the generators have different options: " + loads);
+      }
       EmitChecker emitChecker = new EmitChecker(workload, violations);
       int sentCount;
       try (KafkaPipeline kafka =
@@ -146,21 +159,28 @@ final class Bench {
           LoadGenerator generator =
               new LoadGenerator(
                   client.getPlacement(),
-                  senderIndex -> createSubmitter(clientConfiguration, cluster, kafka, senderIndex),
+                  senderIndex ->
+                      createSubmitter(
+                          clientConfiguration,
+                          cluster,
+                          kafka,
+                          workload.getShard().index() * options.senderCount + senderIndex),
                   listener ->
                       kafka == null
-                          ? new SubscriptionReader(clientConfiguration, listener)
+                          ? new SubscriptionReader(
+                              clientConfiguration, workload.getShard(), listener)
                           : kafka.createReader(listener),
                   workload,
                   emitChecker,
                   violations,
                   options.senderCount,
                   options.inFlightCount)) {
-        progress.printf("Preloading %,d keys%n", workload.getKeyCount());
+        progress.printf("Preloading %,d keys%n", workload.getKeyIndexes().length);
         generator.preloadKeys();
+        var _ = rendezvous.exchangeValues("preloaded", Boolean.class, true);
         CompletableFuture<Void> restart = scheduleRestart(cluster);
         for (Rate rate : options.rates) {
-          results.add(measureRate(generator, rate, cluster));
+          results.add(measureRate(generator, rendezvous, rate, cluster));
         }
         restart.join();
         sentCount = generator.getSentCount();
@@ -176,7 +196,30 @@ final class Bench {
           directory.getServiceLogDirectory(),
           client.getStateReader(),
           violations);
+      mergeViolations(rendezvous, workload.getShard());
     }
+  }
+
+  private Workload createWorkload(Placement placement) {
+    Shard shard =
+        options.remote == null
+            ? Shard.ALL_KEYS
+            : new Shard(
+                options.remote.generatorIndex,
+                options.remote.generatorCount,
+                key -> placement.findPartition(key).id());
+    return new Workload(
+        options.distribution, options.keyCount, options.seed, options.variation, shard);
+  }
+
+  /**
+   * Adds the other generators' violations, so that no generator reports figures of a failed run.
+   */
+  private void mergeViolations(Rendezvous rendezvous, Shard shard) throws InterruptedException {
+    var own = new Verdict(shard.index(), violations.getCount(), violations.getDescriptions());
+    rendezvous.exchangeValues("verified", Verdict.class, own).stream()
+        .filter(verdict -> verdict.generatorIndex() != shard.index())
+        .forEach(verdict -> violations.addAll(verdict.violationCount(), verdict.descriptions()));
   }
 
   private EventSubmitter createSubmitter(
@@ -196,7 +239,8 @@ final class Bench {
     };
   }
 
-  private Result measureRate(LoadGenerator generator, Rate rate, @Nullable LocalCluster cluster)
+  private Result measureRate(
+      LoadGenerator generator, Rendezvous rendezvous, Rate rate, @Nullable LocalCluster cluster)
       throws IOException, InterruptedException {
     progress.printf(
         "Rate %s: %d s of warm-up, then %d s%n",
@@ -205,12 +249,16 @@ final class Bench {
         cluster == null || options.killSeconds != null
             ? List.of()
             : cluster.getNodes().stream().map(Bench::findProcess).toList();
-    Measurement measurement =
+    Observation observation =
         generator.measureRate(
             rate,
             Duration.ofSeconds(options.warmUpSeconds),
             Duration.ofSeconds(options.durationSeconds),
             serverProcesses);
+    Measurement measurement =
+        Measurement.mergeObservations(
+            rate,
+            rendezvous.exchangeValues("rate-" + results.size(), Observation.class, observation));
     return new Result(measurement, cluster == null ? null : ServerFootprint.measure(cluster));
   }
 
@@ -243,7 +291,7 @@ final class Bench {
     return new BenchReport(
         violations.getCount() == 0,
         options.distribution.name().toLowerCase(Locale.ROOT),
-        workload.getKeyCount(),
+        keyCount,
         options.seed,
         options.durationSeconds,
         measurement,

@@ -56,6 +56,19 @@ final class BenchOptions {
         description =
             "The address of this machine on which the mock service listens, without authentication (default: loopback).")
     InetAddress serviceHost = InetAddress.getLoopbackAddress();
+
+    @Option(
+        names = "--generators",
+        paramLabel = "N",
+        description =
+            "The processes that generate the load together, each with the same options (default: 1).")
+    int generatorCount = 1;
+
+    @Option(
+        names = "--generator-index",
+        paramLabel = "N",
+        description = "The index of this one, from 0, and of its mock service in services.url.")
+    int generatorIndex;
   }
 
   static final class RateConverter implements CommandLine.ITypeConverter<Rate> {
@@ -205,6 +218,14 @@ final class BenchOptions {
         && (clientInterface == ClientInterface.HTTP || clientInterface == ClientInterface.NDJSON)) {
       throw new IllegalArgumentException("--addresses needs --http-urls for this --interface");
     }
+    if (remote != null) {
+      checkRange(
+          "--generators",
+          remote.generatorCount,
+          1,
+          clientInterface == ClientInterface.JAVA ? 256 : 1);
+      checkRange("--generator-index", remote.generatorIndex, 0, remote.generatorCount - 1);
+    }
     boolean hasLocalOption =
         serverCores != null
             || partitionCount != null
@@ -216,6 +237,19 @@ final class BenchOptions {
       throw new IllegalArgumentException(
           "--addresses excludes --partitions, --base-port, --kill-at and the --server options");
     }
+  }
+
+  /** Describes the options on which all generators of a run must agree. */
+  String describeLoad() {
+    return "%s on %d keys at %s for %d + %d s from %d generators, %s"
+        .formatted(
+            distribution,
+            keyCount,
+            rates,
+            warmUpSeconds,
+            durationSeconds,
+            remote == null ? 1 : remote.generatorCount,
+            variation);
   }
 
   private static void checkRange(String name, long value, long min, long max) {

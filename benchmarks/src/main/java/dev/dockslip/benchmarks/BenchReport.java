@@ -72,6 +72,15 @@ record BenchReport(
         "p50 %.1f, p99 %.1f ms",
         measurement.emitP50Ms(),
         measurement.emitP99Ms());
+    if (measurement.firedTimerCount() > 0) {
+      appendRow(
+          table,
+          "timer lateness",
+          "p99 %.1f, max %.1f ms, of %,d timers",
+          measurement.timerLatenessP99Ms(),
+          measurement.timerLatenessMaxMs(),
+          measurement.firedTimerCount());
+    }
     appendRow(
         table,
         "generator",

@@ -6,11 +6,13 @@ import dev.dockslip.benchmarks.workload.WorkloadApplication;
 import dev.dockslip.examples.freight.FreightApplication;
 import dev.dockslip.examples.freight.mock.MockServer;
 import dev.dockslip.server.cluster.LocalCluster;
+import dev.dockslip.server.cluster.LoopbackPorts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -75,6 +77,41 @@ class BenchCommandTest {
       assertThat(report.has("events_per_second")).isFalse();
       assertThat(report.get("violations").get(0).asString()).contains("was never executed");
       assertThat(runBench(arguments).errorOutput()).contains("needs an empty cluster");
+    }
+  }
+
+  @Test
+  void generatorsShareTheRateAndReportTheSameMergedFigures() {
+    int firstPort = LoopbackPorts.reserveRange(2);
+    try (LocalCluster cluster =
+        LocalCluster.builder(directory.resolve("cluster"))
+            .nodeCount(1)
+            .applicationProvider(WorkloadApplication.class)
+            .applicationProperty(
+                FreightApplication.SERVICES_URL,
+                "http://127.0.0.1:%d,http://127.0.0.1:%d".formatted(firstPort, firstPort + 1))
+            .start()) {
+      List<CompletableFuture<CommandRun>> runs = new ArrayList<>();
+      for (int index = 0; index < 2; index++) {
+        String[] arguments = {
+          "--rate=500",
+          "--reminder-interval=10",
+          "--generators=2",
+          "--generator-index=" + index,
+          "--service-port=" + (firstPort + index),
+          "--addresses=" + cluster.getNode(1).getClientAddress()
+        };
+        runs.add(
+            CompletableFuture.supplyAsync(() -> runBench(arguments), Thread.ofPlatform()::start));
+      }
+      CommandRun first = runs.getFirst().join();
+      CommandRun second = runs.getLast().join();
+
+      assertThat(first.exitStatus()).as(first.toString()).isZero();
+      assertThat(second.parseJsonLines()).isEqualTo(first.parseJsonLines());
+      // A tenth of 3 s at 500 events/s, less those of the hubs. Neither generator has so many.
+      assertThat(first.parseJsonLines().getLast().get("fired_timer_count").asInt())
+          .isBetween(120, 152);
     }
   }
 

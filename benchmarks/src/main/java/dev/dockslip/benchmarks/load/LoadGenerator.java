@@ -73,19 +73,20 @@ public final class LoadGenerator implements AutoCloseable {
   /** Sends one event to every key. */
   public void preloadKeys() throws InterruptedException {
     Schedule schedule =
-        new Schedule.ClosedLoop(maxRateInFlightCount, Long.MAX_VALUE, workload.getKeyCount());
+        new Schedule.ClosedLoop(
+            maxRateInFlightCount, Long.MAX_VALUE, workload.getKeyIndexes().length);
     Phase phase =
         new Phase(sentCount, schedule, /* warmUpNanos= */ Long.MAX_VALUE, /* measuredNanos= */ 0);
     drainPhase(phase, startPhase(phase));
   }
 
   /**
-   * Offers {@code rate} for {@code warmUp} and {@code duration} without a break, and measures the
-   * latter.
+   * Offers its keys' share of {@code rate} for {@code warmUp} and {@code duration} without a break,
+   * and measures the latter.
    *
    * @param serverProcesses whose CPU time counts; empty if they are on other machines
    */
-  public Measurement measureRate(
+  public Observation measureRate(
       Rate rate, Duration warmUp, Duration duration, List<ProcessHandle> serverProcesses)
       throws InterruptedException {
     long endNanos = warmUp.plus(duration).toNanos();
@@ -93,7 +94,10 @@ public final class LoadGenerator implements AutoCloseable {
     Schedule schedule =
         rate.isMax()
             ? new Schedule.ClosedLoop(maxRateInFlightCount, endNanos, maxCount)
-            : new Schedule.OpenLoop(rate.eventsPerSecond(), endNanos, maxCount);
+            : new Schedule.OpenLoop(
+                Math.max(1, (int) Math.round(rate.eventsPerSecond() * workload.getEventShare())),
+                endNanos,
+                maxCount);
     Phase phase = new Phase(sentCount, schedule, warmUp.toNanos(), duration.toNanos());
     List<Future<?>> sendings = startPhase(phase);
     Thread.sleep(warmUp);
@@ -107,9 +111,7 @@ public final class LoadGenerator implements AutoCloseable {
     Meter.Reading end = meter.takeReading();
     drainPhase(phase, sendings);
     return meter.summarize(
-        rate,
-        end,
-        rate.isMax() ? 0 : schedule.getDueCount(endNanos) - phase.acknowledgedCount.sum());
+        end, rate.isMax() ? 0 : schedule.getDueCount(endNanos) - phase.acknowledgedCount.sum());
   }
 
   private List<Future<?>> startPhase(Phase phase) {
@@ -127,7 +129,9 @@ public final class LoadGenerator implements AutoCloseable {
       sendings.forEach(LoadGenerator::checkRunning);
       long acknowledgedCount = phase.acknowledgedCount.sum();
       long emitCount = phase.emitCount.sum();
-      if (phase.schedule.isFinalCount(acknowledgedCount) && emitCount >= acknowledgedCount) {
+      if (phase.schedule.isFinalCount(acknowledgedCount)
+          && emitCount >= acknowledgedCount
+          && phase.pendingReminderCount.sum() <= 0) {
         sentCount += (int) acknowledgedCount;
         return;
       }
@@ -147,7 +151,11 @@ public final class LoadGenerator implements AutoCloseable {
     Phase phase = currentPhase;
     int sequence = emitChecker.checkEmit(emit);
     if (phase != null && sequence >= phase.firstSequence) {
-      phase.recordEmit(sequence);
+      if (emit.marksReminder()) {
+        phase.recordReminder(sequence);
+      } else {
+        phase.recordEmit(sequence);
+      }
     } else if (sequence >= 0) {
       violations.add("emit " + emit + " arrived outside its phase");
     }

@@ -1,12 +1,9 @@
 package dev.dockslip.benchmarks.load;
 
 import java.util.List;
-import org.HdrHistogram.Histogram;
 
-/** Follows the counters of a phase from the end of its warm-up, and computes its figures. */
+/** Follows the counters of a phase from the end of its warm-up. */
 final class Meter {
-  private static final double MAX_SUSTAINED_P99_MS = 100;
-
   /** The counters at one moment. */
   record Reading(
       long elapsedNanos, long acknowledgedCount, long serverCpuNanos, long generatorCpuNanos) {}
@@ -38,45 +35,27 @@ final class Meter {
     emitBacklog.addSample(dueCount - phase.emitCount.sum());
   }
 
-  /** Computes the figures up to {@code end}, once the phase has drained. */
-  Measurement summarize(Rate rate, Reading end, long unsentCount) {
+  /** Returns the observations up to {@code end}, once the phase has drained. */
+  Observation summarize(Reading end, long unsentCount) {
     double elapsedNanos = (double) (end.elapsedNanos() - start.elapsedNanos());
     long eventCount = end.acknowledgedCount() - start.acknowledgedCount();
-    double eventsPerSecond = eventCount * 1e9 / elapsedNanos;
-    Histogram commitMicros = Phase.createHistogram();
-    phase.commitMicrosByWindow.forEach(commitMicros::add);
-    if (eventCount == 0 || commitMicros.getTotalCount() == 0) {
-      throw new IllegalStateException(
-          "at rate " + rate + ", no event was acknowledged or sent during the measurement");
+    if (eventCount == 0
+        || phase.commitMicrosByWindow.stream().allMatch(window -> window.getTotalCount() == 0)) {
+      throw new IllegalStateException("no event was acknowledged or sent during the measurement");
     }
-    double commitP99Ms = getMillis(commitMicros, 99);
-    boolean isBacklogGrowing =
-        commitBacklog.isGrowing(eventsPerSecond) || emitBacklog.isGrowing(eventsPerSecond);
+    double eventsPerSecond = eventCount * 1e9 / elapsedNanos;
     double cpuMicros = (end.serverCpuNanos() - start.serverCpuNanos()) / 1e3;
-    return new Measurement(
-        rate.toString(),
-        Math.round(eventsPerSecond),
-        getMillis(commitMicros, 50),
-        commitP99Ms,
-        getMillis(commitMicros, 99.9),
-        getMillis(commitMicros, 100),
-        phase.commitMicrosByWindow.stream()
-            .mapToDouble(window -> getMillis(window, 99))
-            .max()
-            .orElseThrow(),
-        getMillis(phase.callFreeCommitMicros, 50),
-        getMillis(phase.callFreeCommitMicros, 99),
-        getMillis(phase.emitMicros, 50),
-        getMillis(phase.emitMicros, 99),
-        getMillis(phase.sendDelayMicros, 99),
+    return new Observation(
+        eventsPerSecond,
+        phase.commitMicrosByWindow.stream().map(Latencies::copyOf).toList(),
+        Latencies.copyOf(phase.callFreeCommitMicros),
+        Latencies.copyOf(phase.emitMicros),
+        Latencies.copyOf(phase.sendDelayMicros),
+        Latencies.copyOf(phase.timerLatenessMicros),
         unsentCount,
-        isBacklogGrowing,
-        !rate.isMax()
-            && unsentCount == 0
-            && !isBacklogGrowing
-            && commitP99Ms <= MAX_SUSTAINED_P99_MS,
-        serverProcesses.isEmpty() ? null : roundToHundredths(cpuMicros / eventCount),
-        roundToHundredths((end.generatorCpuNanos() - start.generatorCpuNanos()) / elapsedNanos));
+        commitBacklog.isGrowing(eventsPerSecond) || emitBacklog.isGrowing(eventsPerSecond),
+        serverProcesses.isEmpty() ? null : cpuMicros / eventCount,
+        (end.generatorCpuNanos() - start.generatorCpuNanos()) / elapsedNanos);
   }
 
   private static long readCpuNanos(ProcessHandle process) {
@@ -85,13 +64,5 @@ final class Meter {
         .totalCpuDuration()
         .orElseThrow(() -> new IllegalStateException("process " + process.pid() + " has exited"))
         .toNanos();
-  }
-
-  private static double getMillis(Histogram micros, double percentile) {
-    return roundToHundredths(micros.getValueAtPercentile(percentile) / 1e3);
-  }
-
-  private static double roundToHundredths(double value) {
-    return Math.round(value * 100) / 100.0;
   }
 }

@@ -1,5 +1,6 @@
 package dev.dockslip.benchmarks.load;
 
+import dev.dockslip.benchmarks.workload.Workload;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -20,11 +21,15 @@ final class Phase {
   final LongAdder acknowledgedCount = new LongAdder();
   final LongAdder emitCount = new LongAdder();
 
+  /** The reminders of sent events that have not fired yet. */
+  final LongAdder pendingReminderCount = new LongAdder();
+
   /** Commit latencies, by the window in which the event was due. */
   final List<Histogram> commitMicrosByWindow;
 
   final Histogram callFreeCommitMicros = createHistogram();
   final Histogram emitMicros = createHistogram();
+  final Histogram timerLatenessMicros = createHistogram();
 
   /** How late events reached the producer, through the generator's own delays or backpressure. */
   final Histogram sendDelayMicros = createHistogram();
@@ -74,6 +79,15 @@ final class Phase {
       emitMicros.recordValue(measureMicrosSince(dueNanos));
     }
     emitCount.increment();
+  }
+
+  void recordReminder(int sequence) {
+    long dueNanos = getDueNanos(sequence);
+    if (isMeasured(dueNanos)) {
+      timerLatenessMicros.recordValue(
+          measureMicrosSince(dueNanos + Workload.REMINDER_DELAY.toNanos()));
+    }
+    pendingReminderCount.decrement();
   }
 
   private long getDueNanos(int sequence) {

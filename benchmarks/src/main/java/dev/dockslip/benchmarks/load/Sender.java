@@ -36,9 +36,10 @@ final class Sender implements AutoCloseable {
     this.violations = violations;
     this.submitter = submitter;
     openCallCounts = new AtomicIntegerArray(workload.getKeyCount());
-    for (int keyIndex = 0; keyIndex < workload.getKeyCount(); keyIndex++) {
+    for (int keyIndex : workload.getKeyIndexes()) {
       int partition = placement.findPartition(Workload.formatKey(keyIndex)).id();
-      ownKeyIndexes.set(keyIndex, partition % senderCount == senderIndex);
+      ownKeyIndexes.set(
+          keyIndex, partition / workload.getShard().count() % senderCount == senderIndex);
     }
   }
 
@@ -65,6 +66,9 @@ final class Sender implements AutoCloseable {
     boolean makesCall = workload.makesCall(sequence, keyIndex, workload.formatEventId(sequence));
     if (makesCall) {
       openCallCounts.incrementAndGet(keyIndex);
+    }
+    if (workload.setsReminder(sequence, keyIndex)) {
+      phase.pendingReminderCount.increment();
     }
     boolean isCallFree = openCallCounts.get(keyIndex) == 0;
     String key = Workload.formatKey(keyIndex);

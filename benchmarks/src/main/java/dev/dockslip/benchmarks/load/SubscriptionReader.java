@@ -1,5 +1,6 @@
 package dev.dockslip.benchmarks.load;
 
+import dev.dockslip.benchmarks.workload.Shard;
 import dev.dockslip.benchmarks.workload.WorkloadApplication;
 import dev.dockslip.benchmarks.workload.WorkloadApplication.Progress;
 import dev.dockslip.client.ClientConfiguration;
@@ -19,11 +20,12 @@ public final class SubscriptionReader implements EmitReader {
       LoadGenerator.createThreads("bench-consumer-", THREAD_COUNT);
   private final OutputConsumer consumer;
 
-  public SubscriptionReader(ClientConfiguration clientConfiguration, Consumer<Progress> listener) {
+  public SubscriptionReader(
+      ClientConfiguration clientConfiguration, Shard shard, Consumer<Progress> listener) {
     client = DockslipClient.connect(clientConfiguration);
     consumer =
         client.subscribe(
-            WorkloadApplication.PROGRESS,
+            WorkloadApplication.getOutput(shard.index()),
             ConsumerSettings.named(WorkloadApplication.SUBSCRIPTION).withExecutor(threads),
             batch -> batch.emits().forEach(emit -> listener.accept(emit.value())));
   }

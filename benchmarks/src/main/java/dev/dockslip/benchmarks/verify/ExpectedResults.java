@@ -12,6 +12,9 @@ public final class ExpectedResults {
   /** The sequence numbers of the events that make a call. */
   final BitSet callSequences = new BitSet();
 
+  /** The sequence numbers of the events that set a reminder. */
+  final BitSet reminderSequences = new BitSet();
+
   public ExpectedResults(Workload workload, int eventCount) {
     this.workload = workload;
     eventCounts = new int[workload.getKeyCount()];
@@ -23,6 +26,9 @@ public final class ExpectedResults {
       checksums[keyIndex] = Workload.updateChecksum(checksums[keyIndex], eventId);
       if (workload.makesCall(sequence, keyIndex, eventId)) {
         callSequences.set(sequence);
+      }
+      if (workload.setsReminder(sequence, keyIndex)) {
+        reminderSequences.set(sequence);
       }
     }
   }

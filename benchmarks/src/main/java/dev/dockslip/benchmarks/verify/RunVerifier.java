@@ -43,11 +43,12 @@ public final class RunVerifier {
 
   private static void checkStates(StateChecker checker, StateReader reader)
       throws InterruptedException {
-    int keyCount = checker.expected().workload.getKeyCount();
+    int[] keyIndexes = checker.expected().workload.getKeyIndexes();
     Queue<CompletableFuture<Optional<State>>> reads = new ArrayDeque<>();
-    for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
-      while (reads.size() < Math.min(MAX_CONCURRENT_READ_COUNT, keyCount - keyIndex)) {
-        reads.add(readState(reader, keyIndex + reads.size()));
+    for (int index = 0; index < keyIndexes.length; index++) {
+      int keyIndex = keyIndexes[index];
+      while (reads.size() < Math.min(MAX_CONCURRENT_READ_COUNT, keyIndexes.length - index)) {
+        reads.add(readState(reader, keyIndexes[index + reads.size()]));
       }
       try {
         checker.checkState(keyIndex, reads.remove().get());

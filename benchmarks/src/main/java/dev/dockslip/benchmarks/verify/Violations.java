@@ -16,6 +16,12 @@ public final class Violations {
     }
   }
 
+  /** Adds the {@code otherCount} failed checks of another generator. */
+  public synchronized void addAll(long otherCount, List<String> otherDescriptions) {
+    otherDescriptions.forEach(this::add);
+    count += otherCount - otherDescriptions.size();
+  }
+
   public synchronized long getCount() {
     return count;
   }

@@ -15,20 +15,24 @@ public enum Distribution {
   private static final double ZIPF_EXPONENT = 0.7;
 
   /** Returns the relative weight of each key. */
-  double[] computeWeights(int keyCount, double hubShare) {
+  double[] computeWeights(int keyCount, Variation variation) {
     return switch (this) {
       case HUB -> new double[] {1};
       case UNIFORM -> IntStream.range(0, keyCount).mapToDouble(_ -> 1).toArray();
-      case SKEWED -> computeSkewedWeights(keyCount, hubShare);
+      case SKEWED -> computeSkewedWeights(keyCount, variation);
     };
   }
 
-  private static double[] computeSkewedWeights(int keyCount, double hubShare) {
+  private static double[] computeSkewedWeights(int keyCount, Variation variation) {
+    double hubShare = variation.hubShare;
     int hubCount = Workload.HUB_KEY_COUNT;
     double[] weights = new double[keyCount];
     for (int index = hubCount; index < keyCount; index++) {
       weights[index] = Math.pow(index - hubCount + 1, -ZIPF_EXPONENT);
     }
+    double maxWeight =
+        Arrays.stream(weights).sum() / (1 - 2 * hubShare) * variation.maxCallingShare;
+    Arrays.setAll(weights, index -> Math.min(weights[index], maxWeight));
     double totalWeight = Arrays.stream(weights).sum() / (1 - 2 * hubShare);
     weights[0] = totalWeight * hubShare;
     Arrays.fill(weights, 1, hubCount, totalWeight * hubShare / (hubCount - 1));

@@ -40,8 +40,27 @@ public final class Variation {
           "The share of the first hub key in skewed, and of the other nine together (default: 1/30).")
   double hubShare = 1.0 / 30;
 
+  @Option(
+      names = "--max-calling-share",
+      paramLabel = "FRACTION",
+      description =
+          "Limits the share of each key in skewed that is not a hub, and so makes calls (default: no limit).")
+  double maxCallingShare = 1;
+
+  @Option(
+      names = "--reminder-interval",
+      paramLabel = "N",
+      description =
+          "Every Nth event, except on hub keys, also sets a timer that fires after 5 s (default: none).")
+  int reminderInterval;
+
   /** Throws {@link IllegalArgumentException} if a value is out of range. */
   public void validate() {
+    if (reminderInterval < 0 || !(maxCallingShare > 0)) {
+      throw new IllegalArgumentException(
+          "--reminder-interval is %d and --max-calling-share is %s; expected at least 0, and above 0"
+              .formatted(reminderInterval, maxCallingShare));
+    }
     if (timerCount < 1
         || mapEntryCount < 0
         || paddingBytes < 0
@@ -52,6 +71,19 @@ public final class Variation {
               + Limits.MAX_PAYLOAD_BYTES / 2
               + " and --hub-share between 0 and 0.5");
     }
+  }
+
+  @Override
+  public String toString() {
+    return "timers per key %d, always call %b, padding %d, map entries %d, hub share %s, max calling share %s, reminder interval %d"
+        .formatted(
+            timerCount,
+            alwaysCalls,
+            paddingBytes,
+            mapEntryCount,
+            hubShare,
+            maxCallingShare,
+            reminderInterval);
   }
 
   public int getServiceLatencyMs() {

@@ -2,12 +2,16 @@ package dev.dockslip.benchmarks.workload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /**
  * The events of one run, numbered from 0. The key and id of an event depend only on the seed and
  * its sequence number, so any thread can generate or verify any event without shared state. The
- * first {@link #getKeyCount} events preload the keys, one each.
+ * first events preload the keys, one each. With several generators, each has the workload of one
+ * {@link Shard}.
  */
 public final class Workload {
   /** The keys with the lowest indexes are hubs, which make no calls. */
@@ -15,6 +19,7 @@ public final class Workload {
 
   public static final int MAX_KEY_COUNT = 100_000_000;
   public static final int SERVICE_LATENCY_MS = 20;
+  public static final Duration REMINDER_DELAY = Duration.ofSeconds(5);
 
   private static final int EVENTS_PER_CALL = 100;
   private static final String KEY_PREFIX = "SHP-";
@@ -25,31 +30,61 @@ public final class Workload {
   private final String eventIdPrefix;
   private final AliasTable keys;
   private final Variation variation;
+  private final Shard shard;
+  private final int[] keyIndexes;
+  private final double eventShare;
 
   /** Creates a workload. {@link Distribution#HUB} has one key, whatever {@code keyCount} is. */
   public Workload(Distribution distribution, int keyCount, long seed) {
-    this(distribution, keyCount, seed, new Variation());
+    this(distribution, keyCount, seed, new Variation(), Shard.ALL_KEYS);
   }
 
   /** Creates a workload that departs from the standard one. */
-  public Workload(Distribution distribution, int keyCount, long seed, Variation variation) {
+  public Workload(
+      Distribution distribution, int keyCount, long seed, Variation variation, Shard shard) {
     this.variation = variation;
+    this.shard = shard;
     if (keyCount <= HUB_KEY_COUNT || keyCount > MAX_KEY_COUNT) {
       throw new IllegalArgumentException(
           "key count %d must be between %d and %d"
               .formatted(keyCount, HUB_KEY_COUNT + 1, MAX_KEY_COUNT));
     }
-    streamOffset = mixBits(seed);
+    streamOffset = mixBits(seed + ((long) shard.index() << Integer.SIZE));
     eventIdPrefix = "%08x-".formatted((int) streamOffset);
-    keys = new AliasTable(distribution.computeWeights(keyCount, variation.hubShare));
+    double[] weights = distribution.computeWeights(keyCount, variation);
+    keyIndexes = IntStream.range(0, weights.length).filter(shard::containsKey).toArray();
+    if (keyIndexes.length == 0) {
+      throw new IllegalArgumentException(
+          "generator %d of %d has none of the %d keys"
+              .formatted(shard.index(), shard.count(), weights.length));
+    }
+    double[] shardWeights = new double[weights.length];
+    Arrays.stream(keyIndexes).forEach(keyIndex -> shardWeights[keyIndex] = weights[keyIndex]);
+    eventShare = Arrays.stream(shardWeights).sum() / Arrays.stream(weights).sum();
+    keys = new AliasTable(shardWeights);
   }
 
+  /** Returns the number of keys in all shards. */
   public int getKeyCount() {
     return keys.size();
   }
 
+  /** Returns the indexes of this shard's keys. The caller must not change the array. */
+  public int[] getKeyIndexes() {
+    return keyIndexes;
+  }
+
+  public Shard getShard() {
+    return shard;
+  }
+
+  /** Returns the fraction of all events that go to this shard's keys. */
+  public double getEventShare() {
+    return eventShare;
+  }
+
   public int getKeyIndex(int sequence) {
-    return sequence < keys.size() ? sequence : keys.sampleIndex(getRandomBits(sequence));
+    return isPreload(sequence) ? keyIndexes[sequence] : keys.sampleIndex(getRandomBits(sequence));
   }
 
   public String formatEventId(int sequence) {
@@ -66,7 +101,7 @@ public final class Workload {
   /** Returns the event's JSON, of about 200 bytes. Every preload event is a GPS ping. */
   public byte[] encodeEvent(int sequence, String key, long recordedAt) {
     SplittableRandom random = new SplittableRandom(getRandomBits(sequence));
-    int percentile = sequence < keys.size() ? 0 : random.nextInt(100);
+    int percentile = isPreload(sequence) ? 0 : random.nextInt(100);
     StringBuilder json = new StringBuilder(256);
     json.append("{\"event_id\":\"").append(eventIdPrefix).append(sequence);
     json.append("\",\"shipment_id\":\"").append(key);
@@ -91,7 +126,13 @@ public final class Workload {
       json.append("\",\"dock_id\":\"DOCK-").append(random.nextInt(100));
       json.append("\",\"pallet_count\":").append(random.nextInt(1, 27));
     }
-    variation.appendFields(json, sequence < keys.size(), random);
+    variation.appendFields(json, isPreload(sequence), random);
+    if (variation.reminderInterval > 0 && setsReminder(sequence, parseKeyIndex(key))) {
+      json.append(",\"needs_reminder\":true");
+    }
+    if (shard.index() > 0) {
+      json.append(",\"generator_index\":").append(shard.index());
+    }
     json.append(",\"recorded_at\":").append(recordedAt).append('}');
     return json.toString().getBytes(UTF_8);
   }
@@ -112,13 +153,25 @@ public final class Workload {
 
   /** Returns whether the event with {@code sequence} calls the service. */
   public boolean makesCall(int sequence, int keyIndex, String eventId) {
-    return requiresCall(keyIndex, eventId, variation.alwaysCalls && sequence >= keys.size());
+    return requiresCall(keyIndex, eventId, variation.alwaysCalls && !isPreload(sequence));
+  }
+
+  /** Returns whether the event with {@code sequence} sets a timer that fires during the run. */
+  public boolean setsReminder(int sequence, int keyIndex) {
+    return variation.reminderInterval > 0
+        && sequence % variation.reminderInterval == 0
+        && keyIndex >= HUB_KEY_COUNT
+        && !isPreload(sequence);
   }
 
   /** The handler's rule: one event in 100 or each that asks for it, and never on a hub. */
   public static boolean requiresCall(int keyIndex, String eventId, boolean needsHold) {
     return keyIndex >= HUB_KEY_COUNT
         && (needsHold || Math.floorMod(mixBits(eventId.hashCode()), EVENTS_PER_CALL) == 0);
+  }
+
+  private boolean isPreload(int sequence) {
+    return sequence < keyIndexes.length;
   }
 
   private long getRandomBits(int sequence) {

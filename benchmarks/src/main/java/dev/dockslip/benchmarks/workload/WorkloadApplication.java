@@ -18,16 +18,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The application that the benchmark measures. It is separate from the freight example, whose calls
- * follow business rules instead of a fixed share of the events. Its one property is {@value
- * FreightApplication#SERVICES_URL}.
+ * follow business rules instead of a fixed share of the events. Its one property, {@value
+ * FreightApplication#SERVICES_URL}, lists the mock service of each generator, separated by commas.
+ * Each generator also has an output of its own, so that it can verify its keys by itself.
  */
 public final class WorkloadApplication implements ApplicationProvider {
   public static final KeyType<Event> SHIPMENTS = KeyType.of("shipment", Event.class);
   public static final ValueState<State> STATE = ValueState.of("shipment", State.class);
   public static final MapState<Long> PALLET_SCANS = MapState.of("pallet-scans", Long.class);
-  public static final Output<Progress> PROGRESS = Output.of("progress", Progress.class);
-  public static final Service<CallRequest, Services.Confirmation> PAYMENTS =
-      Service.of("payments", CallRequest.class, Services.Confirmation.class);
+  public static final Output<Progress> PROGRESS = getOutput(0);
+  public static final Service<CallRequest, Services.Confirmation> PAYMENTS = getService(0);
+  public static final KeyType<Announcement> RENDEZVOUS =
+      KeyType.of("rendezvous", Announcement.class);
+  public static final MapState<byte[]> ANNOUNCEMENTS = MapState.of("announcements", byte[].class);
   public static final String SUBSCRIPTION = "bench";
 
   /** The fields of all three event types. */
@@ -51,6 +54,8 @@ public final class WorkloadApplication implements ApplicationProvider {
     // The fields of a Variation.
     public int milestoneCount;
     public boolean needsHold;
+    public boolean needsReminder;
+    public int generatorIndex;
     public @Nullable String palletId;
     public @Nullable String notes;
 
@@ -77,24 +82,51 @@ public final class WorkloadApplication implements ApplicationProvider {
     public long checkInDueAt;
   }
 
-  /** The emit of one event, about 100 bytes as JSON. */
+  /** The emit of one event, about 100 bytes as JSON, or of its reminder, whose totals are 0. */
   @SnakeCaseJson
-  public record Progress(String key, String eventId, long eventCount, long checksum) {}
+  public record Progress(String key, String eventId, long eventCount, long checksum) {
+    static Progress createReminder(String key, String eventId) {
+      return new Progress(key, eventId, 0, 0);
+    }
+
+    /** Not a getter, which would add a property to the JSON. */
+    public boolean marksReminder() {
+      return eventCount == 0;
+    }
+  }
+
+  /** What one generator tells the others. */
+  @SuppressWarnings("ArrayRecordComponent") // Announcements are never compared.
+  public record Announcement(int generatorIndex, byte[] content) {}
 
   /** The request of the call that an event makes. */
   @SnakeCaseJson
   public record CallRequest(String shipmentId, String eventId) {}
 
+  /** Returns the output for the keys of one generator. */
+  public static Output<Progress> getOutput(int generatorIndex) {
+    return Output.of("progress-" + generatorIndex, Progress.class);
+  }
+
+  static Service<CallRequest, Services.Confirmation> getService(int generatorIndex) {
+    return Service.of("payments-" + generatorIndex, CallRequest.class, Services.Confirmation.class);
+  }
+
   @Override
   public Application createApplication(Map<String, String> properties) {
-    String servicesUrl =
+    String servicesUrls =
         requireNonNull(
             properties.get(FreightApplication.SERVICES_URL),
             "property " + FreightApplication.SERVICES_URL + " is required");
-    return Application.builder()
-        .addKeyType(SHIPMENTS, new WorkloadHandler())
-        .addOutput(PROGRESS, SUBSCRIPTION)
-        .addService(PAYMENTS, URI.create(servicesUrl).resolve("/" + PAYMENTS.name()))
-        .build();
+    String[] urls = servicesUrls.split(",", -1);
+    Application.Builder builder =
+        Application.builder()
+            .addKeyType(SHIPMENTS, new WorkloadHandler(urls.length))
+            .addKeyType(RENDEZVOUS, new RendezvousHandler());
+    for (int index = 0; index < urls.length; index++) {
+      URI uri = URI.create(urls[index].strip()).resolve("/" + Services.PAYMENTS.name());
+      builder.addOutput(getOutput(index), SUBSCRIPTION).addService(getService(index), uri);
+    }
+    return builder.build();
   }
 }

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.benchmarks.workload.Distribution;
+import dev.dockslip.benchmarks.workload.Shard;
+import dev.dockslip.benchmarks.workload.Variation;
 import dev.dockslip.benchmarks.workload.Workload;
 import dev.dockslip.benchmarks.workload.WorkloadApplication;
 import dev.dockslip.benchmarks.workload.WorkloadApplication.CallRequest;
@@ -19,12 +21,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
 
 /** Feeds the checkers the results of a model runtime, with one fault at a time. */
 class VerificationTest {
   private static final int EVENT_COUNT = 5_000;
 
-  private final Workload workload = new Workload(Distribution.SKEWED, 100, 1);
+  private Workload workload = new Workload(Distribution.SKEWED, 100, 1);
   private final List<Integer> sequences =
       new ArrayList<>(IntStream.range(0, EVENT_COUNT).boxed().toList());
   private final List<Integer> hubSequences =
@@ -127,6 +130,20 @@ class VerificationTest {
     assertThat(findViolations()).singleElement().asString().contains("call_result hold-0");
   }
 
+  @Test
+  void reminderMustFireExactlyOnce() {
+    Variation variation = CommandLine.populateCommand(new Variation(), "--reminder-interval=30");
+    workload = new Workload(Distribution.SKEWED, 100, 1, variation, Shard.ALL_KEYS);
+    processEvents();
+    assertThat(findViolations()).isEmpty();
+
+    Progress reminder = emits.stream().filter(Progress::marksReminder).findFirst().orElseThrow();
+    emits.add(reminder);
+    assertThat(findViolations()).singleElement().asString().contains("fired twice");
+    emits.removeIf(reminder::equals);
+    assertThat(findViolations()).singleElement().asString().contains("never fired");
+  }
+
   private void assertHubTotalsDiffer() {
     assertThat(findViolations())
         .satisfiesExactly(
@@ -146,6 +163,9 @@ class VerificationTest {
         state.callResult = executeCall(key, eventId);
       }
       emits.add(new Progress(key, eventId, state.eventCount, state.checksum));
+      if (workload.setsReminder(sequence, keyIndex)) {
+        emits.add(new Progress(key, eventId, 0, 0));
+      }
     }
   }
 

@@ -1,11 +1,15 @@
 package dev.dockslip.benchmarks.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
 
 class WorkloadTest {
   private static final int KEY_COUNT = 1_000;
@@ -20,6 +24,33 @@ class WorkloadTest {
     }
     assertThat((double) counts[10] / counts[109])
         .isCloseTo(Math.pow(100, 0.7), withinPercentage(5));
+  }
+
+  @Test
+  void shardsTogetherHaveTheWholeDistribution() {
+    int[] counts = new int[KEY_COUNT];
+    for (int index = 0; index < 3; index++) {
+      Shard shard = new Shard(index, 3, Workload::parseKeyIndex);
+      Workload workload = new Workload(Distribution.SKEWED, KEY_COUNT, 1, new Variation(), shard);
+      for (int count = 0; count < SAMPLE_COUNT * workload.getEventShare(); count++) {
+        int keyIndex = workload.getKeyIndex(KEY_COUNT + count);
+        counts[keyIndex] += keyIndex % 3 == index ? 1 : SAMPLE_COUNT;
+      }
+    }
+    assertThat(IntStream.of(counts).sum()).isCloseTo(SAMPLE_COUNT, within(3));
+    assertThat(counts[0]).isCloseTo(SAMPLE_COUNT / 30, withinPercentage(2));
+    assertThat((double) counts[10] / counts[11]).isCloseTo(Math.pow(2, 0.7), withinPercentage(5));
+  }
+
+  @Test
+  void maxCallingShareLimitsOnlyTheBusiestCallingKeys() {
+    Variation variation = CommandLine.populateCommand(new Variation(), "--max-calling-share=0.01");
+    double[] weights = Distribution.SKEWED.computeWeights(KEY_COUNT, variation);
+    double totalWeight = DoubleStream.of(weights).sum();
+    assertThat(weights[0] / totalWeight).isCloseTo(1.0 / 30, withinPercentage(0.1));
+    assertThat(weights[10] / totalWeight).isCloseTo(0.01, withinPercentage(10));
+    assertThat(weights[11]).isEqualTo(weights[10]);
+    assertThat(weights[109]).isEqualTo(Math.pow(100, -0.7));
   }
 
   @Test
