@@ -23,6 +23,10 @@
       <artifactId>dockslip-client</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.dockslip</groupId>
+      <artifactId>dockslip-testkit</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

@@ -30,11 +30,6 @@
     <!-- For the architecture rules. -->
     <dependency>
       <groupId>dev.dockslip</groupId>
-      <artifactId>dockslip-testkit</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>dev.dockslip</groupId>
       <artifactId>dockslip-kafka</artifactId>
       <scope>test</scope>
     </dependency>

@@ -158,6 +158,7 @@ public final class DockslipServer implements AutoCloseable {
   }
 
   private void startNode(Application application) throws IOException {
+    CompletableFuture<?> warmUp = WarmUp.start();
     closeActions.push(metrics);
     ListenAddresses addresses = configuration.listenAddresses();
     NodeSecurity security = NodeSecurity.load(configuration);
@@ -178,6 +179,7 @@ public final class DockslipServer implements AutoCloseable {
                     configuration.clusterSettings(),
                     environment));
     closeActions.push(() -> runOnEventLoop(node::close));
+    warmUp.join();
     runOnEventLoop(node::start);
     metrics.addNode(node, eventLoop);
     closeActions.push(network.listen(addresses.peer(), callOnEventLoop(node::getPeerListener)));

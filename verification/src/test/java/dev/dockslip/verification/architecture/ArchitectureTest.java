@@ -61,7 +61,7 @@ class ArchitectureTest {
     "storage,  raft",
     "engine,   api protocol raft storage",
     "testkit,  api protocol raft storage engine",
-    "server,   api protocol storage engine client",
+    "server,   api protocol storage engine testkit client",
     "kafka,    api protocol client server",
     "examples, api protocol client"
   })
