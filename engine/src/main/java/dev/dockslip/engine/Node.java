@@ -102,7 +102,8 @@ public final class Node {
             new NodePermitNetwork(partitions, replication),
             environment.eventLoop(),
             environment.serviceTransport(),
-            environment.random());
+            environment.random(),
+            metrics);
     previews = new Previews(environment.eventLoop());
     diskSpace = new DiskSpaceReports(nodeId, environment, replication::sendToNode);
     clients = new ClientConnections(nodeId, application, partitions, controlPlane, previews);

@@ -120,13 +120,15 @@ final class VirtualNode {
     this.services = services;
     process = new VirtualProcess(clock);
     replica = new MemoryReplica(log, process);
+    EngineMetrics metrics = new EngineMetrics();
     callScheduler =
         new CallScheduler(
             application,
             new UnlimitedPermits(),
             process,
             this::queueAttempt,
-            new SplittableRandom(0));
+            new SplittableRandom(0),
+            metrics);
 
     partition =
         new Partition(
@@ -142,7 +144,7 @@ final class VirtualNode {
                 new AtomicInteger(),
                 new InvocationEnvironment(PLACEMENT.clusterId(), application, previews),
                 callScheduler,
-                new EngineMetrics(),
+                metrics,
                 (_, frame) -> messageBatches.add(frame),
                 _ -> {}));
     partition.onStoreOpened(new InMemoryStateStore().openPartition(PARTITION));

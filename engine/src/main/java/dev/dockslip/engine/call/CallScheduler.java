@@ -3,6 +3,7 @@ package dev.dockslip.engine.call;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.api.Application;
+import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.metrics.ServiceSample;
 import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.protocol.message.PermitMessage;
@@ -27,14 +28,17 @@ public final class CallScheduler {
       PermitNetwork network,
       EventLoop eventLoop,
       ServiceTransport transport,
-      RandomGenerator random) {
+      RandomGenerator random,
+      EngineMetrics metrics) {
     this.network = network;
     this.eventLoop = eventLoop;
     application
         .services()
         .forEach(
             (name, service) ->
-                queues.put(name, new ServiceQueue(service, network, eventLoop, transport, random)));
+                queues.put(
+                    name,
+                    new ServiceQueue(service, network, eventLoop, transport, random, metrics)));
   }
 
   /** Starts the attempts of {@code call}, whose service the application must have. */

@@ -14,6 +14,12 @@ public final class PendingCall {
   final long deadline;
   final boolean isBacklog;
   final Consumer<AttemptResult> callback;
+  boolean isResumed;
+
+  /** The new calls that this one reports: itself or, if it is resumed, those that spilled. */
+  int newCallCount = 1;
+
+  long submitNanos;
   int attemptCount;
   long nextAttemptNanos;
   String lastFailure = "no attempt was made by this leader";
@@ -38,5 +44,15 @@ public final class PendingCall {
     this.deadline = deadline;
     this.isBacklog = isBacklog;
     this.callback = callback;
+  }
+
+  /**
+   * Marks a call that has waited in its partition's stored queue.
+   *
+   * @param spilledCount the new calls that have joined that queue since the last resumed one
+   */
+  public void markResumed(int spilledCount) {
+    isResumed = true;
+    newCallCount = spilledCount;
   }
 }

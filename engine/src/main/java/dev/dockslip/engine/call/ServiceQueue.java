@@ -2,6 +2,7 @@ package dev.dockslip.engine.call;
 
 import dev.dockslip.api.Application;
 import dev.dockslip.engine.invocation.CallRequest;
+import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.metrics.ServiceSample;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.spi.ServiceTransport;
@@ -29,6 +30,9 @@ final class ServiceQueue {
   private static final long SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** A call that has waited longer is paced. */
+  private static final long MAX_FRESH_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** A call that keeps failing joins the backlog, so that it does not delay other keys' calls. */
   private static final int MAX_LIVE_ATTEMPT_COUNT = 3;
 
@@ -48,6 +52,7 @@ final class ServiceQueue {
 
   private final Application.ServiceBinding service;
   private final ServiceLimiter limiter;
+  private final BacklogPacer pacer;
   private final PermitHolder livePermits;
   private final PermitHolder backlogPermits;
   private final EventLoop eventLoop;
@@ -71,8 +76,10 @@ final class ServiceQueue {
       PermitNetwork network,
       EventLoop eventLoop,
       ServiceTransport transport,
-      RandomGenerator random) {
+      RandomGenerator random,
+      EngineMetrics metrics) {
     this.service = service;
+    pacer = new BacklogPacer(metrics, eventLoop.getNanoTime());
     limiter = new ServiceLimiter(service.policy(), eventLoop.getNanoTime());
     livePermits = new PermitHolder(service, /* isBacklog= */ false, network);
     backlogPermits = new PermitHolder(service, /* isBacklog= */ true, network);
@@ -84,6 +91,8 @@ final class ServiceQueue {
   }
 
   void submitCall(PendingCall call) {
+    call.submitNanos = eventLoop.getNanoTime();
+    pacer.addTokens(call.newCallCount);
     enqueueCall(call);
     startAttempts();
   }
@@ -103,6 +112,7 @@ final class ServiceQueue {
 
   void tick() {
     long nowNanos = eventLoop.getNanoTime();
+    pacer.tick(nowNanos);
     Duration timeout = service.policy().timeout();
     while (!attempts.isEmpty() && nowNanos - attempts.getFirst().startNanos >= timeout.toNanos()) {
       finishAttempt(
@@ -169,6 +179,8 @@ final class ServiceQueue {
         calls.remove();
       } else if (!isSendable(call, nowNanos)) {
         delayCall(calls.remove(), RECHECK_DELAY_MILLIS);
+      } else if (isOld(call, nowNanos) && !pacer.hasToken(nowNanos)) {
+        return false;
       } else if (permits.hasPermit(nowNanos)) {
         return true;
       } else {
@@ -177,6 +189,10 @@ final class ServiceQueue {
       }
     }
     return false;
+  }
+
+  private static boolean isOld(PendingCall call, long nowNanos) {
+    return call.isResumed || nowNanos - call.submitNanos > MAX_FRESH_NANOS;
   }
 
   private boolean isSendable(PendingCall call, long nowNanos) {
@@ -204,6 +220,7 @@ final class ServiceQueue {
     CallRequest request = attempt.call.request;
     attempt.call.attemptCount++;
     attempts.add(attempt);
+    pacer.onAttemptStarted();
 
     transport.send(
         service,
@@ -247,6 +264,7 @@ final class ServiceQueue {
       }
       case AttemptResult.Ambiguous(String reason, long retryAfterMillis) -> {
         ambiguousCount++;
+        pacer.addTokens(1);
         limiter.onAmbiguousResult(eventLoop.getNanoTime());
         call.lastFailure = reason;
         warnOfRetry(call);

@@ -112,6 +112,9 @@ final class CallQueues {
     /** Whether committed calls wait beyond the window. */
     private boolean hasSpilledCalls;
 
+    /** The new calls that have spilled since a stored one was submitted. */
+    private int spilledCount;
+
     CallQueue(QueueId id) {
       isBacklog = id.isBacklog();
       prefix =
@@ -124,8 +127,10 @@ final class CallQueues {
 
     void offerCall(long sequence, StoredCall call) {
       hasSpilledCalls |= isWindowFull();
-      if (!hasSpilledCalls) {
-        submitCall(sequence, call);
+      if (hasSpilledCalls) {
+        spilledCount++;
+      } else {
+        context.host().submitCall(addToWindow(sequence, call));
       }
     }
 
@@ -139,7 +144,13 @@ final class CallQueues {
             if (sequence > committedSequence) {
               return false;
             }
-            offerCall(sequence, StoredCall.readFrom(new ByteReader(value)));
+            hasSpilledCalls = isWindowFull();
+            if (!hasSpilledCalls) {
+              PendingCall call = addToWindow(sequence, StoredCall.readFrom(new ByteReader(value)));
+              call.markResumed(spilledCount);
+              spilledCount = 0;
+              context.host().submitCall(call);
+            }
             return !hasSpilledCalls;
           });
     }
@@ -148,19 +159,18 @@ final class CallQueues {
       return windowCount >= MAX_WINDOW_COUNT || windowBytes >= MAX_WINDOW_BYTES;
     }
 
-    private void submitCall(long sequence, StoredCall call) {
+    private PendingCall addToWindow(long sequence, StoredCall call) {
       submittedSequence = sequence;
       windowCount++;
       windowBytes += call.request().body().length;
       LeaderHost host = context.host();
-      host.submitCall(
-          new PendingCall(
-              host,
-              call.request(),
-              call.traceContext(),
-              call.deadline(),
-              isBacklog,
-              result -> host.post(() -> finishCall(sequence, call, result))));
+      return new PendingCall(
+          host,
+          call.request(),
+          call.traceContext(),
+          call.deadline(),
+          isBacklog,
+          result -> host.post(() -> finishCall(sequence, call, result)));
     }
 
     private void finishCall(long sequence, StoredCall call, AttemptResult result) {

@@ -6,6 +6,7 @@ import dev.dockslip.api.Application;
 import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.engine.invocation.CallRequest;
+import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.replication.ClockBounds;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.spi.ServiceTransport;
@@ -35,6 +36,7 @@ class ServiceQueueTest {
   private final List<Attempt> attempts = new ArrayList<>();
   private final List<AttemptResult> results = new ArrayList<>();
   private final Queue<Runnable> loopTasks = new ArrayDeque<>();
+  private final EngineMetrics metrics = new EngineMetrics();
   private final Host host = new Host();
   private final PermitIssuer issuer = new PermitIssuer("service", host);
   private ServiceQueue queue = createQueue(POLICY);
@@ -153,6 +155,55 @@ class ServiceQueueTest {
     assertThat(results).isEmpty();
   }
 
+  @Test
+  void drainsABacklogAtTheMinimumRateWhileCommitsAreSlowAndFasterAfterwards() {
+    createBacklog(50_000);
+
+    assertThat(countResultsDuringSlowCommits(/* newCallsPerTick= */ 0)).isBetween(950, 1_050);
+    advanceClock(5_000);
+    assertThat(results).hasSize(50_000);
+  }
+
+  @Test
+  void pacesOnlyTheCallsBeyondTheRateOfNewOnes() {
+    createBacklog(50_000);
+
+    assertThat(countResultsDuringSlowCommits(/* newCallsPerTick= */ 100)).isBetween(10_900, 11_100);
+  }
+
+  @Test
+  void doesNotPaceABurstOfNewCalls() {
+    automaticAnswer = RESPONSE;
+    countResultsDuringSlowCommits(/* newCallsPerTick= */ 0);
+
+    submitCalls(20_000, false);
+    advanceClock(10);
+
+    assertThat(results).hasSize(20_000);
+  }
+
+  /** Leaves {@code callCount} old calls, and commits that have been slow for a second. */
+  private void createBacklog(int callCount) {
+    automaticAnswer = RESPONSE;
+    hasLease = false;
+    submitCalls(callCount, false);
+    advanceClock(1_000);
+    countResultsDuringSlowCommits(/* newCallsPerTick= */ 0);
+    hasLease = true;
+    countResultsDuringSlowCommits(/* newCallsPerTick= */ 0);
+  }
+
+  /** Advances the clock by one second. */
+  private int countResultsDuringSlowCommits(int newCallsPerTick) {
+    int startCount = results.size();
+    for (int tickCount = 0; tickCount < 100; tickCount++) {
+      metrics.recordCommitLatency(TimeUnit.MILLISECONDS.toNanos(50));
+      submitCalls(newCallsPerTick, false);
+      advanceClock(10);
+    }
+    return results.size() - startCount;
+  }
+
   private ServiceQueue createQueue(ServicePolicy policy) {
     ServiceEndpoint endpoint = new ServiceEndpoint.Local((_, request) -> request);
 
@@ -161,7 +212,8 @@ class ServiceQueueTest {
         host,
         host,
         host,
-        new SplittableRandom(1));
+        new SplittableRandom(1),
+        metrics);
   }
 
   private void submitCalls(int count, boolean isBacklog) {
