@@ -64,6 +64,11 @@ The last row has no failing test. Each of the others failed one first ([method](
 | An amount of 12.5 was processed as 12, and null as 0 | Jackson's coercions | They are off |
 | State silently lost private fields and time zones, and a derived property made it undecodable | State was written from getters, like a message | It is written from fields |
 | A service that follows the Idempotency-Key draft would refuse every call | The id was sent without the quotes that the draft requires | It is quoted; `CallIdHeader` serves other conventions |
+| A slow name server would stall a node's Raft groups and connections | Netty resolves an unresolved address on the event loop, with the JDK's blocking call | Names are resolved on other threads |
+| The runbook's remedy for a full backlog freed nothing if the subscription was the output's only one, and the emits of repaired dead letters stayed forever | An output without a subscription keeps everything, and no command could release it | `dockslip output discard`; the manual is corrected |
+| A Kafka sink's cursor could be lost while its records survived, which repeats emits | The cursor topic had the broker's default of one replica | It has as many as the sink's topic |
+| The idempotency keys `"\141"` and `"a"` were duplicates, and an unclosed quote was part of the key | A quoted header was unescaped as a Java literal | Anything but an RFC 8941 string gets 400 |
+| A power loss after `dockslip init` could lose the authority's key (no failing test) | Its files were synced, but not their directories | Both are |
 
 ## Review of changes to the tests
 

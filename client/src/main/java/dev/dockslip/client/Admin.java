@@ -106,8 +106,9 @@ public final class Admin {
   }
 
   /**
-   * Removes a subscription from every partition, which releases the emits kept for it. Close its
-   * consumers first, because a running one creates it again.
+   * Removes a subscription from every partition, which releases the emits that were kept for it
+   * alone. An output's last subscription releases nothing, because an output without one keeps all
+   * emits. Close its consumers first, because a running one creates it again.
    */
   public CompletableFuture<Void> deleteSubscription(String output, String subscription) {
     Limits.checkKey("subscription name", subscription);

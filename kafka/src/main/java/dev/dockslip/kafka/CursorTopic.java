@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.apache.kafka.clients.admin.AdminClient;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
@@ -43,11 +42,16 @@ final class CursorTopic {
     this.admin = admin;
   }
 
-  /** Creates the topic if it is absent, and checks that retention cannot delete a cursor. */
-  void prepareTopic() throws InterruptedException {
+  /**
+   * Creates the topic if it is absent, and checks that retention cannot delete a cursor.
+   *
+   * @param replicationFactor that of the sink's topic. A broker's default is 1, with which the
+   *     cursor could be lost while the records that it covers survive
+   */
+  void prepareTopic(short replicationFactor) throws InterruptedException {
     String topic = partition.topic();
     if (!KafkaRequests.awaitResult(admin.listTopics().names()).contains(topic)) {
-      createTopic();
+      createTopic(replicationFactor);
     }
     var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
     Config config =
@@ -108,13 +112,15 @@ final class CursorTopic {
     return value == null ? SinkCheckpoint.ABSENT : SinkCheckpoint.decode(value);
   }
 
-  private void createTopic() throws InterruptedException {
+  private void createTopic(short replicationFactor) throws InterruptedException {
     NewTopic topic =
-        new NewTopic(partition.topic(), Optional.of(1), Optional.empty())
+        new NewTopic(partition.topic(), 1, replicationFactor)
             .configs(
                 Map.of(
                     TopicConfig.CLEANUP_POLICY_CONFIG,
                     TopicConfig.CLEANUP_POLICY_COMPACT,
+                    TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG,
+                    "false",
                     TopicConfig.SEGMENT_BYTES_CONFIG,
                     Integer.toString(SEGMENT_BYTES)));
     try {

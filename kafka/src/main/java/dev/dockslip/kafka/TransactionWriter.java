@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.AdminClient;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
@@ -52,8 +53,9 @@ final class TransactionWriter implements AutoCloseable {
         "prepare the topics of sink " + settings.name(),
         stopRequest,
         () -> {
-          cursorTopic.prepareTopic();
-          return KafkaRequests.describeTopic(admin, settings.topic());
+          TopicDescription topic = KafkaRequests.describeTopic(admin, settings.topic());
+          cursorTopic.prepareTopic((short) topic.partitions().getFirst().replicas().size());
+          return topic;
         });
     return writeBatches(List.of());
   }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -42,6 +43,16 @@ class TransactionWriterTest {
       second.writeBatches(List.of(createBatch(2, "two")));
     }
     assertThat(fixture.readValuesUntil(topic, "two")).containsExactly("one", "two");
+  }
+
+  @Test
+  void createsTheCursorTopicWithTheGivenReplicationFactorInsteadOfTheBrokersDefault() {
+    CursorTopic cursorTopic =
+        new CursorTopic("replicated-cursors", "key", fixture.broker.getClients(), fixture.admin);
+
+    // The test cluster has one broker.
+    assertThatThrownBy(() -> cursorTopic.prepareTopic((short) 3))
+        .isInstanceOf(InvalidReplicationFactorException.class);
   }
 
   @Test

@@ -14,8 +14,13 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +33,14 @@ public final class NettyNetwork implements Network {
   private static final int CONNECT_TIMEOUT_MILLIS = 2000;
 
   private static final int MAX_PORT = 65_535;
+
+  /**
+   * Has one thread per running look-up, so that a slow name delays no other. The JDK shares the
+   * look-ups of one name, and the callers' backoff limits how many wait.
+   */
+  private static final Executor RESOLVER =
+      Executors.newCachedThreadPool(
+          new DefaultThreadFactory("dockslip-resolver", /* daemon= */ true));
 
   private final NettyEventLoop eventLoop;
   private final @Nullable TlsContexts tls;
@@ -52,13 +65,26 @@ public final class NettyNetwork implements Network {
   public Connection connect(String address, ConnectionListener listener) {
     InetSocketAddress remoteAddress = parseAddress(address);
     NettyConnection connection = new NettyConnection(eventLoop, listener, address);
-    // While the loop dispatches I/O events, a new socket could reuse the descriptor of one that was
-    // just closed, and would receive that one's remaining events.
-    eventLoop.execute(() -> openChannel(remoteAddress, connection));
+    RESOLVER.execute(() -> resolveAndOpen(remoteAddress, connection));
     return connection;
   }
 
-  private void openChannel(InetSocketAddress remoteAddress, NettyConnection connection) {
+  /** Netty would resolve the host on the event loop, where a slow name server stalls everything. */
+  private void resolveAndOpen(InetSocketAddress remoteAddress, NettyConnection connection) {
+
+    try {
+      InetAddress host = InetAddress.getByName(remoteAddress.getHostString());
+      // While the loop dispatches I/O events, a new socket could reuse the descriptor of one that
+      // was just closed, and would receive that one's remaining events. A task runs outside of
+      // that.
+      eventLoop.execute(() -> openChannel(remoteAddress, host, connection));
+    } catch (UnknownHostException exception) {
+      eventLoop.execute(() -> connection.closeAfterFailure(exception));
+    }
+  }
+
+  private void openChannel(
+      InetSocketAddress remoteAddress, InetAddress host, NettyConnection connection) {
     ChannelFuture attempt =
         new Bootstrap()
             .group(eventLoop.getGroup())
@@ -69,7 +95,7 @@ public final class NettyNetwork implements Network {
                     (contexts, channel) ->
                         TlsSession.startConnecting(contexts, channel, remoteAddress),
                     connection::attachChannel))
-            .connect(remoteAddress);
+            .connect(host, remoteAddress.getPort());
     var unused =
         attempt.addListener(
             result -> {

@@ -118,7 +118,7 @@ final class Streams {
       return "no subscription lags";
     }
     return lag.subscription().isEmpty()
-        ? "output '%s' keeps %d emits because it has no subscription"
+        ? "output '%s' keeps %d emits because it has no subscription; consume them, or run 'dockslip output discard'"
             .formatted(lag.output(), lag.emitCount())
         : "subscription '%s' of output '%s' lags by %d emits"
             .formatted(lag.subscription(), lag.output(), lag.emitCount());

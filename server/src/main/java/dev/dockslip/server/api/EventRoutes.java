@@ -16,11 +16,17 @@ import dev.dockslip.server.journal.PayloadJson;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Submits events: one with an idempotency key, or a batch with a producer's positions. */
 final class EventRoutes {
   private static final String IDEMPOTENCY_KEY_HEADER = "Idempotency-Key";
+
+  /** A string of RFC 8941. */
+  private static final Pattern QUOTED_STRING =
+      Pattern.compile("\"(?:[ !#-\\[\\]-~]|\\\\[\"\\\\])*+\"");
+
   private static final Duration DEFAULT_WAIT = Duration.ofSeconds(10);
   private static final int MAX_BATCH_BYTES = 32 << 20;
 
@@ -83,9 +89,15 @@ final class EventRoutes {
       throw new IllegalArgumentException("header Idempotency-Key is repeated: " + values);
     }
     String value = values.getFirst();
-    return value.length() >= 2 && value.startsWith("\"") && value.endsWith("\"")
-        ? value.substring(1, value.length() - 1).translateEscapes()
-        : value;
+    if (!value.startsWith("\"")) {
+      return value;
+    }
+    if (!QUOTED_STRING.matcher(value).matches()) {
+      throw new IllegalArgumentException(
+          "header Idempotency-Key starts with a quote, but is not one quoted ASCII string whose only escapes are \\\" and \\\\: "
+              + value);
+    }
+    return value.substring(1, value.length() - 1).translateEscapes();
   }
 
   private static ApiResponse describeOutcome(

@@ -34,6 +34,7 @@ import picocli.CommandLine.ScopeType;
       ReplayCommand.class,
       DeadLetterCommands.class,
       SubscriptionCommands.class,
+      OutputCommands.class,
       CompletionCommand.class,
       SetupCommands.Init.class,
       SetupCommands.InitNodes.class,

@@ -16,7 +16,7 @@ final class SubscriptionCommands {
   @Command(
       name = "delete",
       description =
-          "Delete a subscription and release its unacknowledged emits. Stop its consumers first.")
+          "Delete a subscription. Stop its consumers first. After an output's last subscription, its emits stay until 'output discard'.")
   static final class Delete extends AdminCommand {
     @Parameters(index = "0", paramLabel = "OUTPUT", description = "The output's name.")
     String outputName = "";

@@ -3,6 +3,7 @@ package dev.dockslip.server.setup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.dockslip.storage.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -42,7 +43,8 @@ final class PendingFiles {
   }
 
   private static void writeFile(Path file, Content content) throws IOException {
-    Files.createDirectories(requireNonNull(file.getParent()));
+    Path directory = requireNonNull(file.getParent());
+    DurableFiles.createDirectories(directory);
     try (FileChannel channel =
         FileChannel.open(
             file,
@@ -55,5 +57,6 @@ final class PendingFiles {
       }
       channel.force(true);
     }
+    DurableFiles.syncPath(directory);
   }
 }

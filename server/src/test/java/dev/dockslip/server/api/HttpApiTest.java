@@ -61,6 +61,12 @@ class HttpApiTest {
                 .submitScript("once", "a-1", RECORD.with("y"))
                 .expectProblem(422, "idempotency-key-reused", "not_applied"))
         .contains("a-1");
+    // Java's octal escape for 'a' must not make this a duplicate of "a-1".
+    for (String header : List.of("\"\\141-1\"", "\"a-1", "\"a\"-1\"")) {
+      selectNode()
+          .submitScript("once", header, RECORD.with("x"))
+          .expectProblem(400, "invalid-request", "not_applied");
+    }
     assertThat(cluster.readHistory("once")).containsExactly("x");
   }
 

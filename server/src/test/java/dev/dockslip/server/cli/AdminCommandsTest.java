@@ -7,12 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.client.ConsumerSettings;
 import dev.dockslip.client.OutputConsumer;
+import dev.dockslip.protocol.message.Response;
+import dev.dockslip.server.Conditions;
 import dev.dockslip.server.ScriptedApplication;
 import dev.dockslip.server.ScriptedCluster;
+import dev.dockslip.server.Step;
 import dev.dockslip.server.Step.Action;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -121,6 +125,36 @@ class AdminCommandsTest {
 
     assertThat(awaitReply(answered)).containsExactly("held");
     assertThat(awaitResult(refused).error()).contains("402", "declined");
+  }
+
+  @Test
+  void discardsOnlyTheEmitsOfAnOutputWithoutSubscription() {
+    runCommand("output", "discard", "notes").expectError("has subscription 'declared'");
+    runCommand("output", "discard", "missing").expectError("no output 'missing'");
+    String key = "discarding";
+    Step failure = Action.FAIL_TERMINALLY_UNTIL_FILE_EXISTS.with(cluster.getSignalFile(key));
+    // Each commit ends a block, and one commit deletes at most 256 blocks.
+    int emitCount = 300;
+    for (int count = 0; count < emitCount; count++) {
+      awaitResult(cluster.submitScript(key, failure));
+    }
+
+    JsonNode result = runCommand("output", "discard", "dead-letters", "--json").expectJson();
+
+    assertThat(result.get("discarded_count").asInt()).isGreaterThanOrEqualTo(emitCount);
+    int partition = cluster.client.getPlacement().findPartition(key).id();
+    assertThat(awaitResult(cluster.admin.getPartitionStatus(partition)).subscriptions())
+        .contains(new Response.SubscriptionLag("dead-letters", "", 0));
+    List<Response.FailedInvocation> letters =
+        awaitResult(cluster.admin.listDeadLetters(1000)).stream()
+            .filter(letter -> letter.key().equals(key))
+            .toList();
+    assertThat(letters).hasSize(emitCount);
+    letters.stream()
+        .map(
+            letter -> cluster.admin.discardDeadLetter(letter.keyType(), key, letter.invocationId()))
+        .toList()
+        .forEach(Conditions::awaitResult);
   }
 
   @Test

@@ -73,7 +73,7 @@ public final class FileDisk implements Disk {
    * Like {@link #open(Path)}. {@code syncListener} receives the nanoseconds of each file's fsync.
    */
   public static FileDisk open(Path directory, LongConsumer syncListener) throws IOException {
-    createDirectoriesDurably(directory.toAbsolutePath());
+    DurableFiles.createDirectories(directory);
     Path realPath = directory.toRealPath();
     if (!LOCKED_DIRECTORIES.add(realPath)) {
       throw new IOException("directory " + realPath + " is already locked by this process");
@@ -93,21 +93,6 @@ public final class FileDisk implements Disk {
           Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("direct I/O needs the module jdk.unsupported", e);
-    }
-  }
-
-  private static void createDirectoriesDurably(Path directory) throws IOException {
-    Path parent = directory.getParent();
-    if (parent != null && !Files.isDirectory(directory)) {
-      createDirectoriesDurably(parent);
-      Files.createDirectories(directory);
-      forceDirectory(parent);
-    }
-  }
-
-  private static void forceDirectory(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory, READ)) {
-      channel.force(true);
     }
   }
 
@@ -147,7 +132,7 @@ public final class FileDisk implements Disk {
 
   @Override
   public void syncDirectory() throws IOException {
-    forceDirectory(directory);
+    DurableFiles.syncPath(directory);
   }
 
   @Override

@@ -2,10 +2,9 @@ package dev.dockslip.storage.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.util.Objects.requireNonNull;
 
+import dev.dockslip.storage.disk.DurableFiles;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,7 +48,7 @@ final class StoreDirectory {
    * would take a database that has lost its CURRENT file for a new one.
    */
   boolean prepare() throws IOException {
-    Files.createDirectories(database);
+    DurableFiles.createDirectories(database);
     Files.createDirectories(scratch);
     if (Files.exists(corruptionFile)) {
       throw createCorruptionException(readText(corruptionFile), null);
@@ -71,7 +70,6 @@ final class StoreDirectory {
 
   void writeFormatVersion() throws IOException {
     writeDurably(formatFile, FORMAT_PREFIX + FORMAT_VERSION + "\n");
-    sync(requireNonNull(root.getParent()));
   }
 
   /** Makes every later {@link #prepare} fail, because opening does not read every block. */
@@ -119,14 +117,8 @@ final class StoreDirectory {
 
   private void writeDurably(Path file, String text) throws IOException {
     Path temporaryFile = Files.writeString(createScratchPath(), text);
-    sync(temporaryFile);
+    DurableFiles.syncPath(temporaryFile);
     Files.move(temporaryFile, file, ATOMIC_MOVE);
-    sync(root);
-  }
-
-  private static void sync(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(true);
-    }
+    DurableFiles.syncPath(root);
   }
 }
