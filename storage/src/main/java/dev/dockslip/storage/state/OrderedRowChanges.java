@@ -2,12 +2,9 @@ package dev.dockslip.storage.state;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Iterator;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,64 +14,38 @@ import org.jspecify.annotations.Nullable;
  * its entries. No deleted prefix starts with another, so only a key's floor can cover it.
  */
 final class OrderedRowChanges {
-  /** The value of a deleted row. */
-  private static final byte[] TOMBSTONE = new byte[0];
+  /** The approximate heap size of a tree node and an array header. */
+  private static final int PREFIX_OVERHEAD_BYTES = 64;
 
-  /** The approximate heap size of a tree node, a change and two array headers. */
-  private static final int ENTRY_OVERHEAD_BYTES = 96;
-
-  /**
-   * {@code isInserted} means that no older layer has the row, so deleting it needs no tombstone.
-   */
-  private record Change(byte[] value, boolean isInserted) {}
-
-  private final NavigableMap<byte[], Change> entries = new TreeMap<>(RowKeys.ORDER);
-  private final NavigableSet<byte[]> deletedPrefixes = new TreeSet<>(RowKeys.ORDER);
-  private long usedBytes;
-
-  /** Returns whether this layer decides the value of {@code key}. */
-  boolean covers(byte[] key) {
-    return entries.containsKey(key) || findDeletedPrefix(key) != null;
+  /** Like {@link RowVisitor}, but a null value is a tombstone. */
+  private interface EntryVisitor {
+    boolean visitEntry(byte[] key, byte @Nullable [] value);
   }
 
-  /** Returns the value of a covered key, or null if it was deleted. */
-  byte @Nullable [] get(byte[] key) {
-    Change change = entries.get(key);
-    return change == null || isTombstone(change.value()) ? null : change.value();
+  private final OrderedRowTable entries = new OrderedRowTable();
+  private final NavigableSet<byte[]> deletedPrefixes = new TreeSet<>(RowKeys.ORDER);
+  private long prefixBytes;
+
+  /** Returns the value of {@code key}, from {@code olderRows} unless this layer decides it. */
+  byte @Nullable [] get(byte[] key, Function<byte[], byte @Nullable []> olderRows) {
+    OrderedRowTable.Cursor entry = entries.find(key);
+    if (entry != null) {
+      return entry.getValue();
+    }
+    return findDeletedPrefix(key) != null ? null : olderRows.apply(key);
   }
 
   /** Sets a row. {@code isAbsent} promises that the row does not exist now. */
   void put(byte[] key, byte[] value, boolean isAbsent) {
-    entries.compute(
-        key,
-        (_, old) -> {
-          usedBytes += value.length + (old == null ? getKeyBytes(key) : -old.value().length);
-          return new Change(value, old == null ? isAbsent : old.isInserted());
-        });
+    entries.put(key, value, isAbsent);
   }
 
   void delete(byte[] key) {
-    entries.compute(
-        key,
-        (_, old) -> {
-          if (old != null && old.isInserted()) {
-            usedBytes -= getKeyBytes(key) + old.value().length;
-            return null;
-          }
-          usedBytes += old == null ? getKeyBytes(key) : -old.value().length;
-          return new Change(TOMBSTONE, false);
-        });
+    entries.put(key, null, /* isAbsent= */ false);
   }
 
   void deletePrefix(byte[] prefix) {
-    for (var iterator = entries.tailMap(prefix).entrySet().iterator(); iterator.hasNext(); ) {
-      var entry = iterator.next();
-      if (!RowKeys.startsWith(entry.getKey(), prefix)) {
-        break;
-      }
-      usedBytes -= getKeyBytes(entry.getKey()) + entry.getValue().value().length;
-      iterator.remove();
-    }
+    entries.removePrefix(prefix);
     if (findDeletedPrefix(prefix) != null) {
       return;
     }
@@ -82,14 +53,14 @@ final class OrderedRowChanges {
     while ((longerPrefix = deletedPrefixes.ceiling(prefix)) != null
         && RowKeys.startsWith(longerPrefix, prefix)) {
       deletedPrefixes.remove(longerPrefix);
-      usedBytes -= getKeyBytes(longerPrefix);
+      prefixBytes -= longerPrefix.length + PREFIX_OVERHEAD_BYTES;
     }
     deletedPrefixes.add(prefix);
-    usedBytes += getKeyBytes(prefix);
+    prefixBytes += prefix.length + PREFIX_OVERHEAD_BYTES;
   }
 
   long getUsedBytes() {
-    return usedBytes;
+    return entries.getUsedBytes() + prefixBytes;
   }
 
   /** Returns a view of {@code olderRows} with these changes applied. */
@@ -104,9 +75,9 @@ final class OrderedRowChanges {
    */
   void writeTo(RowScanner storedRows, RowSink sink) {
     EntryCursor cursor = new EntryCursor(new byte[0], new byte[0]);
-    RowVisitor entryWriter =
+    EntryVisitor entryWriter =
         (key, value) -> {
-          if (isTombstone(value)) {
+          if (value == null) {
             sink.deleteRow(key);
           } else {
             sink.putRow(ByteBuffer.wrap(key), ByteBuffer.wrap(value));
@@ -119,7 +90,7 @@ final class OrderedRowChanges {
           prefix,
           (key, _) -> {
             cursor.visitThrough(key, entryWriter);
-            if (!entries.containsKey(key)) {
+            if (!cursor.hasJustVisited(key)) {
               sink.deleteRow(key);
             }
             return true;
@@ -133,37 +104,29 @@ final class OrderedRowChanges {
     return floor != null && RowKeys.startsWith(key, floor) ? floor : null;
   }
 
-  @SuppressWarnings("ReferenceEquality") // An empty value equals TOMBSTONE, but is not a deletion.
-  private static boolean isTombstone(byte @Nullable [] value) {
-    return value == TOMBSTONE;
-  }
-
-  private static int getKeyBytes(byte[] key) {
-    return key.length + ENTRY_OVERHEAD_BYTES;
-  }
-
   /** Advances through the entries that have a prefix, tombstones included. */
   private final class EntryCursor {
     private final byte[] prefix;
-    private final Iterator<Map.Entry<byte[], Change>> iterator;
-    private Map.@Nullable Entry<byte[], Change> next;
+    private final OrderedRowTable.Cursor position;
+    private byte @Nullable [] nextKey;
     private byte @Nullable [] lastVisitedKey;
     private boolean stopped;
 
     EntryCursor(byte[] prefix, byte[] startKey) {
       this.prefix = prefix;
-      iterator = entries.tailMap(startKey).entrySet().iterator();
-      advance();
+      position = entries.seek(startKey);
+      readKey();
     }
 
     /** Visits the entries up to and including {@code lastKey}, or all if it is null. */
-    void visitThrough(byte @Nullable [] lastKey, RowVisitor visitor) {
+    void visitThrough(byte @Nullable [] lastKey, EntryVisitor visitor) {
       while (!stopped
-          && next != null
-          && (lastKey == null || RowKeys.ORDER.compare(next.getKey(), lastKey) <= 0)) {
-        lastVisitedKey = next.getKey();
-        stopped = !visitor.visitRow(lastVisitedKey, next.getValue().value());
-        advance();
+          && nextKey != null
+          && (lastKey == null || RowKeys.ORDER.compare(nextKey, lastKey) <= 0)) {
+        lastVisitedKey = nextKey;
+        stopped = !visitor.visitEntry(nextKey, position.getValue());
+        position.advance();
+        readKey();
       }
     }
 
@@ -171,9 +134,9 @@ final class OrderedRowChanges {
       return Arrays.equals(key, lastVisitedKey);
     }
 
-    private void advance() {
-      var entry = iterator.hasNext() ? iterator.next() : null;
-      next = entry != null && RowKeys.startsWith(entry.getKey(), prefix) ? entry : null;
+    private void readKey() {
+      byte[] key = position.copyKey();
+      nextKey = key != null && RowKeys.startsWith(key, prefix) ? key : null;
     }
   }
 
@@ -220,8 +183,8 @@ final class OrderedRowChanges {
       return !cursor.stopped;
     }
 
-    private boolean visitEntry(byte[] key, byte[] value) {
-      return isTombstone(value) || visitor.visitRow(key, value);
+    private boolean visitEntry(byte[] key, byte @Nullable [] value) {
+      return value == null || visitor.visitRow(key, value);
     }
   }
 }

@@ -194,13 +194,11 @@ public final class RowCache implements RowReader {
   }
 
   private byte @Nullable [] getOrderedRow(byte[] key) {
-    if (active.orderedRows.covers(key)) {
-      return active.orderedRows.get(key);
-    }
-    if (frozen != null && frozen.orderedRows.covers(key)) {
-      return frozen.orderedRows.get(key);
-    }
-    return store.get(key);
+    return active.orderedRows.get(key, this::getOlderOrderedRow);
+  }
+
+  private byte @Nullable [] getOlderOrderedRow(byte[] key) {
+    return frozen == null ? store.get(key) : frozen.orderedRows.get(key, store::get);
   }
 
   private static void checkOrderedPrefix(byte[] prefix) {
