@@ -17,6 +17,7 @@ import tools.jackson.databind.cfg.DateTimeFeature;
 import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.type.LogicalType;
+import tools.jackson.module.blackbird.BlackbirdModule;
 
 /** JSON through Jackson, configured to fail where its defaults would change a value. */
 final class JsonCodec<T> implements Codec<T> {
@@ -54,6 +55,7 @@ final class JsonCodec<T> implements Codec<T> {
   private static JsonMapper.Builder createBuilder() {
     return JsonMapper.builder(
             JsonFactory.builder().recyclerPool(JsonRecyclerPools.threadLocalPool()).build())
+        .addModule(new BlackbirdModule())
         .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
         .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
         .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
