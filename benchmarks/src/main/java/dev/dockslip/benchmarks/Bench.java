@@ -13,6 +13,7 @@ import dev.dockslip.benchmarks.load.ProducerSubmitter;
 import dev.dockslip.benchmarks.load.Rate;
 import dev.dockslip.benchmarks.load.Rendezvous;
 import dev.dockslip.benchmarks.load.SubscriptionReader;
+import dev.dockslip.benchmarks.load.TimerBurst;
 import dev.dockslip.benchmarks.verify.EmitChecker;
 import dev.dockslip.benchmarks.verify.ExpectedResults;
 import dev.dockslip.benchmarks.verify.RunVerifier;
@@ -174,15 +175,25 @@ final class Bench {
                   emitChecker,
                   violations,
                   options.senderCount,
-                  options.inFlightCount)) {
+                  options.inFlightCount);
+          TimerBurst burst =
+              options.burstTimerCount == null
+                  ? null
+                  : new TimerBurst(clientConfiguration, options.burstTimerCount, violations)) {
         progress.printf("Preloading %,d keys%n", workload.getKeyIndexes().length);
         generator.preloadKeys();
+        if (burst != null) {
+          burst.setTimers(Duration.ofSeconds(options.warmUpSeconds));
+        }
         var _ = rendezvous.exchangeValues("preloaded", Boolean.class, true);
         CompletableFuture<Void> restart = scheduleRestart(cluster);
         for (Rate rate : options.rates) {
           results.add(measureRate(generator, rendezvous, rate, cluster));
         }
         restart.join();
+        if (burst != null) {
+          progress.printf("Timer burst: drained in %,d ms%n", burst.awaitDrain().toMillis());
+        }
         sentCount = generator.getSentCount();
       } catch (IllegalStateException failure) {
         // A lost acknowledgement or emit shows as a stall, and a crashed node as a failed reading.

@@ -191,6 +191,13 @@ final class BenchOptions {
           "Kills a node this long after the preload, and restarts it 5 s later. Prints the time until it is ready. CPU is then not measured.")
   @Nullable Integer killSeconds;
 
+  @Option(
+      names = "--timer-burst",
+      paramLabel = "N",
+      description =
+          "Makes a timer on each of N more keys due at the end of the first warm-up. Prints the time until all have fired.")
+  @Nullable Integer burstTimerCount;
+
   @CommandLine.Mixin Variation variation = new Variation();
 
   @Option(names = "--json", description = "Prints one JSON object per rate instead of the table.")

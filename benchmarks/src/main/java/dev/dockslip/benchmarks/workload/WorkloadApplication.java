@@ -31,6 +31,8 @@ public final class WorkloadApplication implements ApplicationProvider {
   public static final KeyType<Announcement> RENDEZVOUS =
       KeyType.of("rendezvous", Announcement.class);
   public static final MapState<byte[]> ANNOUNCEMENTS = MapState.of("announcements", byte[].class);
+  public static final KeyType<Long> REMINDERS = KeyType.of("reminder", Long.class);
+  public static final Output<Integer> FIRED_REMINDERS = Output.of("fired-reminders", Integer.class);
   public static final String SUBSCRIPTION = "bench";
 
   /** The fields of all three event types. */
@@ -122,6 +124,8 @@ public final class WorkloadApplication implements ApplicationProvider {
     Application.Builder builder =
         Application.builder()
             .addKeyType(SHIPMENTS, new WorkloadHandler(urls.length))
+            .addKeyType(REMINDERS, new ReminderHandler())
+            .addOutput(FIRED_REMINDERS, SUBSCRIPTION)
             .addKeyType(RENDEZVOUS, new RendezvousHandler());
     for (int index = 0; index < urls.length; index++) {
       URI uri = URI.create(urls[index].strip()).resolve("/" + Services.PAYMENTS.name());
