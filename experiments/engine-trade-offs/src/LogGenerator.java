@@ -152,6 +152,11 @@ public final class LogGenerator {
     }
 
     @Override
+    public long getLeaderlessNanos() {
+      return 0;
+    }
+
+    @Override
     public ClockBounds getClockBounds() {
       long offsetNanos = PartitionEvents.START_MILLIS * 1_000_000;
       return new ClockBounds(offsetNanos, offsetNanos);

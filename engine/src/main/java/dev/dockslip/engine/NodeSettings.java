@@ -10,7 +10,8 @@ import java.time.Duration;
  * @param maxQueuedInputBytes the inputs that wait for one partition; more are refused
  * @param maxBacklogBytes one partition's quota for unacknowledged emits and messages, inboxes, open
  *     calls and dead letters; at the quota, external input is refused
- * @param timerGracePeriod how long timers wait after an outage, so that resent inputs run first
+ * @param timerGracePeriod the longest that timers wait after an outage, so that resent inputs run
+ *     first
  * @param handlerTimeout how long one run of a handler may take before its key is paused
  */
 public record NodeSettings(
@@ -21,7 +22,7 @@ public record NodeSettings(
     Duration handlerTimeout) {
   public static final NodeSettings DEFAULT =
       new NodeSettings(
-          1152L << 20, 4L << 20, 1L << 30, Duration.ofSeconds(1), Duration.ofSeconds(30));
+          1152L << 20, 4L << 20, 1L << 30, Duration.ofSeconds(10), Duration.ofSeconds(30));
 
   public NodeSettings {
     if (maxDirtyBytes < 1 || maxQueuedInputBytes < 1 || maxBacklogBytes < 1) {

@@ -31,6 +31,12 @@ public final class PartitionHeader {
   /** No timer hint is earlier than this, so a scan skips the tombstones of fired hints. */
   public long firstHintTime;
 
+  /** The time at which the timer clock stands still until {@link #graceEndTime}. */
+  public long outageStartTime;
+
+  /** The end of the latest grace period, or 0. */
+  public long graceEndTime;
+
   /** The first day since the epoch that may have {@link Table#IDEMPOTENCY_KEY} rows, or 0. */
   public long firstIdempotencyDay;
 
@@ -65,6 +71,8 @@ public final class PartitionHeader {
       header.backlogBytes = reader.readVarint();
       header.pausedKeyCount = reader.readVarint();
       header.firstHintTime = reader.readVarint();
+      header.outageStartTime = reader.readVarint();
+      header.graceEndTime = reader.readVarint();
       header.firstIdempotencyDay = reader.readVarint();
       header.recoveryCount = reader.readVarintAsInt();
       header.areCallsSuspended = reader.readBoolean();
@@ -83,6 +91,8 @@ public final class PartitionHeader {
             .writeVarint(backlogBytes)
             .writeVarint(pausedKeyCount)
             .writeVarint(firstHintTime)
+            .writeVarint(outageStartTime)
+            .writeVarint(graceEndTime)
             .writeVarint(firstIdempotencyDay)
             .writeVarint(recoveryCount)
             .writeBoolean(areCallsSuspended)

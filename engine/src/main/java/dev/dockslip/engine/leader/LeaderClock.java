@@ -3,6 +3,7 @@ package dev.dockslip.engine.leader;
 import dev.dockslip.engine.journal.PartitionHeader;
 import dev.dockslip.engine.replication.ClockBounds;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A leader's time, in epoch milliseconds, read once per round from the majority's clock bounds.
@@ -10,24 +11,35 @@ import java.time.Duration;
  * <p>Timers and the arrival of inputs are compared on the <em>timer clock</em>. After an outage it
  * stands still, at the time of the last log entry, for as long as the outage lasted and at most for
  * the grace period. Inputs that producers resend meanwhile thus precede the timers that they would
- * have cancelled.
+ * have cancelled. The header stores this period, so that it outlasts a change of leader.
  */
 final class LeaderClock {
+  /** Allows for the time that a follower needs to notice that its leader is gone. */
+  private static final long MAX_UNNOTICED_OUTAGE_MILLIS = 1000;
+
   private final LeaderHost host;
   private final PartitionHeader header;
-  private final long outageStartTime;
-  private final long graceEndTime;
   private long nanoTime;
   private long uncertainty;
 
   LeaderClock(LeaderHost host, PartitionHeader header, Duration gracePeriod) {
     this.host = host;
     this.header = header;
-    outageStartTime = header.time;
+    long lastEntryTime = header.time;
     update();
-    long outageMillis = outageStartTime == 0 ? 0 : header.time - outageStartTime;
-    graceEndTime =
-        outageMillis == 0 ? 0 : header.time + Math.min(outageMillis, gracePeriod.toMillis());
+    // The last entry of an idle partition is older than its outage.
+    long outageMillis =
+        Math.min(
+            header.time - lastEntryTime,
+            TimeUnit.NANOSECONDS.toMillis(host.getLeaderlessNanos()) + MAX_UNNOTICED_OUTAGE_MILLIS);
+    if (lastEntryTime != 0 && outageMillis > 0) {
+      if (lastEntryTime >= header.graceEndTime) {
+        header.outageStartTime = lastEntryTime;
+      }
+      header.graceEndTime =
+          Math.max(
+              header.graceEndTime, header.time + Math.min(outageMillis, gracePeriod.toMillis()));
+    }
   }
 
   void update() {
@@ -56,6 +68,6 @@ final class LeaderClock {
     long earliest = host.getClockBounds().getEarliestMillis(atNanos);
     // The bounds change between readings, and a timer must not see a time before its due time.
     header.time = Math.max(header.time, earliest);
-    return earliest < graceEndTime ? Math.min(earliest, outageStartTime) : earliest;
+    return earliest < header.graceEndTime ? Math.min(earliest, header.outageStartTime) : earliest;
   }
 }

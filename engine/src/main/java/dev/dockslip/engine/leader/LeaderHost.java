@@ -51,6 +51,11 @@ public interface LeaderHost extends CallOwner {
 
   long getNanoTime();
 
+  /**
+   * Returns how long this replica has seen no leader, or {@link Long#MAX_VALUE} if it never has.
+   */
+  long getLeaderlessNanos();
+
   /** Returns the nodes whose lack of disk space forbids new input, normally none. */
   List<Integer> getLowDiskNodeIds();
 

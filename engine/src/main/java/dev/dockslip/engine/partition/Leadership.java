@@ -145,6 +145,11 @@ final class Leadership implements LeaderHost, RowReader {
   }
 
   @Override
+  public long getLeaderlessNanos() {
+    return partition.getLeaderlessNanos();
+  }
+
+  @Override
   public List<Integer> getLowDiskNodeIds() {
     return partition.getLowDiskNodeIds();
   }

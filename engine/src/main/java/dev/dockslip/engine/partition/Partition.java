@@ -1,6 +1,7 @@
 package dev.dockslip.engine.partition;
 
 import dev.dockslip.engine.leader.Caller;
+import dev.dockslip.engine.leader.LeaderHost;
 import dev.dockslip.engine.leader.OutboxRoute;
 import dev.dockslip.engine.replication.ClockBounds;
 import dev.dockslip.engine.replication.Replica;
@@ -40,6 +41,7 @@ public final class Partition implements ReplicaListener {
   private @Nullable PartitionStore store;
   private boolean isElected;
   private boolean isServing;
+  private volatile @Nullable Long leaderSeenNanos;
   private volatile @Nullable ClockBounds clockBounds;
   private volatile List<Integer> lowDiskNodeIds = List.of();
 
@@ -87,6 +89,9 @@ public final class Partition implements ReplicaListener {
   public void tick(long nowNanos, List<Integer> lowDiskNodeIds) {
     this.lowDiskNodeIds = lowDiskNodeIds;
     loadSampler.tick(nowNanos);
+    if (isReady()) {
+      leaderSeenNanos = nowNanos;
+    }
     if (isElected) {
       engine.wakeIfDue(nowNanos);
     }
@@ -178,6 +183,14 @@ public final class Partition implements ReplicaListener {
   /** Thread-safe. */
   @Nullable ClockBounds getClockBounds() {
     return clockBounds;
+  }
+
+  /** Thread-safe. See {@link LeaderHost#getLeaderlessNanos}. */
+  long getLeaderlessNanos() {
+    Long seenNanos = leaderSeenNanos;
+    return seenNanos == null
+        ? Long.MAX_VALUE
+        : services.environment().eventLoop().getNanoTime() - seenNanos;
   }
 
   /** Thread-safe. */

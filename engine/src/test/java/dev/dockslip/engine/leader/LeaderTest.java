@@ -187,6 +187,11 @@ class LeaderTest {
     }
 
     @Override
+    public long getLeaderlessNanos() {
+      return 0;
+    }
+
+    @Override
     public ClockBounds getClockBounds() {
       return new ClockBounds(TimeUnit.DAYS.toNanos(20_000), TimeUnit.DAYS.toNanos(20_000));
     }

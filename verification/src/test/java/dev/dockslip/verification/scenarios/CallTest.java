@@ -230,6 +230,8 @@ class CallTest extends SimulatedScenario {
 
   @Test
   void liveCallsAtTheRateLimitDoNotStarveThoseOfOverdueTimers() {
+    // The timers have to fire while the live calls are waiting.
+    setTimerGracePeriod(Duration.ofSeconds(1));
     partitionCount = 3;
     textPolicy = ServicePolicy.DEFAULT.withMaxRatePerSecond(100);
     eventHandler = (context, _) -> context.timers().set("check-in", Duration.ofSeconds(5));

@@ -108,6 +108,16 @@ abstract class SimulatedScenario {
             nodeSettings.handlerTimeout());
   }
 
+  void setTimerGracePeriod(Duration gracePeriod) {
+    nodeSettings =
+        new NodeSettings(
+            nodeSettings.maxDirtyBytes(),
+            nodeSettings.maxQueuedInputBytes(),
+            nodeSettings.maxBacklogBytes(),
+            gracePeriod,
+            nodeSettings.handlerTimeout());
+  }
+
   void startCluster() {
     application
         .addKeyType(ITEMS, new Handler())

@@ -136,6 +136,33 @@ class TimerTest extends SimulatedScenario {
     assertEmits("resent");
   }
 
+  @Test
+  void gracePeriodOutlastsASlowResendAndAChangeOfLeader() {
+    startCluster();
+    processEvents(List.of("resent", "silent"), "ping");
+    restartAllNodes(Duration.ofSeconds(30));
+    processEvent("other", "cancel");
+
+    failOver();
+    runFor(Duration.ofSeconds(3));
+    processEvent("resent", "cancel");
+
+    assertEmits("silent", "fired");
+    assertEmits("resent");
+  }
+
+  @Test
+  void failoverOfAnIdlePartitionDelaysTimersByLessThanTheirDeadline() {
+    startCluster();
+    processEvent("idle", "ping");
+    runFor(CHECK_IN_DELAY.minusSeconds(1));
+
+    failOver();
+    runFor(Duration.ofSeconds(3));
+
+    assertThat(latenessByKey).containsKey("idle");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {-10, 10})
   void wrongClockOfTheLeaderNeitherArmsNorFiresEarly(int offsetMinutes) {
