@@ -56,6 +56,8 @@ final class MembershipChanges {
               admin.setMemberState(drainedNode.getId(), MemberState.REMOVED).join();
               drainedNode.stop();
             });
+    // A stall starts at the last acknowledgement, so an immediate kill would count for the drain.
+    context.sleepScaled(1);
     context.requireFailover(
         context.injectFault(
             "node " + lostNode.getId() + " is lost for good",

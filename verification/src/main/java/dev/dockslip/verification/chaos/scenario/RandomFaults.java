@@ -72,7 +72,11 @@ final class RandomFaults {
   private void addLoadDuring(Runnable action) {
     List<LoadGenerator> generators =
         overload.startLoads(2.0 * context.run().getSettings().eventsPerSecond(), 4 << 20);
-    context.injectFault("the load is tripled", action);
-    generators.forEach(LoadGenerator::stop);
+    context.injectFault(
+        "the load is tripled",
+        () -> {
+          action.run();
+          generators.forEach(LoadGenerator::stop);
+        });
   }
 }
