@@ -26,5 +26,7 @@ load and link none of the leader's code.
 | A follower runs the user's handlers on events from its log, and discards the results | Warms the most, but runs user code on a state that the key never had. Not built |
 | **A built-in application runs on the test kit's partition in memory, while the log opens** | Chosen |
 
-With the warm-up, the longest stall of a first leadership in the same run was 80 ms. The user's
-handler classes and the HTTP client of calls still load on first use.
+With the warm-up, the longest stall of a first leadership in the same run was 80 ms. On 8 saturated
+cores it was 308 and 356 ms: a class-loading log showed little left to load, but a handler run still
+took 500 µs. Successive passes of the warm-up took 1,505, 327, 254, 195, 98 and 73 ms, so a node now
+runs up to eight more in the background, until it leads something. The user's handler classes and the HTTP client of calls still load on first use.

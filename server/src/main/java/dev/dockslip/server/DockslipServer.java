@@ -158,7 +158,7 @@ public final class DockslipServer implements AutoCloseable {
   }
 
   private void startNode(Application application) throws IOException {
-    CompletableFuture<?> warmUp = WarmUp.start();
+    CompletableFuture<?> warmUp = WarmUp.startFirstPass();
     closeActions.push(metrics);
     ListenAddresses addresses = configuration.listenAddresses();
     NodeSecurity security = NodeSecurity.load(configuration);
@@ -181,6 +181,7 @@ public final class DockslipServer implements AutoCloseable {
     closeActions.push(() -> runOnEventLoop(node::close));
     warmUp.join();
     runOnEventLoop(node::start);
+    WarmUp.startFurtherPasses(() -> !isClosing && node.getMetrics().getLeaderSamples().isEmpty());
     metrics.addNode(node, eventLoop);
     closeActions.push(network.listen(addresses.peer(), callOnEventLoop(node::getPeerListener)));
     closeActions.push(

@@ -11,21 +11,25 @@ import dev.dockslip.api.Output;
 import dev.dockslip.api.Service;
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.api.StoredMap;
+import dev.dockslip.api.TerminalException;
 import dev.dockslip.api.ValueState;
 import dev.dockslip.testkit.TestRuntime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
- * Runs a built-in application on a partition in memory, once per JVM. A follower runs none of the
- * leader's code, so its first leadership would otherwise wait for class loading, linking and the
- * interpreter. The user's handlers do not run. See journal/handover.md.
+ * Runs a built-in application on a partition in memory. A follower runs none of the leader's code,
+ * so its first leadership would otherwise wait for class loading, linking and the interpreter. The
+ * user's handlers do not run. See journal/handover.md.
  */
 final class WarmUp implements KeyedHandler<WarmUp.Event> {
-  /** The runs of each method exceed the threshold of the JVM's first compiler, which is 200. */
-  private static final int ROUND_COUNT = 40;
+  /** A pass has about 500 handler runs. The second takes 580 us for each, and the sixth 100 us. */
+  private static final int ROUNDS_PER_PASS = 40;
+
+  private static final int MAX_FURTHER_PASS_COUNT = 8;
 
   private static final Duration TIMER_DELAY = Duration.ofMillis(10);
   private static final KeyType<Event> KEYS = KeyType.of("warm-up", Event.class);
@@ -40,26 +44,43 @@ final class WarmUp implements KeyedHandler<WarmUp.Event> {
     SET_TIMER,
     CALL,
     CALL_ASYNC,
-    SEND
+    SEND,
+    FAIL
   }
 
   record Event(Operation operation, String id, int count, double weight, List<String> tags) {}
 
   record Total(long count, boolean isEven, Event lastEvent) {}
 
-  /** Starts the warm-up when it is first used. */
-  private static final class Once {
-    static final CompletableFuture<?> COMPLETION =
-        CompletableFuture.runAsync(
-            WarmUp::runApplication,
-            task -> Thread.ofPlatform().name("warm-up").daemon().start(task));
+  /** Starts the first pass when it is first used. */
+  private static final class FirstPass {
+    static final CompletableFuture<?> COMPLETION = startThread(WarmUp::runPass);
   }
 
   private WarmUp() {}
 
-  /** Starts the warm-up on its own thread, unless this JVM has done so before. */
-  static CompletableFuture<?> start() {
-    return Once.COMPLETION;
+  /** Starts the pass that loads and links the code, unless this JVM has done so before. */
+  static CompletableFuture<?> startFirstPass() {
+    return FirstPass.COMPLETION;
+  }
+
+  /**
+   * Starts the passes that get the code compiled. They end early once {@code isNeeded} is false.
+   */
+  static void startFurtherPasses(BooleanSupplier isNeeded) {
+    var _ =
+        startThread(
+            () -> {
+              for (int count = 0;
+                  count < MAX_FURTHER_PASS_COUNT && isNeeded.getAsBoolean();
+                  count++) {
+                runPass();
+              }
+            });
+  }
+
+  private static CompletableFuture<?> startThread(Runnable task) {
+    return CompletableFuture.runAsync(task, Thread.ofPlatform().name("warm-up").daemon()::start);
   }
 
   @Override
@@ -72,6 +93,7 @@ final class WarmUp implements KeyedHandler<WarmUp.Event> {
       }
       case SET_TIMER -> context.timers().set("timer", TIMER_DELAY, KEYS.eventCodec(), event);
       case CALL -> addEvent(context, context.call("call", ECHO, event));
+      case FAIL -> throw new TerminalException("the event has operation FAIL");
       case CALL_ASYNC -> context.callAsync("call", ECHO, event);
       case SEND ->
           context.send(
@@ -99,7 +121,7 @@ final class WarmUp implements KeyedHandler<WarmUp.Event> {
     return total;
   }
 
-  private static void runApplication() {
+  private static void runPass() {
     TestRuntime runtime =
         TestRuntime.start(
             () ->
@@ -108,7 +130,7 @@ final class WarmUp implements KeyedHandler<WarmUp.Event> {
                     .addOutput(TOTALS)
                     .addService(ECHO, (_, request) -> request, ServicePolicy.DEFAULT)
                     .build());
-    for (int round = 0; round < ROUND_COUNT; round++) {
+    for (int round = 0; round < ROUNDS_PER_PASS; round++) {
       List<Event> events = new ArrayList<>();
       for (Operation operation : Operation.values()) {
         events.add(createEvent(operation, round));
