@@ -122,6 +122,7 @@ final class LocalReplicas {
     if (log.getLastIndex() > 0) {
       log.reset(0, 0);
     }
+    new RetainedJournal(host, group).clearMovedEntries();
     getStoreExecutor(group).execute(() -> host.environment.stateStore().deletePartition(group));
   }
 

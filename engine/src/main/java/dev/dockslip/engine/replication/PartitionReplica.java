@@ -28,7 +28,7 @@ final class PartitionReplica implements Replica {
 
   private final HostContext host;
   private final PartitionLog log;
-  private final RaftStorage storage;
+  private final RetainedJournal journal;
   private final RaftNode raft;
   private final CommitQueue commitQueue;
   private final SnapshotTransfers snapshots;
@@ -63,7 +63,9 @@ final class PartitionReplica implements Replica {
     this.target = partition.getTarget();
     this.log = host.logStore.getLog(partition.id());
     this.store = store;
-    this.storage = new PartitionRaftStorage(host, partition, () -> this.store.getCheckpoint());
+    this.journal = new RetainedJournal(host, partition.id());
+    RaftStorage storage =
+        new PartitionRaftStorage(host, partition, () -> this.store.getCheckpoint());
     EntryId checkpoint = toEntryId(store.getCheckpoint());
     if (checkpoint.index() < log.getBaseIndex() && partition.replicas().size() == 1) {
       store.close();
@@ -79,7 +81,7 @@ final class PartitionReplica implements Replica {
     this.leaderChoice = new LeaderChoice(host, partition.id(), raft);
     leaderChoice.setAssignment(partition);
     this.commitQueue = new CommitQueue(storage, this::scheduleFlush);
-    this.snapshots = new SnapshotTransfers(host, this, snapshotExecutor);
+    this.snapshots = new SnapshotTransfers(host, this, journal, snapshotExecutor);
     this.listener = listenerFactory.apply(this);
   }
 
@@ -226,7 +228,7 @@ final class PartitionReplica implements Replica {
 
   /** Starts to send the current checkpoint to {@code followerId}, unless a limit forbids it. */
   void sendSnapshot(int followerId) {
-    snapshots.startSender(partition.id(), raft.getTerm(), followerId, store);
+    snapshots.startSender(partition, raft.getTerm(), followerId, store);
     releaseLog();
   }
 
@@ -321,13 +323,8 @@ final class PartitionReplica implements Replica {
 
   @Override
   public void readCommitted(long firstIndex, int maxBytes, Consumer<List<Entry>> callback) {
-    if (!isRunning()) {
-      return;
-    }
-    if (firstIndex <= log.getBaseIndex() || firstIndex > raft.getCommitIndex()) {
-      host.loop.execute(() -> callback.accept(List.of()));
-    } else {
-      storage.read(firstIndex, raft.getCommitIndex(), maxBytes, callback);
+    if (isRunning()) {
+      journal.readEntries(firstIndex, raft.getCommitIndex(), maxBytes, callback);
     }
   }
 

@@ -5,6 +5,7 @@ import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.MalformedDataException;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.PlacementFormat;
+import dev.dockslip.raft.Entry;
 import dev.dockslip.raft.Message;
 import dev.dockslip.storage.state.Checkpoint;
 import java.nio.ByteBuffer;
@@ -18,7 +19,7 @@ import java.util.UUID;
  * <pre>
  * link:      dialer    Hello           Progress, then any of Raft, Application, Ping
  *            acceptor        Welcome                                                 Pong
- * snapshot:  dialer    Hello, SnapshotOffer    SnapshotChunk ...      SnapshotEnd
+ * snapshot:  dialer    Hello, SnapshotOffer    JournalChunk ...  SnapshotChunk ...  SnapshotEnd
  *            acceptor                      SnapshotCredit ...                     (closes)
  * </pre>
  */
@@ -38,7 +39,8 @@ sealed interface PeerMessage {
     SNAPSHOT_CHUNK,
     SNAPSHOT_END,
     SNAPSHOT_CREDIT,
-    PLACEMENT_UPDATE;
+    PLACEMENT_UPDATE,
+    JOURNAL_CHUNK;
 
     private static final Tag[] VALUES = values();
   }
@@ -74,6 +76,9 @@ sealed interface PeerMessage {
 
   /** The leader of {@code term} offers its rows as of the entry {@code checkpoint}. */
   record SnapshotOffer(int partition, long term, Checkpoint checkpoint) implements PeerMessage {}
+
+  /** Consecutive committed entries, at least one, up to the offered checkpoint. */
+  record JournalChunk(List<Entry> entries) implements PeerMessage {}
 
   /** One chunk of a {@code SnapshotReader}. */
   record SnapshotChunk(byte[] chunk) implements PeerMessage {}
@@ -154,6 +159,12 @@ sealed interface PeerMessage {
               .writeVarint(offer.partition())
               .writeVarint(offer.term())
               .writeBytes(offer.checkpoint().encode());
+      case JournalChunk chunk ->
+          RaftMessageCodec.writeEntries(
+              chunk.entries(),
+              writer
+                  .writeEnum(Tag.JOURNAL_CHUNK)
+                  .writeVarint(chunk.entries().getFirst().index() - 1));
       case SnapshotChunk chunk -> writer.writeEnum(Tag.SNAPSHOT_CHUNK).writeBytes(chunk.chunk());
       case SnapshotEnd _ -> writer.writeEnum(Tag.SNAPSHOT_END);
       case SnapshotCredit credit ->
@@ -173,6 +184,7 @@ sealed interface PeerMessage {
       case PONG -> new Pong(reader.readLong(), reader.readLong());
       case SNAPSHOT_OFFER -> readOffer(reader);
       case PLACEMENT_UPDATE -> new PlacementUpdate(PlacementFormat.readPlacement(reader));
+      case JOURNAL_CHUNK -> new JournalChunk(RaftMessageCodec.readCommittedEntries(reader));
       case SNAPSHOT_CHUNK -> new SnapshotChunk(reader.readBytes());
       case SNAPSHOT_END -> new SnapshotEnd();
       case SNAPSHOT_CREDIT -> new SnapshotCredit(reader.readVarintAsInt());

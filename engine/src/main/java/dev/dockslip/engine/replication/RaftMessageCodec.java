@@ -51,10 +51,7 @@ final class RaftMessageCodec {
     switch (message) {
       case Append append -> {
         writeEntryId(append.previous(), writer.writeEnum(Tag.APPEND));
-        writer.writeVarint(append.entries().size());
-        for (Entry entry : append.entries()) {
-          writer.writeVarint(entry.term()).writeEnum(entry.type()).writeBytes(entry.payload());
-        }
+        writeEntries(append.entries(), writer);
         writer
             .writeVarint(append.commitIndex())
             .writeLong(append.timestamp())
@@ -125,6 +122,23 @@ final class RaftMessageCodec {
     };
   }
 
+  static void writeEntries(List<Entry> entries, ByteWriter writer) {
+    writer.writeVarint(entries.size());
+    for (Entry entry : entries) {
+      writer.writeVarint(entry.term()).writeEnum(entry.type()).writeBytes(entry.payload());
+    }
+  }
+
+  /** Reads an index, and at least one entry after it. */
+  static List<Entry> readCommittedEntries(ByteReader reader) {
+    List<Entry> entries =
+        readEntries(reader, new EntryId(readCounter(reader, 0, MAX_COUNTER), 0), MAX_COUNTER);
+    if (entries.isEmpty()) {
+      throw new MalformedDataException("a journal chunk has no entries");
+    }
+    return entries;
+  }
+
   private static ByteWriter writeEntryId(EntryId id, ByteWriter writer) {
     return writer.writeVarint(id.index()).writeVarint(id.term());
   }
@@ -135,11 +149,21 @@ final class RaftMessageCodec {
 
   private static Append readAppend(ByteReader reader, long term) {
     EntryId previous = readEntryId(reader, term);
+    return new Append(
+        term,
+        previous,
+        readEntries(reader, previous, term),
+        readCounter(reader, 0, MAX_COUNTER),
+        reader.readLong(),
+        reader.readVarint());
+  }
+
+  private static List<Entry> readEntries(ByteReader reader, EntryId previous, long maxTerm) {
     int entryCount = reader.readVarintAsInt();
     List<Entry> entries = new ArrayList<>();
     long entryTerm = Math.max(previous.term(), 1);
     while (entries.size() < entryCount) {
-      entryTerm = readCounter(reader, entryTerm, term);
+      entryTerm = readCounter(reader, entryTerm, maxTerm);
       Entry.Type type = reader.readEnum(ENTRY_TYPES);
       byte[] payload = reader.readBytes();
       if (type == Entry.Type.MEMBERSHIP) {
@@ -147,13 +171,7 @@ final class RaftMessageCodec {
       }
       entries.add(new Entry(previous.index() + 1 + entries.size(), entryTerm, type, payload));
     }
-    return new Append(
-        term,
-        previous,
-        entries,
-        readCounter(reader, 0, MAX_COUNTER),
-        reader.readLong(),
-        reader.readVarint());
+    return entries;
   }
 
   private static void checkMembership(byte[] payload) {

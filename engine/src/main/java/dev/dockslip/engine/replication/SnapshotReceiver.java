@@ -2,14 +2,17 @@ package dev.dockslip.engine.replication;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dockslip.engine.replication.PeerMessage.JournalChunk;
 import dev.dockslip.engine.replication.PeerMessage.SnapshotChunk;
 import dev.dockslip.engine.replication.PeerMessage.SnapshotCredit;
 import dev.dockslip.engine.replication.PeerMessage.SnapshotEnd;
 import dev.dockslip.engine.replication.PeerMessage.SnapshotOffer;
 import dev.dockslip.protocol.MalformedDataException;
 import dev.dockslip.protocol.transport.Connection;
+import dev.dockslip.raft.Entry;
 import dev.dockslip.storage.state.PartitionStore;
 import dev.dockslip.storage.state.SnapshotWriter;
+import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,10 +27,16 @@ final class SnapshotReceiver implements PeerConnections.Handler {
 
   private final HostContext host;
   private final PartitionReplica replica;
+  private final RetainedJournal journal;
   private final Executor executor;
   private final Connection connection;
   private final SnapshotOffer offer;
   private int credit;
+  private int unsyncedChunkCount;
+
+  /** The log position of the last journal chunk. */
+  private long journalPosition;
+
   private int silentTicks;
   private boolean isEndReceived;
   private boolean isInstalling;
@@ -40,11 +49,13 @@ final class SnapshotReceiver implements PeerConnections.Handler {
   SnapshotReceiver(
       HostContext host,
       PartitionReplica replica,
+      RetainedJournal journal,
       Executor executor,
       Connection connection,
       SnapshotOffer offer) {
     this.host = host;
     this.replica = replica;
+    this.journal = journal;
     this.executor = executor;
     this.connection = connection;
     this.offer = offer;
@@ -60,6 +71,10 @@ final class SnapshotReceiver implements PeerConnections.Handler {
   void tick() {
     if (!isClosed && ++silentTicks > SnapshotSender.SILENCE_TIMEOUT_TICKS) {
       close();
+    }
+    if (unsyncedChunkCount > 0 && host.logStore.getDurablePosition() >= journalPosition) {
+      grantCredit(unsyncedChunkCount);
+      unsyncedChunkCount = 0;
     }
   }
 
@@ -80,6 +95,7 @@ final class SnapshotReceiver implements PeerConnections.Handler {
           "snapshot exceeds the window of " + WINDOW_CHUNKS + " chunks");
     }
     switch (message) {
+      case JournalChunk chunk -> writeEntries(chunk.entries());
       case SnapshotChunk chunk -> executor.execute(() -> writeChunk(chunk.chunk()));
       // The detour through the executor waits for the preceding chunks.
       case SnapshotEnd _ -> executor.execute(() -> host.loop.execute(this::startInstallation));
@@ -96,6 +112,12 @@ final class SnapshotReceiver implements PeerConnections.Handler {
   private void grantCredit(int chunkCount) {
     credit += chunkCount;
     connection.send(PeerMessage.encodeFrame(new SnapshotCredit(chunkCount)));
+  }
+
+  private void writeEntries(List<Entry> entries) {
+    journal.addMovedEntries(entries);
+    journalPosition = host.logStore.getWrittenPosition();
+    unsyncedChunkCount++;
   }
 
   private void writeChunk(byte[] chunk) {

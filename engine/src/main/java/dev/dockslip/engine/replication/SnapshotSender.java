@@ -2,19 +2,26 @@ package dev.dockslip.engine.replication;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dockslip.engine.replication.PeerMessage.JournalChunk;
 import dev.dockslip.engine.replication.PeerMessage.SnapshotChunk;
 import dev.dockslip.engine.replication.PeerMessage.SnapshotCredit;
 import dev.dockslip.engine.replication.PeerMessage.SnapshotEnd;
 import dev.dockslip.engine.replication.PeerMessage.SnapshotOffer;
+import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.transport.Connection;
+import dev.dockslip.raft.Entry;
 import dev.dockslip.storage.state.PartitionStore;
 import dev.dockslip.storage.state.SnapshotReader;
+import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Streams a partition's checkpoint to one follower on a connection of its own, and then retains the
  * log after that checkpoint while the follower catches up.
+ *
+ * <p>A follower that a move adds first gets the retained entries up to the checkpoint, which are
+ * the keys' journals. They are much larger than the rows, so they are sent at one chunk per tick.
  */
 final class SnapshotSender implements PeerConnections.Handler {
   /** The limit for all partitions of a node together. */
@@ -30,6 +37,7 @@ final class SnapshotSender implements PeerConnections.Handler {
   private static final int CATCH_UP_TIMEOUT_TICKS = 2_400;
 
   private final HostContext host;
+  private final RetainedJournal journal;
   private final int followerId;
   private final Executor executor;
   private @Nullable Connection connection;
@@ -37,6 +45,13 @@ final class SnapshotSender implements PeerConnections.Handler {
   private boolean isFullySent;
   private boolean isCaughtUp;
   private long retainedIndex;
+  private int credit;
+  private boolean isReadingJournal;
+
+  /** The entries that remain to be sent before the rows are those after this index. */
+  private long sentJournalIndex;
+
+  private long lastJournalIndex;
 
   /** Ticks since the last message or, after the transfer, since its end. */
   private int elapsedTicks;
@@ -44,8 +59,15 @@ final class SnapshotSender implements PeerConnections.Handler {
   /** Used by {@link #executor} only. Null before it is opened and after it is closed. */
   private @Nullable SnapshotReader reader;
 
-  SnapshotSender(HostContext host, int partition, long term, int followerId, PartitionStore store) {
+  SnapshotSender(
+      HostContext host,
+      RetainedJournal journal,
+      Placement.Partition partition,
+      long term,
+      int followerId,
+      PartitionStore store) {
     this.host = host;
+    this.journal = journal;
     this.followerId = followerId;
     this.executor = host.createSerialExecutor();
     this.retainedIndex = store.getCheckpoint().index();
@@ -83,6 +105,7 @@ final class SnapshotSender implements PeerConnections.Handler {
             || !host.getOutboundLink(followerId).isEstablished())) {
       close();
     }
+    sendJournalChunk();
   }
 
   void close() {
@@ -96,14 +119,13 @@ final class SnapshotSender implements PeerConnections.Handler {
   @Override
   public void handleMessage(PeerMessage message) {
     PeerConnections.checkCertifiedNodeId(requireNonNull(connection), followerId);
-    if (!(message instanceof SnapshotCredit credit)
-        || credit.chunkCount() > SnapshotReceiver.WINDOW_CHUNKS) {
+    if (!(message instanceof SnapshotCredit granted)
+        || granted.chunkCount() > SnapshotReceiver.WINDOW_CHUNKS - credit) {
       throw message.createUnexpectedError();
     }
     elapsedTicks = 0;
-    for (int count = 0; count < credit.chunkCount(); count++) {
-      executor.execute(this::readChunk);
-    }
+    credit += granted.chunkCount();
+    sendRowChunks();
   }
 
   @Override
@@ -115,19 +137,49 @@ final class SnapshotSender implements PeerConnections.Handler {
     }
   }
 
-  private void openReader(int partition, long term) {
+  private void openReader(Placement.Partition partition, long term) {
     // A separate handle, because the listener may close its own at any time.
-    try (PartitionStore store = host.environment.stateStore().openPartition(partition)) {
+    try (PartitionStore store = host.environment.stateStore().openPartition(partition.id())) {
       reader = store.openSnapshot();
     }
-    SnapshotOffer offer = new SnapshotOffer(partition, term, reader.getCheckpoint());
-    host.loop.execute(() -> connect(offer));
+    SnapshotOffer offer = new SnapshotOffer(partition.id(), term, reader.getCheckpoint());
+    host.loop.execute(() -> connect(offer, partition.joining().contains(followerId)));
   }
 
-  private void connect(SnapshotOffer offer) {
+  private void connect(SnapshotOffer offer, boolean includesJournal) {
     if (isTransferring) {
+      lastJournalIndex = includesJournal ? offer.checkpoint().index() : 0;
       connection = host.connections.connect(host.getPeerAddress(followerId), this);
       connection.send(PeerMessage.encodeFrame(host.createHello(followerId), offer));
+    }
+  }
+
+  private void sendJournalChunk() {
+    if (!isTransferring
+        || isReadingJournal
+        || credit == 0
+        || sentJournalIndex >= lastJournalIndex) {
+      return;
+    }
+    // Entries that expire meanwhile are skipped, so the transfer ends within one retention.
+    sentJournalIndex = Math.max(sentJournalIndex, journal.getFirstIndex() - 1);
+    isReadingJournal = true;
+    journal.readEntries(sentJournalIndex + 1, lastJournalIndex, CHUNK_BYTES, this::onJournalRead);
+  }
+
+  private void onJournalRead(List<Entry> entries) {
+    isReadingJournal = false;
+    if (!entries.isEmpty()) {
+      credit--;
+      sentJournalIndex = entries.getLast().index();
+      requireNonNull(connection).send(PeerMessage.encodeFrame(new JournalChunk(entries)));
+    }
+    sendRowChunks();
+  }
+
+  private void sendRowChunks() {
+    for (; credit > 0 && sentJournalIndex >= lastJournalIndex; credit--) {
+      executor.execute(this::readChunk);
     }
   }
 

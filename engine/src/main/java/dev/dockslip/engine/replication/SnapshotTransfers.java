@@ -1,6 +1,7 @@
 package dev.dockslip.engine.replication;
 
 import dev.dockslip.engine.replication.PeerMessage.SnapshotOffer;
+import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.transport.Connection;
 import dev.dockslip.storage.state.PartitionStore;
 import java.util.List;
@@ -14,11 +15,14 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotTransfers {
   private final HostContext host;
   private final PartitionReplica replica;
+  private final RetainedJournal journal;
   private final Executor storeExecutor;
   private final Map<Integer, SnapshotSender> senders = new TreeMap<>();
   private @Nullable SnapshotReceiver receiver;
 
-  SnapshotTransfers(HostContext host, PartitionReplica replica, Executor storeExecutor) {
+  SnapshotTransfers(
+      HostContext host, PartitionReplica replica, RetainedJournal journal, Executor storeExecutor) {
+    this.journal = journal;
     this.host = host;
     this.replica = replica;
     this.storeExecutor = storeExecutor;
@@ -36,13 +40,14 @@ final class SnapshotTransfers {
   }
 
   /** Starts a transfer, unless the node is at its limit or the follower has had one just now. */
-  void startSender(int partition, long term, int followerId, PartitionStore store) {
+  void startSender(Placement.Partition partition, long term, int followerId, PartitionStore store) {
     long transferCount =
         host.replicas.values().stream().mapToLong(PartitionReplica::countOutgoingSnapshots).sum();
     SnapshotSender previous = senders.get(followerId);
     if (transferCount < SnapshotSender.MAX_CONCURRENT_TRANSFERS
         && (previous == null || previous.canRetry())) {
-      senders.put(followerId, new SnapshotSender(host, partition, term, followerId, store));
+      senders.put(
+          followerId, new SnapshotSender(host, journal, partition, term, followerId, store));
     }
   }
 
@@ -76,7 +81,9 @@ final class SnapshotTransfers {
       return null;
     }
     closeReceiver();
-    receiver = new SnapshotReceiver(host, replica, storeExecutor, connection, offer);
+    // A forced recovery may have replaced the history that they belong to.
+    journal.clearMovedEntries();
+    receiver = new SnapshotReceiver(host, replica, journal, storeExecutor, connection, offer);
     return receiver;
   }
 

@@ -8,6 +8,7 @@ import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.engine.control.ClusterSettings;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.Placement.MemberState;
+import dev.dockslip.protocol.message.JournalRecord;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
@@ -63,6 +64,38 @@ class ClusterMembershipTest extends SimulatedScenario {
     assertThat(services.getCallIds()).hasSize(1);
     assertThat(KEYS).allSatisfy(key -> assertThat(consumer.getEmits(key)).hasSize(20));
     assertThat(simulator.getCounters()).containsKey("storage.snapshots_installed");
+  }
+
+  @Test
+  void retainedJournalOfATruncatedLogSurvivesRepeatedMovesAndRestarts() {
+    joiningNodeCount = 3;
+    startCluster();
+    processEvent("expired", "first");
+    for (int round = 0; round < 20; round++) {
+      awaitProcessed(KEYS.stream().map(key -> submitEvent(key, createRandomText(3_000))).toList());
+      processEvent("recent", "event " + round);
+    }
+    assertThat(readJournal("expired").records()).isEmpty();
+    List<Long> retainedIds = readInvocationIds("recent");
+    assertThat(retainedIds).hasSizeBetween(3, 19);
+
+    for (int firstId : new int[] {1, 4}) {
+      for (int nodeId = firstId; nodeId < firstId + 3; nodeId++) {
+        drainNode(nodeId);
+      }
+      restartAllNodes(Duration.ofSeconds(1));
+      // Entries are packed into segments differently, so the oldest few may expire on arrival.
+      assertThat(readInvocationIds("recent"))
+          .startsWith(retainedIds.subList(0, retainedIds.size() - 2).toArray(Long[]::new));
+      for (int nodeId = firstId; nodeId < firstId + 3; nodeId++) {
+        setMemberState(nodeId, MemberState.ACTIVE);
+      }
+    }
+
+    for (int round = 0; round < 20; round++) {
+      awaitProcessed(KEYS.stream().map(key -> submitEvent(key, createRandomText(3_000))).toList());
+    }
+    assertThat(readJournal("recent").records()).as("moved entries expire").isEmpty();
   }
 
   @Test
@@ -230,6 +263,14 @@ class ClusterMembershipTest extends SimulatedScenario {
 
   private void setMemberState(int nodeId, MemberState state) {
     awaitResult(client.getClusterAdmin().setMemberState(nodeId, state));
+  }
+
+  private Response.JournalPage readJournal(String key) {
+    return awaitResult(client.getJournalReader().readJournal(ITEMS.name(), key, 1000));
+  }
+
+  private List<Long> readInvocationIds(String key) {
+    return readJournal(key).records().stream().map(JournalRecord::invocationId).toList();
   }
 
   private void drainNode(int nodeId) {
