@@ -30,3 +30,21 @@ With the warm-up, the longest stall of a first leadership in the same run was 80
 cores it was 308 and 356 ms: a class-loading log showed little left to load, but a handler run still
 took 500 µs. Successive passes of the warm-up took 1,505, 327, 254, 195, 98 and 73 ms, so a node now
 runs up to eight more in the background, until it leads something. The user's handler classes and the HTTP client of calls still load on first use.
+
+## The old leader's rows
+
+A transfer used to end the term as soon as the target had been sent the log. A busy partition always
+has proposals on their way from the worker to Raft. Those were lost, so the old leader discarded its
+rows and replayed the log from its checkpoint, as after a crash. That costs CPU in proportion to the
+log, during which the replica lags and is no successor.
+
+Now the state machine steps down first, and the transfer waits up to 200 ms for its last proposals.
+We considered resuming the same term if the target fails in that time. A second leadership within
+one term would need every state machine's cooperation, to save one election in a rare case, so the
+replica steps down instead.
+
+## Queries after a change of leader
+
+A producer asks a new leader for the outcome of every accepted input, and the leader reads each from
+RocksDB, in the same queue as other producers' inputs. With 200,000 inputs waiting for a service, a
+handover stalled for 686 ms. Four queries of 2,048 inputs were in flight; they now have 256 each.

@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
  * batches, and accepted inputs that await processing. It decides every outcome, and does no I/O.
  */
 final class InputLedger {
-  private static final int MAX_QUERY_INPUT_COUNT = 2048;
+  /** A new leader reads each outcome from its disk, while other producers' inputs wait. */
+  private static final int MAX_QUERY_INPUT_COUNT = 256;
+
+  private static final int MAX_PERIODIC_QUERY_INPUT_COUNT = 2048;
 
   private final boolean awaitsProcessing;
   private final LongConsumer releaseBytes;
@@ -71,10 +74,10 @@ final class InputLedger {
     addQueries(List.copyOf(acceptedInputs.values()));
   }
 
-  /** Adds one query for the oldest accepted inputs, unless a query is unanswered. */
+  /** Adds queries for the oldest accepted inputs, unless a query is unanswered. */
   void queryOldestAccepted() {
     if (batches.isEmpty() || !batches.element().isQuery()) {
-      addQueries(acceptedInputs.values().stream().limit(MAX_QUERY_INPUT_COUNT).toList());
+      addQueries(acceptedInputs.values().stream().limit(MAX_PERIODIC_QUERY_INPUT_COUNT).toList());
     }
   }
 

@@ -157,7 +157,10 @@ final class PartitionSender implements Route.Observer {
     }
     backingOff = false;
     for (InputBatch batch : ledger.getBatches()) {
-      if (inFlightCount < MAX_IN_FLIGHT_COUNT && !batch.isInFlight()) {
+      if (inFlightCount == MAX_IN_FLIGHT_COUNT) {
+        return;
+      }
+      if (!batch.isInFlight()) {
         sendBatch(batch);
       }
     }

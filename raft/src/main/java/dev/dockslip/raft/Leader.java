@@ -86,16 +86,22 @@ final class Leader implements Role {
     transferDeadline = context.timer.getRunningTime() + Timeouts.TRANSFER;
   }
 
-  /** Sends new entries, and completes a transfer whose target has been sent all of them. */
   void flush() {
     replicators.forEach(Replicator::sendEntries);
+  }
+
+  /** Returns the target of the transfer if it has been sent the whole log, and otherwise 0. */
+  int findReadyTransferTarget() {
     Replicator target = findReplicator(transferTargetId);
-    if (target != null && isVoter(target) && target.canTakeOver()) {
-      // TimeoutNow overrides stickiness and may arrive at any later time, so the lease ends for
-      // good.
-      context.transport.send(target.followerId, new TimeoutNow(context.getTerm()));
-      context.becomeFollower(context.getTerm());
+    return target != null && isVoter(target) && target.canTakeOver() ? transferTargetId : 0;
+  }
+
+  void completeTransfer() {
+    if (findReadyTransferTarget() != 0) {
+      context.transport.send(transferTargetId, new TimeoutNow(context.getTerm()));
     }
+    // TimeoutNow overrides stickiness and may arrive at any later time, so the lease ends for good.
+    context.becomeFollower(context.getTerm());
   }
 
   void handleAccepted(int senderId, AppendAccepted response) {

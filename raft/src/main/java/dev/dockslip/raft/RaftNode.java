@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The host calls {@link #tick} every {@link Timeouts#TICK}, {@link #handleMessage} for each
  * message, and {@link #onDurable} after each fsync. After any number of these calls and proposals,
- * it calls {@link #flush}, starts an fsync, and applies the entries up to {@link #getCommitIndex}.
+ * it calls {@link #flush} and {@link #findReadyTransferTarget}, starts an fsync, and applies the
+ * entries up to {@link #getCommitIndex}.
  */
 public final class RaftNode {
   /**
@@ -181,11 +182,24 @@ public final class RaftNode {
   }
 
   /**
-   * If this replica leads, hands over to the voter {@code targetId}, unless that cannot catch up.
+   * If this replica leads, starts a transfer to the voter {@code targetId}. It is abandoned unless
+   * that catches up and the host calls {@link #completeTransfer}.
    */
   public void transferLeadership(int targetId) {
     if (context.getRole() instanceof Leader leader) {
       leader.startTransfer(targetId);
+    }
+  }
+
+  /** Returns the target of a transfer once it has been sent the whole log, and otherwise 0. */
+  public int findReadyTransferTarget() {
+    return context.getRole() instanceof Leader leader ? leader.findReadyTransferTarget() : 0;
+  }
+
+  /** If this replica leads, steps down, and tells a ready target to campaign at once. */
+  public void completeTransfer() {
+    if (context.getRole() instanceof Leader leader) {
+      leader.completeTransfer();
     }
   }
 

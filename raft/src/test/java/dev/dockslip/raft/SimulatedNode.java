@@ -175,6 +175,9 @@ final class SimulatedNode implements RaftTransport {
       checker.checkCommitted(storage.getEntry(++appliedIndex), raft.getTerm());
     }
     raft.flush(getNow());
+    if (raft.findReadyTransferTarget() != 0) {
+      raft.completeTransfer();
+    }
     long position = storage.getWrittenPosition();
     if (!isSyncing && position > storage.getDurablePosition()) {
       isSyncing = true;

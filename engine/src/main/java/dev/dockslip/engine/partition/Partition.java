@@ -153,6 +153,11 @@ public final class Partition implements ReplicaListener {
   }
 
   @Override
+  public void runAfterProposals(Runnable task) {
+    engine.post(() -> engine.runOnLoop(task));
+  }
+
+  @Override
   public void onRemoved() {
     onSteppedDown();
     engine.post(engine::releaseRows);

@@ -194,7 +194,7 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   void onSteppedDown() {
     electedTerm = 0;
     if (leadership != null) {
-      // Raft ignores this proposal, but it counts the open entry's writes as speculative.
+      // Raft takes this only during a planned transfer, but the writes must count as speculative.
       leadership.getLeader().proposeEntry();
       leadership.close();
       leadership = null;

@@ -5,14 +5,28 @@ import dev.dockslip.raft.RaftNode;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** Tells one replica's Raft group which node should lead it. */
+/**
+ * Tells one replica's Raft group which node should lead it, and carries out the transfers.
+ *
+ * <p>Once the target is ready, the replica <em>resigns</em>: its state machine steps down while
+ * Raft still leads. The last proposals therefore reach the target, and the state machine keeps its
+ * rows instead of rebuilding them from a checkpoint.
+ */
 final class LeaderChoice {
   private static final long LEADERSHIP_RAMP_NANOS = TimeUnit.SECONDS.toNanos(6);
+
+  /** How long a transfer waits for the last proposals, and for the target to be sent them. */
+  private static final long RESIGNATION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final HostContext host;
   private final int group;
   private final RaftNode raft;
   private boolean hasStartedHandover;
+  private long resignedTerm;
+  private long resignationDeadlineNanos;
+
+  /** The latest term whose proposals are all in the log. */
+  private long drainedTerm;
 
   LeaderChoice(HostContext host, int group, RaftNode raft) {
     this.host = host;
@@ -43,6 +57,30 @@ final class LeaderChoice {
       raft.transferLeadership(successors.get(group % successors.size()));
       hasStartedHandover = host.isHandingOver;
     }
+  }
+
+  /** Takes the next step of a transfer. Called after each flush of Raft. */
+  void advanceTransfer(long nowNanos) {
+    int targetId = raft.findReadyTransferTarget();
+    if (hasResigned()) {
+      if ((targetId != 0 && drainedTerm == resignedTerm)
+          || nowNanos - resignationDeadlineNanos >= 0) {
+        raft.completeTransfer();
+      }
+    } else if (targetId != 0) {
+      resignedTerm = raft.getTerm();
+      resignationDeadlineNanos = nowNanos + RESIGNATION_TIMEOUT_NANOS;
+      raft.transferLeadership(targetId); // Restarts the timeout of the transfer.
+    }
+  }
+
+  boolean hasResigned() {
+    return raft.isLeader() && raft.getTerm() == resignedTerm;
+  }
+
+  /** Reports that the state machine's last proposal of {@code term} is in the log. */
+  void onProposalsDrained(long term) {
+    drainedTerm = term;
   }
 
   /**

@@ -206,6 +206,7 @@ final class PartitionReplica implements Replica {
     isFlushScheduled = false;
     long now = host.loop.getNanoTime();
     raft.flush(now);
+    leaderChoice.advanceTransfer(now);
     announceRole();
     if (isClockUpdateDue && announcedTerm != 0) {
       ClockBounds bounds = host.clockEstimator.estimateBounds(raft.getMembership().voters(), now);
@@ -335,7 +336,7 @@ final class PartitionReplica implements Replica {
 
   @Override
   public int getLeaderId() {
-    return raft.getLeaderId();
+    return leaderChoice.hasResigned() ? 0 : raft.getLeaderId();
   }
 
   @Override
@@ -358,7 +359,7 @@ final class PartitionReplica implements Replica {
   }
 
   private void announceRole() {
-    long leadingTerm = raft.isLeader() ? raft.getTerm() : 0;
+    long leadingTerm = raft.isLeader() && !leaderChoice.hasResigned() ? raft.getTerm() : 0;
     if (leadingTerm == announcedTerm) {
       return;
     }
@@ -367,6 +368,8 @@ final class PartitionReplica implements Replica {
       snapshots.retainSenders(List.of());
       releaseLog();
       listener.onSteppedDown();
+      long endedTerm = announcedTerm;
+      listener.runAfterProposals(() -> onProposalsDrained(endedTerm));
     }
     announcedTerm = leadingTerm;
     if (leadingTerm != 0) {
@@ -375,6 +378,11 @@ final class PartitionReplica implements Replica {
       isClockUpdateDue = true;
       listener.onElected(leadingTerm);
     }
+  }
+
+  private void onProposalsDrained(long term) {
+    leaderChoice.onProposalsDrained(term);
+    scheduleFlush();
   }
 
   private void scheduleDelivery() {

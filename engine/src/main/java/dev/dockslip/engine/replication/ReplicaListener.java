@@ -21,6 +21,14 @@ public interface ReplicaListener {
   /** This replica no longer leads. Called before any entry of a later term is delivered. */
   void onSteppedDown();
 
+  /**
+   * Runs {@code task} on the event loop, after the last proposal that precedes {@link
+   * #onSteppedDown}. A planned transfer waits for that.
+   */
+  default void runAfterProposals(Runnable task) {
+    task.run();
+  }
+
   /** The log asks for a checkpoint at {@code index} or later, so that it can be truncated. */
   void onCheckpointNeeded(long index);
 

@@ -9,6 +9,7 @@ import dev.dockslip.storage.state.PartitionStore;
 import dev.dockslip.storage.state.RowCache;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** A state machine that stores each command as a row, and checks the order of its callbacks. */
 final class RecordingListener implements ReplicaListener {
@@ -22,6 +23,7 @@ final class RecordingListener implements ReplicaListener {
   ClockBounds clockBounds;
   boolean isAcknowledging = true;
   Runnable storeOpenedAction = () -> {};
+  Consumer<Runnable> drainAction = Runnable::run;
 
   private PartitionStore store;
   private RowCache rows;
@@ -86,6 +88,11 @@ final class RecordingListener implements ReplicaListener {
   public void onSteppedDown() {
     assertThat(leadingTerm).isPositive();
     leadingTerm = 0;
+  }
+
+  @Override
+  public void runAfterProposals(Runnable task) {
+    drainAction.accept(task);
   }
 
   @Override

@@ -144,6 +144,51 @@ final class ReplicationHostTest extends ClusterScenario {
         .isBetween(0L, 2 * FakeClock.MILLISECOND);
   }
 
+  @Test
+  void transferCommitsTheProposalsThatFollowTheStepDown() {
+    startCluster(3, 1);
+    RecordingListener listener = getNode(1).getListener();
+    List<Runnable> drainTasks = new ArrayList<>();
+    listener.drainAction = drainTasks::add;
+    long term = listener.leadingTerm;
+
+    getNode(1).host.transferLeadership(0, 2);
+    clock.runUntil("node 1 resigns", 100, () -> listener.leadingTerm == 0);
+    clock.runFor(50);
+    listener.replica.propose(term, new byte[] {7});
+    drainTasks.getFirst().run();
+
+    clock.runUntil("node 2 leads", 20, () -> getNode(2).getListener().leadingTerm != 0);
+    awaitCommands(List.of(7));
+  }
+
+  @Test
+  void transferDoesNotWaitForAStuckStateMachine() {
+    startCluster(3, 1);
+    getNode(1).getListener().drainAction = _ -> {};
+
+    getNode(1).host.transferLeadership(0, 2);
+
+    clock.runUntil("node 2 leads", 340, () -> getNode(2).getListener().leadingTerm != 0);
+  }
+
+  @Test
+  void resignedLeaderStepsDownIfItsTargetCrashes() {
+    startCluster(3, 1);
+    RecordingListener listener = getNode(1).getListener();
+    listener.drainAction = _ -> {};
+    long term = listener.leadingTerm;
+
+    getNode(1).host.transferLeadership(0, 2);
+    clock.runUntil("node 1 resigns", 100, () -> listener.leadingTerm == 0);
+    getNode(2).crash();
+
+    clock.runUntil(
+        "another term starts",
+        1_500,
+        () -> Math.max(listener.leadingTerm, getNode(3).getListener().leadingTerm) > term);
+  }
+
   private List<Integer> getLeaderIds() {
     return getNode(1).host.getStatus().stream().map(PartitionStatus::leaderId).toList();
   }
