@@ -6,7 +6,9 @@ import dev.dockslip.benchmarks.http.BatchSubmitter;
 import dev.dockslip.benchmarks.http.SingleEventSubmitter;
 import dev.dockslip.benchmarks.kafka.KafkaPipeline;
 import dev.dockslip.benchmarks.load.EventSubmitter;
+import dev.dockslip.benchmarks.load.IdempotentSubmitter;
 import dev.dockslip.benchmarks.load.LoadGenerator;
+import dev.dockslip.benchmarks.load.ManyProducersSubmitter;
 import dev.dockslip.benchmarks.load.Measurement;
 import dev.dockslip.benchmarks.load.Observation;
 import dev.dockslip.benchmarks.load.ProducerSubmitter;
@@ -14,6 +16,7 @@ import dev.dockslip.benchmarks.load.Rate;
 import dev.dockslip.benchmarks.load.Rendezvous;
 import dev.dockslip.benchmarks.load.SubscriptionReader;
 import dev.dockslip.benchmarks.load.TimerBurst;
+import dev.dockslip.benchmarks.secondary.SecondaryLoads;
 import dev.dockslip.benchmarks.verify.EmitChecker;
 import dev.dockslip.benchmarks.verify.ExpectedResults;
 import dev.dockslip.benchmarks.verify.RunVerifier;
@@ -52,7 +55,10 @@ import org.jspecify.annotations.Nullable;
 final class Bench {
   private static final int DOWNTIME_SECONDS = 5;
 
-  private record Result(Measurement measurement, @Nullable ServerFootprint footprint) {}
+  private record Result(
+      Measurement measurement,
+      Map<String, Number> secondaryFigures,
+      @Nullable ServerFootprint footprint) {}
 
   record Verdict(int generatorIndex, long violationCount, List<String> descriptions) {}
 
@@ -95,12 +101,14 @@ final class Bench {
         }
       }
       if (violations.getCount() > 0) {
-        return List.of(createReport(null, null));
+        return List.of(createReport(null, Map.of(), null));
       }
       directory.markSuccessful();
     }
     return results.stream()
-        .map(result -> createReport(result.measurement(), result.footprint()))
+        .map(
+            result ->
+                createReport(result.measurement(), result.secondaryFigures(), result.footprint()))
         .toList();
   }
 
@@ -151,6 +159,8 @@ final class Bench {
         throw new IllegalStateException("the generators have different options: " + loads);
       }
       EmitChecker emitChecker = new EmitChecker(workload, violations);
+      SecondaryLoads secondaryLoads =
+          new SecondaryLoads(options.secondary, client, workload, emitChecker, violations);
       int sentCount;
       try (KafkaPipeline kafka =
               options.clientInterface == BenchOptions.ClientInterface.KAFKA
@@ -169,8 +179,10 @@ final class Bench {
                   listener ->
                       kafka == null
                           ? new SubscriptionReader(
-                              clientConfiguration, workload.getShard(), listener)
-                          : kafka.createReader(listener),
+                              clientConfiguration,
+                              workload.getShard(),
+                              secondaryLoads.wrapListener(listener))
+                          : kafka.createReader(secondaryLoads.wrapListener(listener)),
                   workload,
                   emitChecker,
                   violations,
@@ -188,7 +200,7 @@ final class Bench {
         var _ = rendezvous.exchangeValues("preloaded", Boolean.class, true);
         CompletableFuture<Void> restart = scheduleRestart(cluster);
         for (Rate rate : options.rates) {
-          results.add(measureRate(generator, rendezvous, rate, cluster));
+          results.add(measureRate(generator, secondaryLoads, rendezvous, rate, cluster));
         }
         restart.join();
         if (burst != null) {
@@ -243,7 +255,12 @@ final class Bench {
             ? requireNonNull(options.remote).httpUrls
             : cluster.getNodes().stream().map(LocalNode::getHttpUrl).toList();
     return switch (options.clientInterface) {
-      case JAVA -> new ProducerSubmitter(clientConfiguration, senderIndex);
+      case JAVA ->
+          options.producersPerSender == 1
+              ? new ProducerSubmitter(clientConfiguration, senderIndex)
+              : new ManyProducersSubmitter(
+                  clientConfiguration, senderIndex, options.producersPerSender);
+      case JAVA_SINGLE -> new IdempotentSubmitter(clientConfiguration);
       case HTTP -> new SingleEventSubmitter(httpUrls, !options.disablesPipelining);
       case KAFKA -> requireNonNull(kafka).createSubmitter();
       case NDJSON -> new BatchSubmitter(httpUrls, senderIndex);
@@ -251,7 +268,11 @@ final class Bench {
   }
 
   private Result measureRate(
-      LoadGenerator generator, Rendezvous rendezvous, Rate rate, @Nullable LocalCluster cluster)
+      LoadGenerator generator,
+      SecondaryLoads secondaryLoads,
+      Rendezvous rendezvous,
+      Rate rate,
+      @Nullable LocalCluster cluster)
       throws IOException, InterruptedException {
     progress.printf(
         "Rate %s: %d s of warm-up, then %d s%n",
@@ -260,17 +281,18 @@ final class Bench {
         cluster == null || options.killSeconds != null
             ? List.of()
             : cluster.getNodes().stream().map(Bench::findProcess).toList();
-    Observation observation =
-        generator.measureRate(
-            rate,
-            Duration.ofSeconds(options.warmUpSeconds),
-            Duration.ofSeconds(options.durationSeconds),
-            serverProcesses);
+    Duration warmUp = Duration.ofSeconds(options.warmUpSeconds);
+    Duration duration = Duration.ofSeconds(options.durationSeconds);
+    secondaryLoads.startLoads(rate, warmUp, duration);
+    Observation observation = generator.measureRate(rate, warmUp, duration, serverProcesses);
     Measurement measurement =
         Measurement.mergeObservations(
             rate,
             rendezvous.exchangeValues("rate-" + results.size(), Observation.class, observation));
-    return new Result(measurement, cluster == null ? null : ServerFootprint.measure(cluster));
+    return new Result(
+        measurement,
+        secondaryLoads.collectFigures(),
+        cluster == null ? null : ServerFootprint.measure(cluster));
   }
 
   private CompletableFuture<Void> scheduleRestart(@Nullable LocalCluster cluster) {
@@ -298,7 +320,9 @@ final class Bench {
   }
 
   private BenchReport createReport(
-      @Nullable Measurement measurement, @Nullable ServerFootprint footprint) {
+      @Nullable Measurement measurement,
+      Map<String, Number> secondaryFigures,
+      @Nullable ServerFootprint footprint) {
     return new BenchReport(
         violations.getCount() == 0,
         options.distribution.name().toLowerCase(Locale.ROOT),
@@ -306,6 +330,7 @@ final class Bench {
         options.seed,
         options.durationSeconds,
         measurement,
+        secondaryFigures,
         footprint,
         violations.getCount(),
         violations.getDescriptions());

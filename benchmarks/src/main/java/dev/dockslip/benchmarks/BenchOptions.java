@@ -1,6 +1,7 @@
 package dev.dockslip.benchmarks;
 
 import dev.dockslip.benchmarks.load.Rate;
+import dev.dockslip.benchmarks.secondary.SecondaryOptions;
 import dev.dockslip.benchmarks.workload.Distribution;
 import dev.dockslip.benchmarks.workload.Variation;
 import dev.dockslip.benchmarks.workload.Workload;
@@ -24,6 +25,7 @@ final class BenchOptions {
   /** How events reach the cluster. */
   enum ClientInterface {
     JAVA,
+    JAVA_SINGLE,
     HTTP,
     NDJSON,
     KAFKA
@@ -118,7 +120,7 @@ final class BenchOptions {
   @Option(
       names = "--interface",
       description =
-          "How events are submitted: java (the default), http for a request each, ndjson for batches, or kafka from topic to topic.")
+          "How events are submitted: java (the default), java_single or http for a request each, ndjson for batches, or kafka from topic to topic.")
   ClientInterface clientInterface = ClientInterface.JAVA;
 
   @Option(
@@ -133,6 +135,13 @@ final class BenchOptions {
       description =
           "Sending threads, each with its own client and partitions (default: ${DEFAULT-VALUE}).")
   int senderCount = 3;
+
+  @Option(
+      names = "--producers-per-sender",
+      paramLabel = "N",
+      description =
+          "Named producers that share each sender's Java client (default: ${DEFAULT-VALUE}).")
+  int producersPerSender = 1;
 
   @Option(
       names = "--in-flight",
@@ -200,6 +209,8 @@ final class BenchOptions {
 
   @CommandLine.Mixin Variation variation = new Variation();
 
+  @CommandLine.Mixin SecondaryOptions secondary = new SecondaryOptions();
+
   @Option(names = "--json", description = "Prints one JSON object per rate instead of the table.")
   boolean printsJson;
 
@@ -209,6 +220,8 @@ final class BenchOptions {
   /** Throws {@link IllegalArgumentException}, naming the option, if the values are invalid. */
   void validate() {
     variation.validate();
+    secondary.validate(rates, durationSeconds);
+    checkRange("--producers-per-sender", producersPerSender, 1, 100_000);
     checkRange("--duration", durationSeconds, 1, 86_400);
     checkRange("--warm-up", warmUpSeconds, 0, 86_400);
     checkRange("--keys", keyCount, Workload.HUB_KEY_COUNT + 1, Workload.MAX_KEY_COUNT);

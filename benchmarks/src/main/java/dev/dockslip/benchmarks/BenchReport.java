@@ -2,6 +2,7 @@ package dev.dockslip.benchmarks;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonAnyGetter;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.dockslip.api.Codec;
 import dev.dockslip.benchmarks.load.Measurement;
@@ -9,6 +10,7 @@ import dev.dockslip.benchmarks.load.Rate;
 import dev.dockslip.examples.freight.SnakeCaseJson;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,7 @@ record BenchReport(
     long seed,
     int durationSeconds,
     @JsonUnwrapped @Nullable Measurement measurement,
+    @JsonAnyGetter Map<String, Number> secondaryFigures,
     @JsonUnwrapped @Nullable ServerFootprint footprint,
     long violationCount,
     List<String> violations) {
@@ -96,6 +99,7 @@ record BenchReport(
           footprint.serverRssMib(),
           footprint.serverDiskMib());
     }
+    secondaryFigures.forEach((name, value) -> appendRow(table, "", "%s %s", name, value));
     appendRow(table, "verified", "%s", "state, emits and calls of every key");
     return table.toString();
   }

@@ -127,6 +127,28 @@ class BenchCommandTest {
   }
 
   @Test
+  void variationsAndSecondaryLoadsAreVerified() {
+    CommandRun run =
+        runLocalBench(
+            "--rate=500",
+            "--padding=100",
+            "--map-entries=20",
+            "--send",
+            "--call-async",
+            "--producers-per-sender=5",
+            "--state-reads=100",
+            "--journal-reads=20",
+            "--consumer-pause=1");
+
+    assertThat(run.exitStatus()).as(run.toString()).isZero();
+    JsonNode report = run.parseJsonLines().getLast();
+    assertThat(report.get("verified").asBoolean()).isTrue();
+    assertThat(report.get("state_read_count").asInt()).isEqualTo(300);
+    assertThat(report.get("short_journal_read_count").asInt()).isPositive();
+    assertThat(report.get("backlog_drain_ms").asInt()).isPositive();
+  }
+
+  @Test
   void invalidOptionIsNamed() {
     assertThat(CommandRun.execute(new BenchCommand(), "--rate=0").errorOutput())
         .contains("rate '0' must be max");

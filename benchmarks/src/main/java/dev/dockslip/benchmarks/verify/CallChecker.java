@@ -1,5 +1,6 @@
 package dev.dockslip.benchmarks.verify;
 
+import dev.dockslip.benchmarks.workload.Workload;
 import dev.dockslip.benchmarks.workload.WorkloadApplication;
 import dev.dockslip.examples.freight.mock.Attempt;
 import java.util.HashMap;
@@ -36,7 +37,10 @@ public final class CallChecker {
     }
   }
 
-  /** Checks that no call is missing, and returns the last call's result of each key index. */
+  /**
+   * Checks that no call is missing, and returns the call result that each key index must have
+   * stored.
+   */
   public Map<Integer, String> collectLastResults() {
     Map<Integer, String> resultsByKeyIndex = new HashMap<>();
     expected.callSequences.stream()
@@ -49,7 +53,12 @@ public final class CallChecker {
                         + expected.workload.formatEventId(sequence)
                         + " was never executed");
               } else {
-                resultsByKeyIndex.put(expected.workload.getKeyIndex(sequence), result);
+                resultsByKeyIndex.compute(
+                    expected.workload.getKeyIndex(sequence),
+                    (_, stored) ->
+                        expected.workload.getVariation().callsAsynchronously()
+                            ? Workload.addCallResult(stored, result)
+                            : result);
               }
             });
     return resultsByKeyIndex;

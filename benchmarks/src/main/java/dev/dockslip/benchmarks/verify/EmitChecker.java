@@ -47,6 +47,14 @@ public final class EmitChecker {
     return sequence;
   }
 
+  /**
+   * Returns the count in a checked emit of the key: the latest or, on another thread, an earlier
+   * one.
+   */
+  public long getEventCount(int keyIndex) {
+    return totals[2 * keyIndex];
+  }
+
   /** Checks every key's last emit, once no thread calls {@link #checkEmit} any more. */
   public void checkLastEmits(ExpectedResults expected) {
     for (int keyIndex : workload.getKeyIndexes()) {

@@ -9,6 +9,9 @@ public final class ExpectedResults {
   final int[] eventCounts;
   final long[] checksums;
 
+  /** Each key's sum of the hashes of the map entry keys that its events increment. */
+  final long[] mapSums;
+
   /** The sequence numbers of the events that make a call. */
   final BitSet callSequences = new BitSet();
 
@@ -19,11 +22,16 @@ public final class ExpectedResults {
     this.workload = workload;
     eventCounts = new int[workload.getKeyCount()];
     checksums = new long[workload.getKeyCount()];
+    mapSums = new long[workload.getKeyCount()];
     for (int sequence = 0; sequence < eventCount; sequence++) {
       int keyIndex = workload.getKeyIndex(sequence);
       String eventId = workload.formatEventId(sequence);
       eventCounts[keyIndex]++;
       checksums[keyIndex] = Workload.updateChecksum(checksums[keyIndex], eventId);
+      String palletId = workload.findPalletId(sequence);
+      if (palletId != null) {
+        mapSums[keyIndex] += Workload.hashText(palletId);
+      }
       if (workload.makesCall(sequence, keyIndex, eventId)) {
         callSequences.set(sequence);
       }

@@ -33,6 +33,9 @@ public final class RunVerifier {
     AttemptLog.forEachAttempt(serviceLogDirectory, ServiceName.PAYMENTS, callChecker::checkAttempt);
     checkStates(
         new StateChecker(expected, callChecker.collectLastResults(), violations), stateReader);
+    if (expected.workload.getVariation().usesMap()) {
+      MapChecker.checkMaps(expected, stateReader, violations);
+    }
   }
 
   /** Reads the state of one key. */

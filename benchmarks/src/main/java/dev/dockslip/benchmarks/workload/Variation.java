@@ -1,7 +1,10 @@
 package dev.dockslip.benchmarks.workload;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import dev.dockslip.protocol.Limits;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /**
@@ -32,6 +35,17 @@ public final class Variation {
       paramLabel = "N",
       description = "Every event also increments one of N map entries of its key.")
   int mapEntryCount;
+
+  @Option(
+      names = "--send",
+      description =
+          "Every event after the preload sends its progress to a second key, which stores and emits it.")
+  boolean sendsProgress;
+
+  @Option(
+      names = "--call-async",
+      description = "Calls use callAsync, and their results update the state.")
+  boolean callsAsynchronously;
 
   @Option(
       names = "--hub-share",
@@ -75,7 +89,7 @@ public final class Variation {
 
   @Override
   public String toString() {
-    return "timers per key %d, always call %b, padding %d, map entries %d, hub share %s, max calling share %s, reminder interval %d"
+    return "timers per key %d, always call %b, padding %d, map entries %d, hub share %s, max calling share %s, reminder interval %d, send %b, call async %b"
         .formatted(
             timerCount,
             alwaysCalls,
@@ -83,15 +97,29 @@ public final class Variation {
             mapEntryCount,
             hubShare,
             maxCallingShare,
-            reminderInterval);
+            reminderInterval,
+            sendsProgress,
+            callsAsynchronously);
   }
 
   public int getServiceLatencyMs() {
     return alwaysCalls ? 0 : Workload.SERVICE_LATENCY_MS;
   }
 
+  public boolean callsAsynchronously() {
+    return callsAsynchronously;
+  }
+
+  public boolean usesMap() {
+    return mapEntryCount > 0;
+  }
+
   /** Appends this variation's fields to an event's JSON. */
-  void appendFields(StringBuilder json, boolean isPreload, RandomGenerator random) {
+  void appendFields(
+      StringBuilder json, boolean isPreload, @Nullable String palletId, RandomGenerator random) {
+    if (callsAsynchronously) {
+      json.append(",\"calls_asynchronously\":true");
+    }
     if (isPreload) {
       if (timerCount > 1) {
         json.append(",\"milestone_count\":").append(timerCount - 1);
@@ -101,13 +129,28 @@ public final class Variation {
     if (alwaysCalls) {
       json.append(",\"needs_hold\":true");
     }
-    if (mapEntryCount > 0) {
-      json.append(",\"pallet_id\":\"PAL-").append(random.nextInt(mapEntryCount)).append('"');
+    if (sendsProgress) {
+      json.append(",\"sends_progress\":true");
+    }
+
+    if (palletId != null) {
+      json.append(",\"pallet_id\":\"").append(palletId).append('"');
     }
     if (paddingBytes > 0) {
-      json.append(",\"notes\":\"");
-      random.ints(paddingBytes, 'a', 'z' + 1).forEach(json::appendCodePoint);
-      json.append('"');
+      String notes = createLetters(random);
+      json.append(",\"notes\":\"")
+          .append(notes)
+          .append("\",\"notes_hash\":")
+          .append(notes.hashCode());
     }
+  }
+
+  private String createLetters(RandomGenerator random) {
+    byte[] letters = new byte[paddingBytes];
+    random.nextBytes(letters);
+    for (int index = 0; index < letters.length; index++) {
+      letters[index] = (byte) ('a' + (letters[index] & 0xFF) * 26 / 256);
+    }
+    return new String(letters, US_ASCII);
   }
 }

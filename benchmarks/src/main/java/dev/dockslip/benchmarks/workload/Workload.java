@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The events of one run, numbered from 0. The key and id of an event depend only on the seed and
@@ -83,6 +84,17 @@ public final class Workload {
     return eventShare;
   }
 
+  public Variation getVariation() {
+    return variation;
+  }
+
+  /** Returns the map entry that the event increments, or null if there is none. */
+  public @Nullable String findPalletId(int sequence) {
+    return variation.usesMap() && !isPreload(sequence)
+        ? "PAL-" + Math.floorMod(mixBits(getRandomBits(sequence) + 1), variation.mapEntryCount)
+        : null;
+  }
+
   public int getKeyIndex(int sequence) {
     return isPreload(sequence) ? keyIndexes[sequence] : keys.sampleIndex(getRandomBits(sequence));
   }
@@ -126,7 +138,7 @@ public final class Workload {
       json.append("\",\"dock_id\":\"DOCK-").append(random.nextInt(100));
       json.append("\",\"pallet_count\":").append(random.nextInt(1, 27));
     }
-    variation.appendFields(json, isPreload(sequence), random);
+    variation.appendFields(json, isPreload(sequence), findPalletId(sequence), random);
     if (variation.reminderInterval > 0 && setsReminder(sequence, parseKeyIndex(key))) {
       json.append(",\"needs_reminder\":true");
     }
@@ -151,6 +163,18 @@ public final class Workload {
     return checksum * 31 + eventId.hashCode();
   }
 
+  /** Returns a hash whose sums are unlikely to collide. */
+  public static long hashText(String text) {
+    return mixBits(text.hashCode());
+  }
+
+  /**
+   * Returns the stored call result after an asynchronous one. It does not depend on their order.
+   */
+  public static String addCallResult(@Nullable String stored, String result) {
+    return Long.toString((stored == null ? 0 : Long.parseLong(stored)) + hashText(result));
+  }
+
   /** Returns whether the event with {@code sequence} calls the service. */
   public boolean makesCall(int sequence, int keyIndex, String eventId) {
     return requiresCall(keyIndex, eventId, variation.alwaysCalls && !isPreload(sequence));
@@ -167,7 +191,7 @@ public final class Workload {
   /** The handler's rule: one event in 100 or each that asks for it, and never on a hub. */
   public static boolean requiresCall(int keyIndex, String eventId, boolean needsHold) {
     return keyIndex >= HUB_KEY_COUNT
-        && (needsHold || Math.floorMod(mixBits(eventId.hashCode()), EVENTS_PER_CALL) == 0);
+        && (needsHold || Math.floorMod(hashText(eventId), EVENTS_PER_CALL) == 0);
   }
 
   private boolean isPreload(int sequence) {

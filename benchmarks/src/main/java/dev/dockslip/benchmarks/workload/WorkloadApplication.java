@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WorkloadApplication implements ApplicationProvider {
   public static final KeyType<Event> SHIPMENTS = KeyType.of("shipment", Event.class);
+  public static final KeyType<Relay> RELAYS = KeyType.of("relay", Relay.class);
+  public static final ValueState<Progress> LAST_PROGRESS =
+      ValueState.of("last-progress", Progress.class);
   public static final ValueState<State> STATE = ValueState.of("shipment", State.class);
   public static final MapState<Long> PALLET_SCANS = MapState.of("pallet-scans", Long.class);
   public static final Output<Progress> PROGRESS = getOutput(0);
@@ -60,6 +63,9 @@ public final class WorkloadApplication implements ApplicationProvider {
     public int generatorIndex;
     public @Nullable String palletId;
     public @Nullable String notes;
+    public int notesHash;
+    public boolean sendsProgress;
+    public boolean callsAsynchronously;
 
     public long recordedAt;
   }
@@ -97,6 +103,10 @@ public final class WorkloadApplication implements ApplicationProvider {
     }
   }
 
+  /** The message by which a shipment has another key emit its progress. */
+  @SnakeCaseJson
+  public record Relay(int generatorIndex, Progress progress) {}
+
   /** What one generator tells the others. */
   @SuppressWarnings("ArrayRecordComponent") // Announcements are never compared.
   public record Announcement(int generatorIndex, byte[] content) {}
@@ -121,9 +131,11 @@ public final class WorkloadApplication implements ApplicationProvider {
             properties.get(FreightApplication.SERVICES_URL),
             "property " + FreightApplication.SERVICES_URL + " is required");
     String[] urls = servicesUrls.split(",", -1);
+    WorkloadHandler handler = new WorkloadHandler(urls.length);
     Application.Builder builder =
         Application.builder()
-            .addKeyType(SHIPMENTS, new WorkloadHandler(urls.length))
+            .addKeyType(SHIPMENTS, handler)
+            .addKeyType(RELAYS, handler::relayProgress)
             .addKeyType(REMINDERS, new ReminderHandler())
             .addOutput(FIRED_REMINDERS, SUBSCRIPTION)
             .addKeyType(RENDEZVOUS, new RendezvousHandler());

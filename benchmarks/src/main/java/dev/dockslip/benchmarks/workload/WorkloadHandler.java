@@ -2,6 +2,7 @@ package dev.dockslip.benchmarks.workload;
 
 import static dev.dockslip.benchmarks.workload.WorkloadApplication.STATE;
 
+import dev.dockslip.api.CallResult;
 import dev.dockslip.api.Codec;
 import dev.dockslip.api.Context;
 import dev.dockslip.api.FiredTimer;
@@ -14,6 +15,7 @@ import dev.dockslip.api.TerminalException;
 import dev.dockslip.benchmarks.workload.WorkloadApplication.CallRequest;
 import dev.dockslip.benchmarks.workload.WorkloadApplication.Event;
 import dev.dockslip.benchmarks.workload.WorkloadApplication.Progress;
+import dev.dockslip.benchmarks.workload.WorkloadApplication.Relay;
 import dev.dockslip.benchmarks.workload.WorkloadApplication.State;
 import dev.dockslip.examples.freight.Services;
 import java.time.Duration;
@@ -76,13 +78,16 @@ final class WorkloadHandler implements KeyedHandler<Event> {
       default -> throw new TerminalException("unknown event type '" + event.type + "'");
     }
     if (Workload.requiresCall(Workload.parseKeyIndex(key), event.eventId, event.needsHold)) {
-      state.callResult =
-          context
-              .call(
-                  "place-hold",
-                  services.get(event.generatorIndex),
-                  new CallRequest(key, event.eventId))
-              .id();
+      CallRequest request = new CallRequest(key, event.eventId);
+      if (event.callsAsynchronously) {
+        context.callAsync("place-hold", services.get(event.generatorIndex), request);
+      } else {
+        state.callResult =
+            context.call("place-hold", services.get(event.generatorIndex), request).id();
+      }
+    }
+    if (event.notes != null && event.notes.hashCode() != event.notesHash) {
+      throw new TerminalException("notes do not match notes_hash " + event.notesHash);
     }
     for (int milestone = 1; milestone <= event.milestoneCount; milestone++) {
       context
@@ -103,9 +108,28 @@ final class WorkloadHandler implements KeyedHandler<Event> {
       scans.put(event.palletId, scans.get(event.palletId).orElse(0L) + 1);
     }
     stored.set(state);
-    context.emit(
-        outputs.get(event.generatorIndex),
-        new Progress(key, event.eventId, state.eventCount, state.checksum));
+    Progress progress = new Progress(key, event.eventId, state.eventCount, state.checksum);
+    if (event.sendsProgress) {
+      context.send(
+          WorkloadApplication.RELAYS, "relay-" + key, new Relay(event.generatorIndex, progress));
+    } else {
+      context.emit(outputs.get(event.generatorIndex), progress);
+    }
+  }
+
+  /** Handles a shipment's message. Its emit shows whether each one arrives once, in order. */
+  void relayProgress(Context context, Relay relay) {
+    context.state(WorkloadApplication.LAST_PROGRESS).set(relay.progress());
+    context.emit(outputs.get(relay.generatorIndex()), relay.progress());
+  }
+
+  @Override
+  public void onCallResult(Context context, CallResult result) {
+    State state = context.state(STATE).get().orElseThrow();
+    state.callResult =
+        Workload.addCallResult(
+            state.callResult, result.decodeResponse(WorkloadApplication.PAYMENTS).id());
+    context.state(STATE).set(state);
   }
 
   @Override
