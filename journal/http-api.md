@@ -21,9 +21,9 @@ The client retries overload for a producer, but not here: an HTTP client gets 42
 | Positions from line numbers | A retry that drops a blank line or splits the file shifts every position, and loses or repeats events |
 | Submit each line as it arrives | A bad line leaves half a batch applied. Lines are parsed as they arrive, but submitted together, which is why a batch has a size limit |
 | Accept any increasing positions | If batch 2 overtakes batch 1, all of batch 1 is dropped as duplicates with status 200. A batch must follow the stored resume position instead |
-| Keep producers open between requests | Saves the two commits that open a producer, but adds state that another node can fence. Not built, because the rate is met without it. It is the next step for latency |
+| Open the producer for every request | The first design. A batch then took two commits to open, one to submit, two and 20 ms for its slowest call, and one to store the resume position. An event also waits for the previous batch, so it pays up to twice that |
 
-So each request opens its producer, submits, and records the resume position: three commits more than the Java client needs, and the response waits for the batch's slowest call.
+A node now keeps the producer after a batch, and reuses it if the next batch follows exactly. This is only a cache: if another node has fenced the producer meanwhile, the batch is submitted again through a new one. The resume position is still stored before the response, because the next batch may go elsewhere.
 
 ## Subscriptions
 
@@ -46,7 +46,18 @@ Reference set-up, `skewed`, 1,000,000 keys; every run verified. The machine's ot
 
 Batches hold the rate, but not a p99 of 100 ms. In the profile of single events, the workers had 1,723 samples and the HTTP loop 960. About 600 of the workers' were in the tree of ordered rows, where every idempotency key lands on all three replicas; a hashed table would be the next gain.
 
-A client that waits for each answer can send a key about 100 events a second, and the hub key needs 1,667. The generator therefore pipelines a request behind an unanswered one of its key. That order is not guaranteed: on a saturated machine, a run had 7 of 2,000 keys with the right event count in the wrong order, although every response was 200. The probable cause is a change of leader, after which the node resends a refused event behind an accepted successor. The benchmark then fails verification; `--no-pipelining` follows the documented rule instead.
+## The order of pipelined events
+
+A client that waits for each answer can send a key a few hundred events a second, and the hub key needs 1,667. At first, all requests of a connection ran concurrently, which RFC 9112 allows only for safe methods. On a saturated machine, a run had 7 of 2,000 keys with the right event count in the wrong order, although every response was 200. Nothing tied two requests together, so a node could refuse one as a follower and accept the next as the leader.
+
+| option | |
+| --- | --- |
+| Run a connection's requests one at a time | One commit per event and connection. Even so, a 429 lets the next event overtake the retry |
+| Send a key's waiting events as one batch after each answer | Keeps the rate, but not the order after a refusal or a lost connection |
+| Producer positions on single events | An epoch to open on every partition, and one node per producer |
+| The event names its predecessor's idempotency key | chosen |
+
+The partition already has a row for each idempotency key, so the check is one read, needs no new state, and holds on any node and after any failure. Requests that name no predecessor now wait for the earlier ones that they conflict with.
 
 ## What failed
 

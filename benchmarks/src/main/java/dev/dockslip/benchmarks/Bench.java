@@ -261,7 +261,7 @@ final class Bench {
               : new ManyProducersSubmitter(
                   clientConfiguration, senderIndex, options.producersPerSender);
       case JAVA_SINGLE -> new IdempotentSubmitter(clientConfiguration);
-      case HTTP -> new SingleEventSubmitter(httpUrls, !options.disablesPipelining);
+      case HTTP -> new SingleEventSubmitter(httpUrls);
       case KAFKA -> requireNonNull(kafka).createSubmitter();
       case NDJSON -> new BatchSubmitter(httpUrls, senderIndex);
     };

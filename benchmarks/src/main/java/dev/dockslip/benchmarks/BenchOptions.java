@@ -124,12 +124,6 @@ final class BenchOptions {
   ClientInterface clientInterface = ClientInterface.JAVA;
 
   @Option(
-      names = "--no-pipelining",
-      description =
-          "With --interface http, waits for a key's response before its next request. That limits a key to about 100 events/s, but keeps its order across a change of leader.")
-  boolean disablesPipelining;
-
-  @Option(
       names = "--senders",
       paramLabel = "N",
       description =

@@ -118,9 +118,21 @@ class BenchCommandTest {
   @ParameterizedTest
   @ValueSource(strings = {"http", "ndjson", "kafka"})
   void otherInterfacesKeepOrderOfEachKey(String clientInterface) {
-    // Pipelined requests have no guaranteed order, and a slow machine changes leaders at any time.
+
+    CommandRun run = runLocalBench("--rate=max", "--interface=" + clientInterface);
+
+    assertThat(run.exitStatus()).as(run.toString()).isZero();
+    assertThat(run.parseJsonLines().getLast().get("verified").asBoolean()).isTrue();
+  }
+
+  @Test
+  void pipelinedEventsKeepOrderThroughRefusalsAndFailover() {
     CommandRun run =
-        runLocalBench("--rate=max", "--interface=" + clientInterface, "--no-pipelining");
+        runLocalBench(
+            "--rate=max",
+            "--interface=http",
+            "--kill-at=2",
+            "--server-setting=limits.queued-input=16KiB");
 
     assertThat(run.exitStatus()).as(run.toString()).isZero();
     assertThat(run.parseJsonLines().getLast().get("verified").asBoolean()).isTrue();

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A connection to one cluster. It is thread-safe, and one instance serves a whole process.
@@ -135,7 +136,22 @@ public final class DockslipClient implements AutoCloseable {
    */
   public CompletableFuture<Outcome> submitEvent(
       Submission submission, String idempotencyKey, Duration maxWait) {
-    return IdempotentSubmission.start(router, submission, idempotencyKey, maxWait);
+    return submitEvent(submission, idempotencyKey, null, maxWait);
+  }
+
+  /**
+   * Like {@link #submitEvent(Submission, String, Duration)}, but the event is applied only after
+   * the one of the same key with {@code previousIdempotencyKey}, unless that is null. A key's
+   * events can thus be submitted without waiting for each other. The future fails with {@code
+   * PREDECESSOR_MISSING} if the partition has not accepted that event, or has forgotten it.
+   */
+  public CompletableFuture<Outcome> submitEvent(
+      Submission submission,
+      String idempotencyKey,
+      @Nullable String previousIdempotencyKey,
+      Duration maxWait) {
+    return IdempotentSubmission.start(
+        router, submission, idempotencyKey, previousIdempotencyKey, maxWait);
   }
 
   /** Returns single requests on a subscription, as an alternative to {@link #subscribe}. */

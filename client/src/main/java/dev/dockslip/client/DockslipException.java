@@ -25,6 +25,8 @@ public final class DockslipException extends RuntimeException {
     INVALID_REQUEST,
     /** The key, call, position or cursor is not in the state that the request requires. */
     CONFLICT,
+    /** The event that a single event must follow has not been accepted. */
+    PREDECESSOR_MISSING,
     /** The token is unknown, or lacks the role that the request requires. */
     ACCESS_DENIED,
     /** A node's answer does not match the request. */
@@ -68,6 +70,7 @@ public final class DockslipException extends RuntimeException {
           case UNKNOWN_PRODUCER -> Reason.EXPIRED;
           case INVALID_REQUEST -> Reason.INVALID_REQUEST;
           case CONFLICT, POSITION_GAP -> Reason.CONFLICT;
+          case PREDECESSOR_MISSING -> Reason.PREDECESSOR_MISSING;
           case NOT_LEADER, OVERLOADED -> Reason.OVERLOADED;
         };
     return new DockslipException(

@@ -6,6 +6,7 @@ import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** One event that its partition deduplicates by an idempotency key, without a producer. */
 final class IdempotentSubmission {
@@ -23,9 +24,16 @@ final class IdempotentSubmission {
 
   /** Thread-safe. */
   static CompletableFuture<Outcome> start(
-      Router router, Submission submission, String idempotencyKey, Duration maxWait) {
+      Router router,
+      Submission submission,
+      String idempotencyKey,
+      @Nullable String previousIdempotencyKey,
+      Duration maxWait) {
     router.checkKeyType(submission.keyType());
     Limits.checkKey("idempotency key", idempotencyKey);
+    if (previousIdempotencyKey != null) {
+      Limits.checkKey("previous idempotency key", previousIdempotencyKey);
+    }
     Ranges.checkRange("maxWait", maxWait, Duration.ZERO, DockslipClient.MAX_WAIT);
     if (submission.position() != Submission.NEXT_POSITION) {
       throw new IllegalArgumentException(
@@ -37,6 +45,7 @@ final class IdempotentSubmission {
             submission.keyType(),
             submission.key(),
             idempotencyKey,
+            previousIdempotencyKey == null ? "" : previousIdempotencyKey,
             submission.payload(),
             maxWait.toMillis(),
             submission.traceContext());

@@ -29,6 +29,10 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
   private final ArrayDeque<Flush> flushes = new ArrayDeque<>();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private long settledPosition;
+
+  /** The highest settled position that the cluster is known to have. */
+  private long storedPosition;
+
   private boolean closing;
   private @Nullable DockslipException failure;
 
@@ -39,6 +43,7 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
     this.identity = identity;
     this.buffer = buffer;
     settledPosition = identity.resumePosition();
+    storedPosition = settledPosition;
   }
 
   void start() {
@@ -162,7 +167,7 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
   /** Reports the final settled position. If that fails, the next instance merely resends more. */
   private void recordResumePosition() {
     detachFromRouter();
-    if (identity.anonymous() || settledPosition == identity.resumePosition()) {
+    if (identity.anonymous() || settledPosition == storedPosition) {
       termination.complete(null);
       return;
     }
@@ -189,7 +194,14 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
             settledPosition,
             List.of());
     new PartitionCall<>(
-            router, request, Response.Produced.class, produced -> onSuccess.run(), onFailure)
+            router,
+            request,
+            Response.Produced.class,
+            produced -> {
+              storedPosition = Math.max(storedPosition, request.settledPosition());
+              onSuccess.run();
+            },
+            onFailure)
         .start(timeout);
   }
 

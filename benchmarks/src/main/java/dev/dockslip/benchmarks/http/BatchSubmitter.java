@@ -52,6 +52,7 @@ public final class BatchSubmitter implements EventSubmitter {
     private final HttpClientLoop.Connection connection = loop.createConnection();
     private final ArrayDeque<QueuedEvent> queue = new ArrayDeque<>();
     private long lastPosition;
+    private boolean hasOpenBatch;
 
     BatchProducer(String name) {
       path = "/v1/events?producer=" + name;
@@ -63,7 +64,7 @@ public final class BatchSubmitter implements EventSubmitter {
     }
 
     private void sendBatchIfIdle() {
-      if (queue.isEmpty() || !connection.isIdle()) {
+      if (queue.isEmpty() || hasOpenBatch) {
         return;
       }
       List<CompletableFuture<Outcome>> results = new ArrayList<>();
@@ -84,11 +85,24 @@ public final class BatchSubmitter implements EventSubmitter {
         body.writeBytes("}\n".getBytes(UTF_8));
         results.add(queued.result());
       }
+      hasOpenBatch = true;
+      sendBatch(body.toByteArray(), results, /* isRetry= */ false);
+    }
+
+    private void sendBatch(byte[] body, List<CompletableFuture<Outcome>> results, boolean isRetry) {
       connection.sendRequest(
-          connection.createRequest(path, "application/x-ndjson", body.toByteArray()),
+          connection.createRequest(path, "application/x-ndjson", body),
           outcome -> {
-            sendBatchIfIdle();
-            results.forEach(result -> result.complete(outcome));
+            if (outcome.status() == Outcome.Status.UNKNOWN) {
+              loop.scheduleRetry(() -> sendBatch(body, results, /* isRetry= */ true));
+            } else {
+              hasOpenBatch = false;
+              sendBatchIfIdle();
+              // The API reports duplicates as accepted. Their emits show that they were processed.
+              boolean isDuplicate = isRetry && outcome.status() == Outcome.Status.ACCEPTED;
+              results.forEach(
+                  result -> result.complete(isDuplicate ? HttpClientLoop.PROCESSED : outcome));
+            }
           });
     }
   }

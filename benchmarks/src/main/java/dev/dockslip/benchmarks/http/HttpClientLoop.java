@@ -22,7 +22,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpRequestEncoder;
 import io.netty.handler.codec.http.HttpResponseDecoder;
-import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class HttpClientLoop implements Executor, AutoCloseable {
   static final Outcome PROCESSED = new Outcome(Outcome.Status.PROCESSED, null, null);
   private static final int MAX_RESPONSE_BYTES = 16 << 20;
+  private static final int RETRY_DELAY_SECONDS = 1;
 
   private final EventLoopGroup group =
       new MultiThreadIoEventLoopGroup(
@@ -57,6 +58,11 @@ final class HttpClientLoop implements Executor, AutoCloseable {
   @Override
   public void execute(Runnable task) {
     group.execute(task);
+  }
+
+  /** Runs {@code retry} after the delay that the API's Retry-After header asks for. */
+  void scheduleRetry(Runnable retry) {
+    var _ = group.schedule(retry, RETRY_DELAY_SECONDS, TimeUnit.SECONDS);
   }
 
   @Override
@@ -90,7 +96,10 @@ final class HttpClientLoop implements Executor, AutoCloseable {
       return request;
     }
 
-    /** Passes {@link #PROCESSED} to {@code callback} only if the response is a 200 that says so. */
+    /**
+     * Passes {@code UNKNOWN} to {@code callback} after a transient error, and {@code FAILED} after
+     * any other.
+     */
     void sendRequest(FullHttpRequest request, Consumer<Outcome> callback) {
       if (connecting == null) {
         connecting = connect();
@@ -144,18 +153,25 @@ final class HttpClientLoop implements Executor, AutoCloseable {
     private final class ResponseHandler extends SimpleChannelInboundHandler<FullHttpResponse> {
       @Override
       protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
-        String body = response.content().toString(UTF_8);
-        boolean isProcessed =
-            response.status().equals(HttpResponseStatus.OK)
-                && body.startsWith("{\"outcome\":\"processed\"")
-                && !body.contains("\"outcome\":\"failed\"");
-        callbacks
-            .remove()
-            .accept(
-                isProcessed
-                    ? PROCESSED
-                    : new Outcome(Outcome.Status.UNKNOWN, null, response.status() + " " + body));
+        callbacks.remove().accept(parseOutcome(response));
       }
     }
+  }
+
+  private static Outcome parseOutcome(FullHttpResponse response) {
+    String body = response.content().toString(UTF_8);
+    if (response.status().codeClass() == HttpStatusClass.SUCCESS
+        && !body.contains("\"outcome\":\"failed\"")) {
+      return body.startsWith("{\"outcome\":\"processed\"")
+          ? PROCESSED
+          : new Outcome(Outcome.Status.ACCEPTED, null, null);
+    }
+    boolean isTransient =
+        response.headers().contains(HttpHeaderNames.RETRY_AFTER)
+            || body.contains(":predecessor-missing\"");
+    return new Outcome(
+        isTransient ? Outcome.Status.UNKNOWN : Outcome.Status.FAILED,
+        null,
+        response.status() + " " + body);
   }
 }

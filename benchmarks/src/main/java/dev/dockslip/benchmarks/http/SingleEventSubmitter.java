@@ -11,37 +11,38 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Sends one request, with an idempotency key, for each event. A request takes an idle connection.
- * It is pipelined only if no connection is idle, or, with {@code pipelinesKey}, behind an
- * unanswered request of its own key. The latter keeps the key's order only while the partition
- * keeps its leader; without it, an event waits for the outcome of its key's previous one.
+ * Sends one request, with an idempotency key, for each event. A request takes an idle connection,
+ * unless its key has unanswered ones: it is then pipelined behind them, and names the latest in
+ * {@code Previous-Idempotency-Key}. After a transient error, the key's unacknowledged events are
+ * all sent again.
  */
 public final class SingleEventSubmitter implements EventSubmitter {
   private static final int CONNECTION_COUNT = 512;
 
-  /** The latest unanswered request of a key. */
-  private record OpenRequest(int sequence, HttpClientLoop.Connection connection) {}
+  private record PendingEvent(int sequence, byte[] event, CompletableFuture<Outcome> result) {
+    String getIdempotencyKey() {
+      return "event-" + sequence;
+    }
+  }
 
   private final HttpClientLoop loop;
   private final List<HttpClientLoop.Connection> connections = new ArrayList<>();
   private final ArrayDeque<HttpClientLoop.Connection> idleConnections = new ArrayDeque<>();
-  private final Map<String, OpenRequest> openRequestsByKey = new HashMap<>();
-  private final Map<String, CompletableFuture<Outcome>> latestResultsByKey = new HashMap<>();
-  private final boolean pipelinesKey;
+  private final Map<String, KeyPipeline> pipelinesByKey = new HashMap<>();
+  private int sharedConnectionIndex;
 
-  public SingleEventSubmitter(List<URI> nodeUrls, boolean pipelinesKey) {
-    this.pipelinesKey = pipelinesKey;
+  public SingleEventSubmitter(List<URI> nodeUrls) {
     loop = new HttpClientLoop(nodeUrls);
   }
 
   @Override
   public CompletableFuture<Outcome> submitEvent(int sequence, String key, byte[] event) {
-    CompletableFuture<Outcome> result = new CompletableFuture<>();
-    Runnable send = () -> sendEvent(sequence, key, event, result);
-    loop.execute(pipelinesKey ? send : () -> sendAfterPrevious(key, result, send));
-    return result;
+    PendingEvent pending = new PendingEvent(sequence, event, new CompletableFuture<>());
+    loop.execute(() -> pipelinesByKey.computeIfAbsent(key, KeyPipeline::new).addEvent(pending));
+    return pending.result();
   }
 
   @Override
@@ -49,45 +50,7 @@ public final class SingleEventSubmitter implements EventSubmitter {
     loop.close();
   }
 
-  private void sendAfterPrevious(String key, CompletableFuture<Outcome> result, Runnable send) {
-    CompletableFuture<Outcome> previous = latestResultsByKey.put(key, result);
-    var _ = result.thenRun(() -> latestResultsByKey.remove(key, result));
-    if (previous == null) {
-      send.run();
-    } else {
-      var _ = previous.thenRun(send);
-    }
-  }
-
-  private void sendEvent(
-      int sequence, String key, byte[] event, CompletableFuture<Outcome> result) {
-    OpenRequest previous = openRequestsByKey.get(key);
-    HttpClientLoop.Connection connection =
-        previous != null ? previous.connection() : selectConnection(sequence);
-    OpenRequest open = new OpenRequest(sequence, connection);
-    openRequestsByKey.put(key, open);
-    FullHttpRequest request =
-        connection.createRequest(
-            "/v1/keys/"
-                + WorkloadApplication.SHIPMENTS.name()
-                + "/"
-                + key
-                + "/events?wait_ms=60000",
-            "application/json",
-            event);
-    request.headers().set("idempotency-key", "event-" + sequence);
-    connection.sendRequest(
-        request,
-        outcome -> {
-          openRequestsByKey.remove(key, open);
-          if (connection.isIdle()) {
-            idleConnections.add(connection);
-          }
-          result.complete(outcome);
-        });
-  }
-
-  private HttpClientLoop.Connection selectConnection(int sequence) {
+  private HttpClientLoop.Connection selectConnection() {
     if (!idleConnections.isEmpty()) {
       return idleConnections.remove();
     }
@@ -95,6 +58,68 @@ public final class SingleEventSubmitter implements EventSubmitter {
       connections.add(loop.createConnection());
       return connections.getLast();
     }
-    return connections.get(sequence % CONNECTION_COUNT);
+    sharedConnectionIndex = (sharedConnectionIndex + 1) % CONNECTION_COUNT;
+    return connections.get(sharedConnectionIndex);
+  }
+
+  /** The unacknowledged events of one key. */
+  private final class KeyPipeline {
+    private final String key;
+    private final ArrayDeque<PendingEvent> events = new ArrayDeque<>(1);
+    private HttpClientLoop.Connection connection = selectConnection();
+    private int inFlightCount;
+    private boolean needsResend;
+
+    KeyPipeline(String key) {
+      this.key = key;
+    }
+
+    void addEvent(PendingEvent pending) {
+      PendingEvent previous = events.peekLast();
+      events.add(pending);
+      if (!needsResend) {
+        sendEvent(pending, previous);
+      }
+    }
+
+    private void sendEvent(PendingEvent pending, @Nullable PendingEvent previous) {
+      String path = "/v1/keys/" + WorkloadApplication.SHIPMENTS.name() + "/" + key + "/events";
+      FullHttpRequest request = connection.createRequest(path, "application/json", pending.event());
+      request.headers().set("idempotency-key", pending.getIdempotencyKey());
+      if (previous != null) {
+        request.headers().set("previous-idempotency-key", previous.getIdempotencyKey());
+      }
+      inFlightCount++;
+      connection.sendRequest(request, outcome -> handleOutcome(pending, outcome));
+    }
+
+    private void handleOutcome(PendingEvent pending, Outcome outcome) {
+      inFlightCount--;
+      if (connection.isIdle()) {
+        idleConnections.add(connection);
+      }
+      if (outcome.status() == Outcome.Status.PROCESSED
+          || outcome.status() == Outcome.Status.FAILED) {
+        events.remove(pending);
+        pending.result().complete(outcome);
+      } else {
+        needsResend = true;
+      }
+      if (events.isEmpty()) {
+        pipelinesByKey.remove(key);
+      } else if (inFlightCount == 0) {
+        loop.scheduleRetry(this::resendEvents);
+      }
+    }
+
+    private void resendEvents() {
+      needsResend = false;
+      connection = selectConnection();
+      PendingEvent previous = null;
+      for (PendingEvent pending : events) {
+        sendEvent(pending, previous);
+        previous = pending;
+      }
+    }
   }
 }

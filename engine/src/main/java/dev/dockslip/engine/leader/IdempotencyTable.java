@@ -77,6 +77,7 @@ final class IdempotencyTable implements InputOutcomes {
       answerDuplicate(waiter, new WaitKey(keyId, producerId), request, new ByteReader(value));
       return null;
     }
+    checkPredecessor(keyId, request.previousIdempotencyKey());
     PartitionHeader header = journal.getHeader();
     if (header.firstIdempotencyDay == 0) {
       header.firstIdempotencyDay = getToday();
@@ -121,6 +122,17 @@ final class IdempotencyTable implements InputOutcomes {
     while (header.firstIdempotencyDay != 0 && header.firstIdempotencyDay < getToday() - 1) {
       journal.deletePrefix(
           Table.IDEMPOTENCY_KEY.startKey().writeLong(header.firstIdempotencyDay++).toByteArray());
+    }
+  }
+
+  /** The predecessor's row precedes this event in the log, so no failover can reorder the two. */
+  private void checkPredecessor(KeyId keyId, String previousIdempotencyKey) {
+    if (!previousIdempotencyKey.isEmpty()
+        && findRow(keyId, PRODUCER_PREFIX + previousIdempotencyKey) == null) {
+      throw new RequestException(
+          ErrorCode.PREDECESSOR_MISSING,
+          "key %s has no event with the previous idempotency key '%s'"
+              .formatted(keyId, previousIdempotencyKey));
     }
   }
 

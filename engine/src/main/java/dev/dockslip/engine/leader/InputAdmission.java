@@ -130,6 +130,9 @@ final class InputAdmission {
           () -> {
             context.checkKey(submission.keyType(), submission.key());
             Limits.checkKey("idempotency key", submission.idempotencyKey());
+            if (!submission.previousIdempotencyKey().isEmpty()) {
+              Limits.checkKey("previous idempotency key", submission.previousIdempotencyKey());
+            }
             Limits.checkPayload("event", submission.payload());
           });
       checkQuota();

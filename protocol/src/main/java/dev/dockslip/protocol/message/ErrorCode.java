@@ -21,5 +21,7 @@ public enum ErrorCode {
   /** The connection did not start with a token that the node knows. */
   UNAUTHENTICATED,
   /** The connection's token lacks the role that the request requires. */
-  FORBIDDEN
+  FORBIDDEN,
+  /** The event that a single event must follow has not been accepted. Resend from that one. */
+  PREDECESSOR_MISSING
 }

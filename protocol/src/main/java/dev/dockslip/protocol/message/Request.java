@@ -89,6 +89,8 @@ public sealed interface Request extends Message {
    * 24 hours is not applied again and gets the current outcome, or {@code CONFLICT} if the payload
    * differs. Answered by {@link Response.Submitted}.
    *
+   * @param previousIdempotencyKey unless it is empty, a new event is refused with {@code
+   *     PREDECESSOR_MISSING} if the key has not accepted that one
    * @param maxWaitMillis how long the answer may wait for an accepted event to be processed
    */
   record SubmitEvent(
@@ -96,11 +98,12 @@ public sealed interface Request extends Message {
       String keyType,
       String key,
       String idempotencyKey,
+      String previousIdempotencyKey,
       byte[] payload,
       long maxWaitMillis,
       @Nullable TraceContext traceContext)
       implements ToKey {
-    /** Creates a request without trace context. */
+    /** Creates a request without a predecessor or trace context. */
     public SubmitEvent(
         int partition,
         String keyType,
@@ -108,7 +111,7 @@ public sealed interface Request extends Message {
         String idempotencyKey,
         byte[] payload,
         long maxWaitMillis) {
-      this(partition, keyType, key, idempotencyKey, payload, maxWaitMillis, null);
+      this(partition, keyType, key, idempotencyKey, "", payload, maxWaitMillis, null);
     }
   }
 

@@ -53,11 +53,13 @@ final class RequestFormats {
                       request.traceContext(),
                       writeKey(request, writer)
                           .writeString(request.idempotencyKey())
+                          .writeString(request.previousIdempotencyKey())
                           .writeBytes(request.payload())
                           .writeVarint(request.maxWaitMillis())),
               reader ->
                   new Request.SubmitEvent(
                       reader.readVarintAsInt(),
+                      reader.readString(),
                       reader.readString(),
                       reader.readString(),
                       reader.readString(),

@@ -22,9 +22,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One NDJSON batch. Nothing is submitted until every line is valid. The request is then one
- * instance of its named producer, so the node keeps nothing between batches, and a retry may go to
- * any node.
+ * One NDJSON batch. Nothing is submitted until every line is valid. The producer's resume position
+ * is stored before the response, so the next batch, or a retry, may go to any node.
  */
 final class BatchRequest implements BodyHandler {
   private static final Duration DELIVERY_TIMEOUT = Duration.ofSeconds(10);
@@ -47,12 +46,17 @@ final class BatchRequest implements BodyHandler {
       @Nullable String error) {}
 
   private final DockslipClient client;
+  private final IdleProducers idleProducers;
   private final ProducerSettings settings;
   private final long previousPosition;
   private final BatchParser parser;
   private final @Nullable TraceContext traceContext;
 
-  BatchRequest(ApiContext context, ApiRequest request) {
+  /** Whether a failed attempt may have applied events. */
+  private boolean mayBeApplied;
+
+  BatchRequest(ApiContext context, IdleProducers idleProducers, ApiRequest request) {
+    this.idleProducers = idleProducers;
     client = context.getClient();
     // The size limit of the batch bounds the producer's buffer, so no submission blocks.
     settings =
@@ -74,48 +78,94 @@ final class BatchRequest implements BodyHandler {
   @Override
   public CompletableFuture<ApiResponse> finishRequest() {
     List<Line> lines = parser.finishBatch();
-    return client
-        .openProducerAsync(settings)
-        .exceptionally(
-            failure -> {
-              throw describeRefusal(Problem.fromFailure(failure));
-            })
-        .thenCompose(producer -> submitLines(producer, lines));
-  }
-
-  private CompletableFuture<ApiResponse> submitLines(Producer producer, List<Line> lines) {
-    long resumePosition = producer.getResumePosition();
-    List<CompletableFuture<Outcome>> outcomes = new ArrayList<>(lines.size());
-    CompletableFuture<Void> closed;
-    try {
-      checkNoGap(lines, resumePosition);
-      lines.forEach(
-          line -> outcomes.add(producer.submit(line.submission().withTraceContext(traceContext))));
-    } finally {
-      closed = producer.closeAsync();
-    }
-    return closed.handle(
-        (_, failure) -> {
-          List<Outcome> results = outcomes.stream().map(CompletableFuture::resultNow).toList();
-          if (failure == null) {
-            return describeSuccess(lines, results, resumePosition);
-          }
+    long requiredPosition = getRequiredPosition(lines);
+    Producer idleProducer =
+        !lines.isEmpty() && lines.getFirst().submission().position() > requiredPosition
+            ? idleProducers.takeProducer(settings, requiredPosition)
+            : null;
+    CompletableFuture<ApiResponse> response =
+        idleProducer == null
+            ? openAndSubmit(lines)
+            : submitLines(idleProducer, requiredPosition, lines)
+                .exceptionallyCompose(
+                    failure ->
+                        isFenced(failure)
+                            ? openAndSubmit(lines)
+                            : CompletableFuture.failedFuture(failure));
+    return response.exceptionally(
+        failure -> {
           Problem problem = Problem.fromFailure(failure);
-          throw results.stream().allMatch(outcome -> outcome.status() == Outcome.Status.NOT_APPLIED)
-              ? describeRefusal(problem)
-              : problem.addMember("outcome", Outcome.Status.UNKNOWN);
+          throw mayBeApplied
+              ? problem.addMember("outcome", Outcome.Status.UNKNOWN)
+              : describeRefusal(problem);
         });
   }
 
-  /** Once a later position is accepted, the missing events would be dropped as duplicates. */
-  private void checkNoGap(List<Line> lines, long resumePosition) {
-    if (lines.isEmpty()) {
-      return;
+  private CompletableFuture<ApiResponse> openAndSubmit(List<Line> lines) {
+    return client
+        .openProducerAsync(settings)
+        .thenCompose(producer -> submitLines(producer, producer.getResumePosition(), lines));
+  }
+
+  /** Leaves {@code producer} idle after a success, and closes it otherwise. */
+  private CompletableFuture<ApiResponse> submitLines(
+      Producer producer, long resumePosition, List<Line> lines) {
+    long lastPosition =
+        lines.isEmpty()
+            ? resumePosition
+            : Math.max(resumePosition, lines.getLast().submission().position());
+    List<CompletableFuture<Outcome>> outcomes = new ArrayList<>(lines.size());
+    CompletableFuture<Void> stored;
+    try {
+      checkNoGap(getRequiredPosition(lines), resumePosition);
+      lines.forEach(
+          line -> outcomes.add(producer.submit(line.submission().withTraceContext(traceContext))));
+      stored =
+          lastPosition > resumePosition
+              ? producer.advancePosition(lastPosition)
+              : CompletableFuture.completedFuture(null);
+    } catch (RuntimeException exception) {
+      stored = CompletableFuture.failedFuture(exception);
     }
-    long requiredPosition =
-        previousPosition == DENSE_POSITIONS
-            ? lines.getFirst().submission().position() - 1
-            : previousPosition;
+    return stored
+        .whenComplete(
+            (_, failure) -> {
+              if (failure == null) {
+                idleProducers.addProducer(producer, settings, lastPosition);
+              } else {
+                mayBeApplied |=
+                    outcomes.stream()
+                        .anyMatch(
+                            outcome ->
+                                !outcome.isDone()
+                                    || outcome.resultNow().status() != Outcome.Status.NOT_APPLIED);
+                var _ = producer.closeAsync();
+              }
+            })
+        .thenApply(
+            _ ->
+                describeSuccess(
+                    lines,
+                    outcomes.stream().map(CompletableFuture::resultNow).toList(),
+                    resumePosition));
+  }
+
+  /** Returns the position that the batch follows. */
+  private long getRequiredPosition(List<Line> lines) {
+    if (lines.isEmpty()) {
+      return 0;
+    }
+    return previousPosition == DENSE_POSITIONS
+        ? lines.getFirst().submission().position() - 1
+        : previousPosition;
+  }
+
+  private static boolean isFenced(Throwable failure) {
+    return Problem.fromFailure(failure).getType() == ProblemType.FENCED;
+  }
+
+  /** Once a later position is accepted, the missing events would be dropped as duplicates. */
+  private void checkNoGap(long requiredPosition, long resumePosition) {
     if (requiredPosition > resumePosition) {
       throw new Problem(
               ProblemType.POSITION_GAP,

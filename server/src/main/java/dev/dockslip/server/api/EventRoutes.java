@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import dev.dockslip.client.Outcome;
 import dev.dockslip.client.Submission;
 import dev.dockslip.protocol.Limits;
+import dev.dockslip.protocol.transport.EventLoop;
 import dev.dockslip.server.http.ApiRequest;
 import dev.dockslip.server.http.ApiResponse;
+import dev.dockslip.server.http.Concurrency;
 import dev.dockslip.server.http.Json;
 import dev.dockslip.server.http.Problem;
 import dev.dockslip.server.http.ProblemType;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Submits events: one with an idempotency key, or a batch with a producer's positions. */
 final class EventRoutes {
   private static final String IDEMPOTENCY_KEY_HEADER = "Idempotency-Key";
+  private static final String PREVIOUS_KEY_HEADER = "Previous-Idempotency-Key";
 
   /** A string of RFC 8941. */
   private static final Pattern QUOTED_STRING =
@@ -33,8 +36,10 @@ final class EventRoutes {
   private record EventResult(Outcome.Status outcome, @Nullable Object reply) {}
 
   private final ApiContext context;
+  private final IdleProducers idleProducers;
 
-  EventRoutes(ApiContext context) {
+  EventRoutes(ApiContext context, EventLoop loop) {
+    idleProducers = new IdleProducers(loop);
     this.context = context;
   }
 
@@ -43,11 +48,18 @@ final class EventRoutes {
         Route.post("/v1/keys/{type}/{key}/events", Role.PRODUCE)
             .acceptQuery(ApiContext.WAIT_PARAMETER)
             .acceptBody(Limits.MAX_PAYLOAD_BYTES, Json.MEDIA_TYPE, "application/octet-stream")
+            .allowConcurrency(EventRoutes::classifyEvent)
             .handleBody(this::submitEvent),
         Route.post("/v1/events", Role.PRODUCE)
             .acceptQuery("producer", "previous_position", "acknowledgement")
             .acceptBody(MAX_BATCH_BYTES, "application/x-ndjson", "application/jsonl")
-            .handleChunks(request -> new BatchRequest(context, request)));
+            .handleChunks(request -> new BatchRequest(context, idleProducers, request)));
+  }
+
+  private static Concurrency classifyEvent(ApiRequest request) {
+    return new Concurrency.Write(
+        List.of(request.getParameter("type"), request.getParameter("key")),
+        request.headers().contains(PREVIOUS_KEY_HEADER));
   }
 
   private CompletableFuture<ApiResponse> submitEvent(ApiRequest request, byte[] body) {
@@ -58,7 +70,10 @@ final class EventRoutes {
     return context
         .getClient()
         .submitEvent(
-            submission, getIdempotencyKey(request), ApiContext.getWait(request, DEFAULT_WAIT))
+            submission,
+            getIdempotencyKey(request),
+            findKeyHeader(request, PREVIOUS_KEY_HEADER),
+            ApiContext.getWait(request, DEFAULT_WAIT))
         .handle(EventRoutes::describeOutcome);
   }
 
@@ -77,16 +92,24 @@ final class EventRoutes {
     return event;
   }
 
-  /** The header is defined as a quoted string. Most clients send it bare, which means the same. */
   private static String getIdempotencyKey(ApiRequest request) {
-    List<String> values = request.headers().getAll(IDEMPOTENCY_KEY_HEADER);
-    if (values.isEmpty()) {
+    String value = findKeyHeader(request, IDEMPOTENCY_KEY_HEADER);
+    if (value == null) {
       throw new Problem(
           ProblemType.IDEMPOTENCY_KEY_MISSING,
           "send a unique value, such as the event's id, in header Idempotency-Key, and the same value with every retry");
     }
+    return value;
+  }
+
+  /** The header is defined as a quoted string. Most clients send it bare, which means the same. */
+  private static @Nullable String findKeyHeader(ApiRequest request, String name) {
+    List<String> values = request.headers().getAll(name);
+    if (values.isEmpty()) {
+      return null;
+    }
     if (values.size() > 1) {
-      throw new IllegalArgumentException("header Idempotency-Key is repeated: " + values);
+      throw new IllegalArgumentException("header " + name + " is repeated: " + values);
     }
     String value = values.getFirst();
     if (!value.startsWith("\"")) {
@@ -94,7 +117,7 @@ final class EventRoutes {
     }
     if (!QUOTED_STRING.matcher(value).matches()) {
       throw new IllegalArgumentException(
-          "header Idempotency-Key starts with a quote, but is not one quoted ASCII string whose only escapes are \\\" and \\\\: "
+          "header " + name + " starts with a quote, but is not one quoted ASCII string whose only escapes are \\\" and \\\\: "
               + value);
     }
     return value.substring(1, value.length() - 1).translateEscapes();

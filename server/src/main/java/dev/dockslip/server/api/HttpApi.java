@@ -46,7 +46,7 @@ public final class HttpApi implements AutoCloseable {
     ApiContext context = new ApiContext(application, connection);
     routes =
         Stream.of(
-                new EventRoutes(context).createRoutes(),
+                new EventRoutes(context, eventLoop).createRoutes(),
                 ConsoleRoutes.createRoutes(),
                 new KeyRoutes(context).createRoutes(),
                 new OutputRoutes(context).createRoutes(),

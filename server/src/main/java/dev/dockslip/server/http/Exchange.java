@@ -18,7 +18,9 @@ final class Exchange {
 
   private final RequestMemory memory;
   private final Executor loop;
+  private final RequestSequencer sequencer;
   private final Runnable responseListener;
+  private Concurrency concurrency = new Concurrency.Exclusive();
   private boolean keepAlive;
   private boolean isHead;
   private int maxBodyBytes;
@@ -30,7 +32,9 @@ final class Exchange {
 
   private @Nullable ApiResponse response;
 
-  Exchange(RequestMemory memory, Executor loop, Runnable responseListener) {
+  Exchange(
+      RequestMemory memory, Executor loop, RequestSequencer sequencer, Runnable responseListener) {
+    this.sequencer = sequencer;
     this.memory = memory;
     this.loop = loop;
     this.responseListener = responseListener;
@@ -46,6 +50,7 @@ final class Exchange {
       maxBodyBytes = match.route().maxBodyBytes();
       checkBodySize(HttpUtil.getContentLength(head, 0L));
       reserveBytes(OVERHEAD_BYTES);
+      concurrency = match.route().concurrency().apply(match.request());
       bodyHandler = match.route().handler().apply(match.request());
       keepAlive = HttpUtil.isKeepAlive(head);
       return true;
@@ -67,13 +72,28 @@ final class Exchange {
       checkBodySize(bodyBytes);
       reserveBytes(byteCount);
       handler.addChunk(content.content());
-      if (content instanceof LastHttpContent) {
-        bodyHandler = null;
-        var _ = handler.finishRequest().whenCompleteAsync(this::completeRequest, loop);
-      }
+    } catch (RuntimeException exception) {
+      failRequest(exception);
+      return;
+    }
+    if (content instanceof LastHttpContent) {
+      sequencer.addRequest(this);
+    }
+  }
+
+  /** Runs the complete request. Called by the sequencer. */
+  void runRequest() {
+    BodyHandler handler = requireNonNull(bodyHandler);
+    bodyHandler = null;
+    try {
+      var _ = handler.finishRequest().whenCompleteAsync(this::completeRequest, loop);
     } catch (RuntimeException exception) {
       failRequest(exception);
     }
+  }
+
+  Concurrency getConcurrency() {
+    return concurrency;
   }
 
   /** Answers a request that has not been started, and has the connection closed after it. */
@@ -126,6 +146,7 @@ final class Exchange {
         reserveResponse(
             failure == null ? requireNonNull(result) : Problem.fromFailure(failure).toResponse());
     responseListener.run();
+    sequencer.finishRequest(this);
   }
 
   /** Replaces a large response that does not fit. Every request is safe to repeat. */

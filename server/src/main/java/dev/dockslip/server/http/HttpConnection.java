@@ -30,8 +30,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The requests of one connection. Pipelined requests start in order and run concurrently, and their
- * responses are written in order.
+ * The requests of one connection. Pipelined requests overlap as far as their {@link Concurrency}
+ * allows, and their responses are written in order.
  */
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
@@ -43,6 +43,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final RouteTable routes;
   private final RequestMemory memory;
   private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>();
+  private final RequestSequencer sequencer = new RequestSequencer();
 
   /** The exchange whose body is arriving. */
   private @Nullable Exchange incoming;
@@ -70,7 +71,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       return;
     }
     if (message instanceof HttpRequest) {
-      incoming = new Exchange(memory, channel.eventLoop(), this::writeResponses);
+      incoming = new Exchange(memory, channel.eventLoop(), sequencer, this::writeResponses);
       exchanges.add(incoming);
     }
     Exchange exchange = requireNonNull(incoming);
@@ -110,6 +111,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     isFinished = true;
+    sequencer.abortRequests("the connection is closed");
     if (incoming != null) {
       incoming.abortRequest("the connection is closed");
     }

@@ -24,6 +24,7 @@ public record Route(
     List<String> queryParameters,
     List<String> mediaTypes,
     int maxBodyBytes,
+    Function<ApiRequest, Concurrency> concurrency,
     Function<ApiRequest, BodyHandler> handler) {
   public static Builder get(String path, Role role) {
     return new Builder(HttpMethod.GET, path, role);
@@ -45,11 +46,20 @@ public record Route(
     private List<String> queryParameters = List.of();
     private List<String> mediaTypes = List.of();
     private int maxBodyBytes;
+    private Function<ApiRequest, Concurrency> concurrency;
 
     private Builder(HttpMethod method, String path, Role role) {
       this.method = method;
       this.path = path;
       this.role = role;
+      concurrency =
+          _ -> method.equals(HttpMethod.GET) ? new Concurrency.Read() : new Concurrency.Exclusive();
+    }
+
+    /** Replaces the default, by which only GET requests of a connection overlap. */
+    public Builder allowConcurrency(Function<ApiRequest, Concurrency> classifier) {
+      concurrency = classifier;
+      return this;
     }
 
     public Builder acceptQuery(String... names) {
@@ -76,7 +86,8 @@ public record Route(
 
     /** Completes a route that processes its body as it arrives. */
     public Route handleChunks(Function<ApiRequest, BodyHandler> handler) {
-      return new Route(method, path, role, queryParameters, mediaTypes, maxBodyBytes, handler);
+      return new Route(
+          method, path, role, queryParameters, mediaTypes, maxBodyBytes, concurrency, handler);
     }
   }
 

@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
 final class ClientAuthorizer implements ConnectionListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClientAuthorizer.class);
 
-  /** Any other request requires {@link Role#ADMIN}. */
-  private static final Map<Class<? extends Request>, Role> REQUIRED_ROLES =
+  /** Has every request type. A frame of any other type requires {@link Role#ADMIN}. */
+  static final Map<Class<? extends Request>, Role> REQUIRED_ROLES =
       Map.ofEntries(
           entry(Request.Ping.class, Role.PUBLIC),
           entry(Request.GetMetadata.class, Role.PUBLIC),
@@ -45,7 +45,12 @@ final class ClientAuthorizer implements ConnectionListener {
           entry(Request.Claim.class, Role.CONSUME),
           entry(Request.Fetch.class, Role.CONSUME),
           entry(Request.PeekEmits.class, Role.CONSUME),
-          entry(Request.Acknowledge.class, Role.CONSUME));
+          entry(Request.Acknowledge.class, Role.CONSUME),
+          entry(Request.DeleteSubscription.class, Role.ADMIN),
+          entry(Request.ControlKey.class, Role.ADMIN),
+          entry(Request.ResolveCall.class, Role.ADMIN),
+          entry(Request.EnableCalls.class, Role.ADMIN),
+          entry(Request.SetMemberState.class, Role.ADMIN));
 
   private final TokenTable tokens;
   private final ConnectionListener node;

@@ -25,6 +25,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -68,6 +70,54 @@ class HttpApiTest {
           .expectProblem(400, "invalid-request", "not_applied");
     }
     assertThat(cluster.readHistory("once")).containsExactly("x");
+  }
+
+  @Test
+  void eventThatOvertakesItsPredecessorIsRefused() {
+    Supplier<ApiClient.Answer> submitSecond =
+        () ->
+            selectNode()
+                .send(
+                    "POST",
+                    "/v1/keys/script/chained/events",
+                    ApiClient.JSON.writeValueAsString(List.of(RECORD.with("2"))),
+                    "Content-Type",
+                    "application/json",
+                    "Idempotency-Key",
+                    "second",
+                    "Previous-Idempotency-Key",
+                    "\"first\"");
+
+    assertThat(submitSecond.get().expectProblem(409, "predecessor-missing", "not_applied"))
+        .contains("'first'");
+    selectNode().submitScript("chained", "first", RECORD.with("1")).expectStatus(200);
+    submitSecond.get().expectStatus(200);
+
+    assertThat(cluster.readHistory("chained")).containsExactly("1", "2");
+  }
+
+  @Test
+  void idleProducerIsReplacedOnceAnotherNodeHasFencedIt() {
+    ApiClient first = selectNode();
+    ApiClient second = selectNode();
+    List<String> lines =
+        Stream.of(1, 2, 3, 4, 5)
+            .map(position -> createLine(position, "idle", RECORD.with(position.toString())))
+            .toList();
+
+    first.submitBatch("producer=idle", lines.get(0)).expectStatus(200);
+    first.submitBatch("producer=idle", lines.get(1)).expectStatus(200);
+    second.submitBatch("producer=idle", lines.get(2)).expectStatus(200);
+    // This batch follows the position of the first node's producer, which is out of date.
+    JsonNode result =
+        first.submitBatch("producer=idle", lines.get(2), lines.get(3)).expectStatus(200);
+    assertThat(result.get("duplicate_count").asInt()).isEqualTo(1);
+    first
+        .submitBatch("producer=idle", createLine(6, "idle", RECORD.with("6")))
+        .expectProblem(409, "position-gap", "not_applied");
+    second.submitBatch("producer=idle", lines.get(4)).expectStatus(200);
+
+    assertThat(cluster.readHistory("idle")).containsExactly("1", "2", "3", "4", "5");
   }
 
   @Test

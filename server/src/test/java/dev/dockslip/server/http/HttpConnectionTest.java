@@ -40,6 +40,14 @@ class HttpConnectionTest {
                       _ ->
                           CompletableFuture.completedFuture(
                               new ApiResponse.EventStream(this::addSink))),
+              Route.get("/deferred", Role.CONSUME).handleChunks(_ -> new DeferredHandler()),
+              Route.post("/write/{name}", Role.PRODUCE)
+                  .allowConcurrency(
+                      request ->
+                          new Concurrency.Write(
+                              List.of(request.getParameter("name")),
+                              request.headers().contains("Previous")))
+                  .handleChunks(_ -> new DeferredHandler()),
               Route.post("/deferred", Role.ADMIN)
                   .acceptBody(MAX_BODY_BYTES, Json.MEDIA_TYPE)
                   .handleChunks(_ -> new DeferredHandler())),
@@ -112,7 +120,7 @@ class HttpConnectionTest {
 
   @Test
   void responsesKeepOrderOfPipelinedRequests() {
-    assertThat(sendText(channel, createHead("POST /deferred", "").repeat(300))).isEmpty();
+    assertThat(sendText(channel, createHead("GET /deferred", "").repeat(300))).isEmpty();
     assertThat(channel.config().isAutoRead()).isFalse();
 
     for (int index = 299; index >= 0; index--) {
@@ -121,6 +129,44 @@ class HttpConnectionTest {
 
     assertThat(sendText(channel, "")).containsSubsequence("[0]", "[1]", "[150]", "[299]");
     assertThat(channel.config().isAutoRead()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      GET /deferred  | GET /deferred  | false | 2
+      GET /deferred  | POST /deferred | false | 1
+      POST /deferred | GET /deferred  | false | 1
+      POST /deferred | POST /deferred | false | 1
+      POST /write/a  | POST /write/b  | false | 2
+      POST /write/a  | POST /write/a  | false | 1
+      POST /write/a  | POST /write/a  | true  | 2
+      POST /write/a  | GET /deferred  | false | 1
+      POST /deferred | POST /write/a  | true  | 1
+      """)
+  void pipelinedRequestWaitsForConflictingOne(
+      String first, String second, boolean namesPredecessor, int expectedStartedCount) {
+    sendText(
+        channel,
+        createHead(first, "") + createHead(second, namesPredecessor ? "Previous: 1\r\n" : ""));
+    assertThat(pendingResponses).hasSize(expectedStartedCount);
+
+    pendingResponses.getFirst().complete(ApiResponse.ofJson(List.of()));
+    channel.runPendingTasks();
+    assertThat(pendingResponses).hasSize(2);
+  }
+
+  @Test
+  void waitingRequestIsNotStartedAfterDisconnect() {
+    sendText(channel, createHead("POST /deferred", "").repeat(2));
+
+    channel.close().syncUninterruptibly();
+    pendingResponses.getFirst().complete(ApiResponse.ofJson(List.of()));
+    channel.runPendingTasks();
+
+    assertThat(pendingResponses).hasSize(1);
   }
 
   @Test
@@ -155,7 +201,7 @@ class HttpConnectionTest {
   @Test
   void queuedResponsesAreBoundedAndReleasedOnDisconnect() {
     ApiResponse large = ApiResponse.ofBytes("text/plain", new byte[50 << 20]);
-    sendText(channel, createHead("POST /deferred", "").repeat(3));
+    sendText(channel, createHead("GET /deferred", "").repeat(3));
     pendingResponses.get(1).complete(large);
     pendingResponses.get(2).complete(large);
     channel.runPendingTasks();

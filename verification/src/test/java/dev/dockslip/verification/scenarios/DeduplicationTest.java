@@ -168,6 +168,26 @@ class DeduplicationTest extends SimulatedScenario {
   }
 
   @Test
+  void eventFollowsAnAcceptedPredecessorOfItsKeyAcrossFailover() {
+    startCluster();
+    Request second =
+        new Request.SubmitEvent(0, "item", "key", "2", "1", "second".getBytes(UTF_8), 0, null);
+    connectToLeader()
+        .exchangeRequest(
+            new Request.SubmitEvent(0, "item", "other", "1", new byte[1], 0),
+            Response.Submitted.class);
+    connectToLeader().assertRefused(second, ErrorCode.PREDECESSOR_MISSING, "idempotency key '1'");
+
+    awaitResult(client.getAdmin().pauseKey("item", "key"));
+    assertThat(submitOnce("1", "first").status()).isEqualTo(Status.ACCEPTED);
+    failOver();
+    connectToLeader().exchangeRequest(second, Response.Submitted.class);
+    awaitResult(client.getAdmin().retryKey("item", "key"));
+
+    assertEmits("key", "first", "second");
+  }
+
+  @Test
   void everySenderOfAWaitingEventGetsItsOutcome() {
     startCluster();
     awaitResult(client.getAdmin().pauseKey("item", "key"));

@@ -1,0 +1,33 @@
+package dev.dockslip.server.http;
+
+import java.util.List;
+
+/**
+ * Which earlier requests of its connection a pipelined request may overlap. RFC 9112, section
+ * 9.3.2, allows that for safe methods. Writes to different resources commute, and so may overlap
+ * too.
+ */
+public sealed interface Concurrency {
+  /** A request that changes nothing. */
+  record Read() implements Concurrency {}
+
+  /** A request that may change anything, and so runs alone. */
+  record Exclusive() implements Concurrency {}
+
+  /**
+   * A request that changes only {@code resource}.
+   *
+   * @param namesPredecessor whether the request itself states its order among the resource's writes
+   */
+  record Write(List<String> resource, boolean namesPredecessor) implements Concurrency {}
+
+  default boolean mayOverlap(Concurrency earlier) {
+    return switch (this) {
+      case Read _ -> earlier instanceof Read;
+      case Exclusive _ -> false;
+      case Write write ->
+          earlier instanceof Write other
+              && (write.namesPredecessor() || !write.resource().equals(other.resource()));
+    };
+  }
+}
