@@ -2,25 +2,24 @@ package dev.dockslip.testkit;
 
 import dev.dockslip.engine.replication.Replica;
 import dev.dockslip.raft.Entry;
+import dev.dockslip.storage.log.LogWindow;
 import dev.dockslip.storage.state.PartitionStore;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 
 /** One term of a log with a single replica, whose entries commit when its owner says so. */
 final class MemoryReplica implements Replica {
 
   private final List<Entry> committedEntries;
-  private final Executor eventLoop;
+
   private final long term;
   private final Queue<byte[]> proposals = new ArrayDeque<>();
 
   /** Starts a new term in {@code committedEntries}, which outlive it. */
-  MemoryReplica(List<Entry> committedEntries, Executor eventLoop) {
+  MemoryReplica(List<Entry> committedEntries) {
     this.committedEntries = committedEntries;
-    this.eventLoop = eventLoop;
+
     term = committedEntries.isEmpty() ? 1 : committedEntries.getLast().term() + 1;
     appendEntry(Entry.Type.NO_OP, new byte[0]);
   }
@@ -51,11 +50,12 @@ final class MemoryReplica implements Replica {
   public void onCheckpointWritten(PartitionStore store) {}
 
   @Override
-  public void readCommitted(long firstIndex, int maxBytes, Consumer<List<Entry>> callback) {
-    boolean isCommitted = firstIndex >= 1 && firstIndex <= committedEntries.size();
-    List<Entry> entries =
-        isCommitted ? List.of(committedEntries.get((int) firstIndex - 1)) : List.of();
-    eventLoop.execute(() -> callback.accept(entries));
+  public LogWindow openCommittedWindow(long firstIndex, long lastIndex) {
+    long endIndex = Math.min(lastIndex, committedEntries.size());
+    return index ->
+        index >= Math.max(1, firstIndex) && index <= endIndex
+            ? committedEntries.get((int) index - 1)
+            : null;
   }
 
   @Override

@@ -119,7 +119,7 @@ final class VirtualNode {
     this.application = application;
     this.services = services;
     process = new VirtualProcess(clock);
-    replica = new MemoryReplica(log, process);
+    replica = new MemoryReplica(log);
     EngineMetrics metrics = new EngineMetrics();
     callScheduler =
         new CallScheduler(

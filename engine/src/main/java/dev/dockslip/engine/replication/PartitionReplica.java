@@ -11,12 +11,12 @@ import dev.dockslip.raft.Message;
 import dev.dockslip.raft.RaftNode;
 import dev.dockslip.raft.RaftStorage;
 import dev.dockslip.raft.RaftTransport;
+import dev.dockslip.storage.log.LogWindow;
 import dev.dockslip.storage.log.PartitionLog;
 import dev.dockslip.storage.state.Checkpoint;
 import dev.dockslip.storage.state.PartitionStore;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -323,10 +323,8 @@ final class PartitionReplica implements Replica {
   }
 
   @Override
-  public void readCommitted(long firstIndex, int maxBytes, Consumer<List<Entry>> callback) {
-    if (isRunning()) {
-      journal.readEntries(firstIndex, raft.getCommitIndex(), maxBytes, callback);
-    }
+  public LogWindow openCommittedWindow(long firstIndex, long lastIndex) {
+    return journal.openWindow(firstIndex, Math.min(lastIndex, raft.getCommitIndex()));
   }
 
   @Override

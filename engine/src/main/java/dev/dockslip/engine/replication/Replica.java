@@ -1,9 +1,7 @@
 package dev.dockslip.engine.replication;
 
-import dev.dockslip.raft.Entry;
+import dev.dockslip.storage.log.LogWindow;
 import dev.dockslip.storage.state.PartitionStore;
-import java.util.List;
-import java.util.function.Consumer;
 
 /** One partition's Raft group, as its state machine sees it. Called on the event loop. */
 public interface Replica {
@@ -22,11 +20,8 @@ public interface Replica {
   /** Reports that {@code store} has a new checkpoint. Ignored if a snapshot replaced the store. */
   void onCheckpointWritten(PartitionStore store);
 
-  /**
-   * Passes committed entries from {@code firstIndex}, about {@code maxBytes} of them, to {@code
-   * callback}. The list is empty if that entry is not committed or no longer retained.
-   */
-  void readCommitted(long firstIndex, int maxBytes, Consumer<List<Entry>> callback);
+  /** Opens the committed and retained entries from {@code firstIndex} to {@code lastIndex}. */
+  LogWindow openCommittedWindow(long firstIndex, long lastIndex);
 
   /**
    * Returns whether this replica leads in {@code term} and a majority has answered a heartbeat so

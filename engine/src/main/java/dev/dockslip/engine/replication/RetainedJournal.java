@@ -2,9 +2,11 @@ package dev.dockslip.engine.replication;
 
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.raft.Entry;
+import dev.dockslip.storage.log.LogWindow;
 import dev.dockslip.storage.log.PartitionLog;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The committed entries of a partition that this node still has: those in its Raft log, and before
@@ -43,6 +45,29 @@ final class RetainedJournal {
       PartitionLog log = firstIndex > raftLog.getBaseIndex() ? raftLog : movedLog;
       log.read(firstIndex, lastIndex, maxBytes, host.loop.guardCallback(callback));
     }
+  }
+
+  /**
+   * Opens the retained entries from {@code firstIndex} to {@code lastIndex}, which must be
+   * committed.
+   */
+  LogWindow openWindow(long firstIndex, long lastIndex) {
+    long baseIndex = raftLog.getBaseIndex();
+    LogWindow newer = raftLog.openWindow(firstIndex, lastIndex);
+    LogWindow older =
+        movedLog.openWindow(Math.max(firstIndex, getFirstIndex()), Math.min(lastIndex, baseIndex));
+    return new LogWindow() {
+      @Override
+      public @Nullable Entry readEntry(long index) {
+        return (index > baseIndex ? newer : older).readEntry(index);
+      }
+
+      @Override
+      public void close() {
+        newer.close();
+        older.close();
+      }
+    };
   }
 
   /** Adds consecutive committed entries. They replace the moved entries that they do not follow. */

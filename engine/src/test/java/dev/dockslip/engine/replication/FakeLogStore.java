@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.raft.Entry;
 import dev.dockslip.storage.log.LogStore;
+import dev.dockslip.storage.log.LogWindow;
 import dev.dockslip.storage.log.PartitionLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -235,6 +236,12 @@ final class FakeLogStore implements LogStore {
       clock.schedule(
           FakeClock.MILLISECOND,
           () -> callback.accept(readEntries(firstIndex, lastIndex, maxBytes)));
+    }
+
+    @Override
+    public LogWindow openWindow(long firstIndex, long lastIndex) {
+      Map<Long, Entry> retained = Map.copyOf(entries.tailMap(getBaseIndex() + 1));
+      return index -> index >= firstIndex && index <= lastIndex ? retained.get(index) : null;
     }
 
     private List<Entry> readEntries(long firstIndex, long lastIndex, int maxBytes) {

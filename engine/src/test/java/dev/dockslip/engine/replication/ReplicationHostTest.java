@@ -2,14 +2,12 @@ package dev.dockslip.engine.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dockslip.raft.Entry;
 import dev.dockslip.raft.Health;
+import dev.dockslip.storage.log.LogWindow;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -86,16 +84,12 @@ final class ReplicationHostTest extends ClusterScenario {
     leader.writeCheckpoint();
     commitCommand(7, 1);
     leader.replica.propose(1, new byte[] {8});
-    Map<Long, List<Long>> indexesRead = new TreeMap<>();
-    for (long firstIndex : List.of(1L, 2L, 3L)) {
-      leader.replica.readCommitted(
-          firstIndex,
-          1_000,
-          entries -> indexesRead.put(firstIndex, entries.stream().map(Entry::index).toList()));
-    }
-    assertThat(indexesRead).isEmpty();
-    clock.runFor(5);
-    assertThat(indexesRead.values()).containsExactly(List.of(), List.of(2L), List.of());
+
+    LogWindow window = leader.replica.openCommittedWindow(1, 3);
+
+    assertThat(window.readEntry(1)).isNull();
+    assertThat(window.readEntry(2).index()).isEqualTo(2);
+    assertThat(window.readEntry(3)).isNull();
   }
 
   @Test

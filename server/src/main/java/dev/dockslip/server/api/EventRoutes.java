@@ -117,7 +117,9 @@ final class EventRoutes {
     }
     if (!QUOTED_STRING.matcher(value).matches()) {
       throw new IllegalArgumentException(
-          "header " + name + " starts with a quote, but is not one quoted ASCII string whose only escapes are \\\" and \\\\: "
+          "header "
+              + name
+              + " starts with a quote, but is not one quoted ASCII string whose only escapes are \\\" and \\\\: "
               + value);
     }
     return value.substring(1, value.length() - 1).translateEscapes();

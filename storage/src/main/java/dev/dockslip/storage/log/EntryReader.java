@@ -5,8 +5,12 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads durable entries on the background executor, and verifies them. */
 final class EntryReader {
@@ -57,6 +61,27 @@ final class EntryReader {
           locations.forEach(location -> segments.releaseReference(location.segment()));
           callback.accept(entries);
         });
+  }
+
+  /** Keeps every segment readable until {@link #releaseSegments}, and returns them by address. */
+  NavigableMap<Long, Segment> retainSegments() {
+    NavigableMap<Long, Segment> segmentsByAddress = new TreeMap<>();
+    for (Segment segment : segments.getSegments()) {
+      segment.referenceCount++;
+      segmentsByAddress.put(segment.startAddress, segment);
+    }
+    return segmentsByAddress;
+  }
+
+  void releaseSegments(Collection<Segment> retained) {
+    retained.forEach(segments::releaseReference);
+  }
+
+  /** Reads from a retained segment on the calling thread. Returns null if that fails the log. */
+  @Nullable Entry readNow(Location location) {
+    List<Entry> entries = new ArrayList<>(1);
+    scheduler.runReportingFailure(() -> readRun(List.of(location), entries));
+    return entries.isEmpty() ? null : entries.getFirst();
   }
 
   private void readRemaining(List<Location> locations, List<Entry> entries, Runnable completion) {

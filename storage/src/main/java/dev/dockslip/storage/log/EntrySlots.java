@@ -70,6 +70,21 @@ final class EntrySlots {
     encodedBytes[slot] = byteCount;
   }
 
+  /** Returns a copy of the slots from {@code fromIndex} to {@code toIndex}, inclusive. */
+  EntrySlots copyRange(long fromIndex, long toIndex) {
+    EntrySlots copy = new EntrySlots();
+    copy.firstIndex = Math.max(firstIndex, fromIndex);
+    long lastIndex = Math.min(toIndex, firstIndex + slotCount - 1);
+    copy.slotCount = lastIndex < copy.firstIndex ? 0 : (int) (lastIndex - copy.firstIndex + 1);
+    // Resizing copies the range from the shared arrays into new ones.
+    copy.terms = terms;
+    copy.addresses = addresses;
+    copy.encodedBytes = encodedBytes;
+    copy.cachedRecords = cachedRecords;
+    copy.resizeArrays(copy.slotCount);
+    return copy;
+  }
+
   /** Discards the entries at and after {@code index}. */
   void discardFrom(long index) {
     while (slotCount > 0 && firstIndex + slotCount > index) {

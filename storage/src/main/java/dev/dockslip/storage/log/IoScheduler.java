@@ -65,7 +65,8 @@ final class IoScheduler {
     }
   }
 
-  private void runReportingFailure(IoTask task) {
+  /** Runs {@code task} on the calling thread. */
+  void runReportingFailure(IoTask task) {
     try {
       task.run();
     } catch (IOException | RuntimeException | Error cause) {

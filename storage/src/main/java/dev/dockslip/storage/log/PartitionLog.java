@@ -50,4 +50,10 @@ public interface PartitionLog {
    * replaced meanwhile.
    */
   void read(long firstIndex, long lastIndex, int maxBytes, Consumer<List<Entry>> callback);
+
+  /**
+   * Opens the retained entries from {@code firstIndex} to {@code lastIndex}, at a cost that grows
+   * with their number.
+   */
+  LogWindow openWindow(long firstIndex, long lastIndex);
 }

@@ -110,6 +110,12 @@ final class StoredPartitionLog implements PartitionLog {
         });
   }
 
+  @Override
+  public LogWindow openWindow(long firstIndex, long lastIndex) {
+    return new StoredLogWindow(
+        partitionIndex, reader, Math.max(firstIndex, getBaseIndex() + 1), lastIndex);
+  }
+
   /** Returns the index after the retained entries that fit, of which the first always does. */
   private long findEndIndex(long firstIndex, long lastIndex, int maxBytes) {
     EntrySlots slots = partitionIndex.slots;

@@ -3,6 +3,7 @@ package dev.dockslip.verification.simulation.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.raft.Entry;
+import dev.dockslip.storage.log.LogWindow;
 import dev.dockslip.storage.log.PartitionLog;
 import dev.dockslip.storage.log.WriteAheadLog;
 import dev.dockslip.verification.simulation.disk.LogProcess.CheckpointRequest;
@@ -70,6 +71,27 @@ final class LogSpaceTest {
     List<String> names = disk.listFiles();
     runBusyPartition(3 * ENTRIES_PER_RETENTION);
     assertThat(disk.listFiles()).isEqualTo(names);
+  }
+
+  @Test
+  void windowKeepsItsEntriesReadableUntilItIsClosed() {
+    runBusyPartition(2 * ENTRIES_PER_RETENTION);
+    PartitionLog log = process.store.getLog(0);
+    long baseIndex = log.getBaseIndex();
+    long lastIndex = log.getLastIndex();
+    LogWindow window = log.openWindow(-5, lastIndex - 1);
+
+    runBusyPartition(3 * ENTRIES_PER_RETENTION);
+
+    assertThat(log.getBaseIndex()).isGreaterThan(lastIndex);
+    assertThat(window.readEntry(baseIndex)).isNull();
+    for (long index = baseIndex + 1; index < lastIndex; index++) {
+      assertThat(window.readEntry(index).index()).isEqualTo(index);
+    }
+    assertThat(window.readEntry(lastIndex)).isNull();
+    window.close();
+    process.flushUntilIdle();
+    assertThat(disk.getUsedBytes()).isLessThanOrEqualTo(22L * SEGMENT_BYTES);
   }
 
   @Test
