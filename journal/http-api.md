@@ -23,7 +23,7 @@ The client retries overload for a producer, but not here: an HTTP client gets 42
 | Accept any increasing positions | If batch 2 overtakes batch 1, all of batch 1 is dropped as duplicates with status 200. A batch must follow the stored resume position instead |
 | Open the producer for every request | The first design. A batch then took two commits to open, one to submit, two and 20 ms for its slowest call, and one to store the resume position. An event also waits for the previous batch, so it pays up to twice that |
 
-A node now keeps the producer after a batch, and reuses it if the next batch follows exactly. This is only a cache: if another node has fenced the producer meanwhile, the batch is submitted again through a new one. The resume position is still stored before the response, because the next batch may go elsewhere.
+A node now keeps the producer, and a batch that follows the previous one exactly joins it, even before that one is answered. Keeping it only between batches was not enough (p50 86 to 70 ms, single runs on a busy machine): the wait for the previous batch remained. This is only a cache: if another node has fenced the producer meanwhile, the batch is submitted again through a new one. The resume position is still stored before the response, because the next batch may go elsewhere.
 
 ## Subscriptions
 

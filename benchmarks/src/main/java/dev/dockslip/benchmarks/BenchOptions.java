@@ -138,6 +138,13 @@ final class BenchOptions {
   int producersPerSender = 1;
 
   @Option(
+      names = "--batches-in-flight",
+      paramLabel = "N",
+      description =
+          "Pipelined requests of each sender with --interface ndjson (default: ${DEFAULT-VALUE}).")
+  int batchesInFlight = 32;
+
+  @Option(
       names = "--in-flight",
       paramLabel = "N",
       description =
@@ -219,6 +226,7 @@ final class BenchOptions {
     checkRange("--duration", durationSeconds, 1, 86_400);
     checkRange("--warm-up", warmUpSeconds, 0, 86_400);
     checkRange("--keys", keyCount, Workload.HUB_KEY_COUNT + 1, Workload.MAX_KEY_COUNT);
+    checkRange("--batches-in-flight", batchesInFlight, 1, 256);
     checkRange("--senders", senderCount, 1, 64);
     checkRange("--in-flight", inFlightCount, 1, 1_000_000);
     long fixedRateSum = rates.stream().mapToLong(Rate::eventsPerSecond).sum();

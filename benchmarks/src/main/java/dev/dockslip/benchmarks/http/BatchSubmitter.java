@@ -9,36 +9,49 @@ import java.io.ByteArrayOutputStream;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /**
- * Sends NDJSON batches. Each key belongs to one of a few named producers. A producer has one
- * request in flight, and collects its next batch meanwhile.
+ * Sends NDJSON batches of one named producer, pipelined on one connection. Each unanswered batch
+ * raises the size that the next must reach, so no timer delays an event. After a transient error,
+ * the unacknowledged batches are all sent again.
  */
 public final class BatchSubmitter implements EventSubmitter {
-  private static final int PRODUCER_COUNT = 3;
   private static final int MAX_BATCH_EVENT_COUNT = 10_000;
+  private static final int PIPELINE_STEP_EVENT_COUNT = 32;
 
   private record QueuedEvent(String key, byte[] event, CompletableFuture<Outcome> result) {}
 
-  private final HttpClientLoop loop;
-  private final List<BatchProducer> producers;
+  private record Batch(byte[] body, List<CompletableFuture<Outcome>> results) {}
 
-  public BatchSubmitter(List<URI> nodeUrls, int senderIndex) {
-    loop = new HttpClientLoop(nodeUrls);
-    producers =
-        IntStream.range(0, PRODUCER_COUNT)
-            .mapToObj(index -> new BatchProducer("bench-" + senderIndex + "-" + index))
-            .toList();
+  private final HttpClientLoop loop;
+  private final String path;
+  private final int maxInFlightCount;
+  private final ArrayDeque<QueuedEvent> queue = new ArrayDeque<>();
+  private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+  private HttpClientLoop.Connection connection;
+  private long lastPosition;
+  private boolean needsResend;
+
+  public BatchSubmitter(List<URI> nodeUrls, int senderIndex, int maxInFlightCount) {
+    this.maxInFlightCount = maxInFlightCount;
+    List<URI> rotatedUrls = new ArrayList<>(nodeUrls);
+    Collections.rotate(rotatedUrls, senderIndex);
+    loop = new HttpClientLoop(rotatedUrls);
+    path = "/v1/events?producer=bench-" + senderIndex;
+    connection = loop.createConnection();
   }
 
   @Override
   public CompletableFuture<Outcome> submitEvent(int sequence, String key, byte[] event) {
     QueuedEvent queued = new QueuedEvent(key, event, new CompletableFuture<>());
     loop.execute(
-        () -> producers.get(Math.floorMod(key.hashCode(), PRODUCER_COUNT)).addEvent(queued));
+        () -> {
+          queue.add(queued);
+          sendBatchIfDue();
+        });
     return queued.result();
   }
 
@@ -47,63 +60,62 @@ public final class BatchSubmitter implements EventSubmitter {
     loop.close();
   }
 
-  private final class BatchProducer {
-    private final String path;
-    private final HttpClientLoop.Connection connection = loop.createConnection();
-    private final ArrayDeque<QueuedEvent> queue = new ArrayDeque<>();
-    private long lastPosition;
-    private boolean hasOpenBatch;
-
-    BatchProducer(String name) {
-      path = "/v1/events?producer=" + name;
+  private void sendBatchIfDue() {
+    if (!needsResend
+        && batches.size() < maxInFlightCount
+        && queue.size() > batches.size() * PIPELINE_STEP_EVENT_COUNT) {
+      batches.add(takeBatch());
+      sendBatch(batches.getLast(), /* isResend= */ false);
     }
+  }
 
-    void addEvent(QueuedEvent event) {
-      queue.add(event);
-      sendBatchIfIdle();
+  private Batch takeBatch() {
+    List<CompletableFuture<Outcome>> results = new ArrayList<>();
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    while (!queue.isEmpty() && results.size() < MAX_BATCH_EVENT_COUNT) {
+      QueuedEvent queued = queue.remove();
+      lastPosition++;
+      String fields =
+          "{\"position\":"
+              + lastPosition
+              + ",\"key_type\":\""
+              + WorkloadApplication.SHIPMENTS.name()
+              + "\",\"key\":\""
+              + queued.key()
+              + "\",\"event\":";
+      body.writeBytes(fields.getBytes(UTF_8));
+      body.writeBytes(queued.event());
+      body.writeBytes("}\n".getBytes(UTF_8));
+      results.add(queued.result());
     }
+    return new Batch(body.toByteArray(), results);
+  }
 
-    private void sendBatchIfIdle() {
-      if (queue.isEmpty() || hasOpenBatch) {
-        return;
-      }
-      List<CompletableFuture<Outcome>> results = new ArrayList<>();
-      ByteArrayOutputStream body = new ByteArrayOutputStream();
-      while (!queue.isEmpty() && results.size() < MAX_BATCH_EVENT_COUNT) {
-        QueuedEvent queued = queue.remove();
-        lastPosition++;
-        String fields =
-            "{\"position\":"
-                + lastPosition
-                + ",\"key_type\":\""
-                + WorkloadApplication.SHIPMENTS.name()
-                + "\",\"key\":\""
-                + queued.key()
-                + "\",\"event\":";
-        body.writeBytes(fields.getBytes(UTF_8));
-        body.writeBytes(queued.event());
-        body.writeBytes("}\n".getBytes(UTF_8));
-        results.add(queued.result());
-      }
-      hasOpenBatch = true;
-      sendBatch(body.toByteArray(), results, /* isRetry= */ false);
-    }
+  private void sendBatch(Batch batch, boolean isResend) {
+    connection.sendRequest(
+        connection.createRequest(path, "application/x-ndjson", batch.body()),
+        outcome -> {
+          // The API reports duplicates as accepted. Their emits show that they were processed.
+          boolean isDuplicate = isResend && outcome.status() == Outcome.Status.ACCEPTED;
+          handleOutcome(batch, isDuplicate ? HttpClientLoop.PROCESSED : outcome);
+        });
+  }
 
-    private void sendBatch(byte[] body, List<CompletableFuture<Outcome>> results, boolean isRetry) {
-      connection.sendRequest(
-          connection.createRequest(path, "application/x-ndjson", body),
-          outcome -> {
-            if (outcome.status() == Outcome.Status.UNKNOWN) {
-              loop.scheduleRetry(() -> sendBatch(body, results, /* isRetry= */ true));
-            } else {
-              hasOpenBatch = false;
-              sendBatchIfIdle();
-              // The API reports duplicates as accepted. Their emits show that they were processed.
-              boolean isDuplicate = isRetry && outcome.status() == Outcome.Status.ACCEPTED;
-              results.forEach(
-                  result -> result.complete(isDuplicate ? HttpClientLoop.PROCESSED : outcome));
-            }
-          });
+  private void handleOutcome(Batch batch, Outcome outcome) {
+    needsResend |= outcome.status() == Outcome.Status.UNKNOWN;
+    if (!needsResend) {
+      batches.remove();
+      sendBatchIfDue();
+      batch.results().forEach(result -> result.complete(outcome));
+    } else if (connection.isIdle()) {
+      loop.scheduleRetry(this::resendBatches);
     }
+  }
+
+  private void resendBatches() {
+    needsResend = false;
+    connection.close();
+    connection = loop.createConnection();
+    batches.forEach(batch -> sendBatch(batch, /* isResend= */ true));
   }
 }

@@ -22,6 +22,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpRequestEncoder;
 import io.netty.handler.codec.http.HttpResponseDecoder;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.flush.FlushConsolidationHandler;
@@ -82,6 +83,12 @@ final class HttpClientLoop implements Executor, AutoCloseable {
 
     boolean isIdle() {
       return callbacks.isEmpty();
+    }
+
+    void close() {
+      if (connecting != null) {
+        var _ = connecting.channel().close();
+      }
     }
 
     FullHttpRequest createRequest(String path, String contentType, byte[] body) {
@@ -168,7 +175,7 @@ final class HttpClientLoop implements Executor, AutoCloseable {
     }
     boolean isTransient =
         response.headers().contains(HttpHeaderNames.RETRY_AFTER)
-            || body.contains(":predecessor-missing\"");
+            || response.status().equals(HttpResponseStatus.CONFLICT);
     return new Outcome(
         isTransient ? Outcome.Status.UNKNOWN : Outcome.Status.FAILED,
         null,

@@ -46,7 +46,7 @@ final class BatchRequest implements BodyHandler {
       @Nullable String error) {}
 
   private final DockslipClient client;
-  private final IdleProducers idleProducers;
+  private final OpenProducers producers;
   private final ProducerSettings settings;
   private final long previousPosition;
   private final BatchParser parser;
@@ -55,8 +55,8 @@ final class BatchRequest implements BodyHandler {
   /** Whether a failed attempt may have applied events. */
   private boolean mayBeApplied;
 
-  BatchRequest(ApiContext context, IdleProducers idleProducers, ApiRequest request) {
-    this.idleProducers = idleProducers;
+  BatchRequest(ApiContext context, OpenProducers producers, ApiRequest request) {
+    this.producers = producers;
     client = context.getClient();
     // The size limit of the batch bounds the producer's buffer, so no submission blocks.
     settings =
@@ -78,76 +78,76 @@ final class BatchRequest implements BodyHandler {
   @Override
   public CompletableFuture<ApiResponse> finishRequest() {
     List<Line> lines = parser.finishBatch();
+    return submitBatch(lines, /* mayRetry= */ true)
+        .exceptionally(
+            failure -> {
+              Problem problem = Problem.fromFailure(failure);
+              throw mayBeApplied
+                  ? problem.addMember("outcome", Outcome.Status.UNKNOWN)
+                  : describeRefusal(problem);
+            });
+  }
+
+  private CompletableFuture<ApiResponse> submitBatch(List<Line> lines, boolean mayRetry) {
     long requiredPosition = getRequiredPosition(lines);
-    Producer idleProducer =
+    OpenProducers.Instance joined =
         !lines.isEmpty() && lines.getFirst().submission().position() > requiredPosition
-            ? idleProducers.takeProducer(settings, requiredPosition)
+            ? producers.findInstance(settings, requiredPosition)
             : null;
-    CompletableFuture<ApiResponse> response =
-        idleProducer == null
-            ? openAndSubmit(lines)
-            : submitLines(idleProducer, requiredPosition, lines)
-                .exceptionallyCompose(
-                    failure ->
-                        isFenced(failure)
-                            ? openAndSubmit(lines)
-                            : CompletableFuture.failedFuture(failure));
-    return response.exceptionally(
-        failure -> {
-          Problem problem = Problem.fromFailure(failure);
-          throw mayBeApplied
-              ? problem.addMember("outcome", Outcome.Status.UNKNOWN)
-              : describeRefusal(problem);
-        });
-  }
-
-  private CompletableFuture<ApiResponse> openAndSubmit(List<Line> lines) {
-    return client
-        .openProducerAsync(settings)
-        .thenCompose(producer -> submitLines(producer, producer.getResumePosition(), lines));
-  }
-
-  /** Leaves {@code producer} idle after a success, and closes it otherwise. */
-  private CompletableFuture<ApiResponse> submitLines(
-      Producer producer, long resumePosition, List<Line> lines) {
-    long lastPosition =
-        lines.isEmpty()
-            ? resumePosition
-            : Math.max(resumePosition, lines.getLast().submission().position());
+    OpenProducers.Instance instance =
+        joined != null ? joined : producers.openInstance(client, settings);
+    long joinedPosition = joined != null ? requiredPosition : 0;
     List<CompletableFuture<Outcome>> outcomes = new ArrayList<>(lines.size());
-    CompletableFuture<Void> stored;
-    try {
-      checkNoGap(getRequiredPosition(lines), resumePosition);
-      lines.forEach(
-          line -> outcomes.add(producer.submit(line.submission().withTraceContext(traceContext))));
-      stored =
-          lastPosition > resumePosition
-              ? producer.advancePosition(lastPosition)
-              : CompletableFuture.completedFuture(null);
-    } catch (RuntimeException exception) {
-      stored = CompletableFuture.failedFuture(exception);
-    }
-    return stored
-        .whenComplete(
-            (_, failure) -> {
-              if (failure == null) {
-                idleProducers.addProducer(producer, settings, lastPosition);
-              } else {
-                mayBeApplied |=
-                    outcomes.stream()
-                        .anyMatch(
-                            outcome ->
-                                !outcome.isDone()
-                                    || outcome.resultNow().status() != Outcome.Status.NOT_APPLIED);
-                var _ = producer.closeAsync();
-              }
-            })
-        .thenApply(
-            _ ->
-                describeSuccess(
+    return instance
+        .submitInOrder(
+            getLastPosition(lines),
+            producer ->
+                submitLines(
+                    producer,
+                    Math.max(producer.getResumePosition(), joinedPosition),
                     lines,
-                    outcomes.stream().map(CompletableFuture::resultNow).toList(),
-                    resumePosition));
+                    outcomes))
+        .exceptionallyCompose(
+            failure -> {
+              instance.close();
+              mayBeApplied |=
+                  outcomes.stream()
+                      .anyMatch(
+                          outcome ->
+                              !outcome.isDone()
+                                  || outcome.resultNow().status() != Outcome.Status.NOT_APPLIED);
+              // A joined instance may have been fenced long before this request.
+              return mayRetry && joined != null && isFenced(failure)
+                  ? submitBatch(lines, /* mayRetry= */ false)
+                  : CompletableFuture.failedFuture(failure);
+            });
+  }
+
+  /**
+   * Adds the future of each line to {@code outcomes}, and answers once the last position is stored.
+   */
+  private CompletableFuture<ApiResponse> submitLines(
+      Producer producer,
+      long resumePosition,
+      List<Line> lines,
+      List<CompletableFuture<Outcome>> outcomes) {
+    checkNoGap(getRequiredPosition(lines), resumePosition);
+    lines.forEach(
+        line -> outcomes.add(producer.submit(line.submission().withTraceContext(traceContext))));
+    CompletableFuture<Void> stored =
+        getLastPosition(lines) > resumePosition
+            ? producer.advancePosition(getLastPosition(lines))
+            : CompletableFuture.completedFuture(null);
+    return stored.thenApply(
+        _ ->
+            describeSuccess(
+                lines,
+                outcomes.stream().map(CompletableFuture::resultNow).toList(),
+                resumePosition));
+  }
+
+  private static long getLastPosition(List<Line> lines) {
+    return lines.isEmpty() ? 0 : lines.getLast().submission().position();
   }
 
   /** Returns the position that the batch follows. */

@@ -36,10 +36,10 @@ final class EventRoutes {
   private record EventResult(Outcome.Status outcome, @Nullable Object reply) {}
 
   private final ApiContext context;
-  private final IdleProducers idleProducers;
+  private final OpenProducers producers;
 
   EventRoutes(ApiContext context, EventLoop loop) {
-    idleProducers = new IdleProducers(loop);
+    producers = new OpenProducers(loop);
     this.context = context;
   }
 
@@ -53,7 +53,11 @@ final class EventRoutes {
         Route.post("/v1/events", Role.PRODUCE)
             .acceptQuery("producer", "previous_position", "acknowledgement")
             .acceptBody(MAX_BATCH_BYTES, "application/x-ndjson", "application/jsonl")
-            .handleChunks(request -> new BatchRequest(context, idleProducers, request)));
+            .allowConcurrency(
+                request ->
+                    new Concurrency.Write(
+                        List.of(request.getParameter("producer")), /* namesPredecessor= */ true))
+            .handleChunks(request -> new BatchRequest(context, producers, request)));
   }
 
   private static Concurrency classifyEvent(ApiRequest request) {

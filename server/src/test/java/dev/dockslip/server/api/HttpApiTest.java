@@ -2,6 +2,7 @@ package dev.dockslip.server.api;
 
 import static dev.dockslip.server.Conditions.awaitResult;
 import static dev.dockslip.server.Conditions.waitUntil;
+import static dev.dockslip.server.Step.Action.CALL;
 import static dev.dockslip.server.Step.Action.CALL_WITH_SHORT_WINDOW;
 import static dev.dockslip.server.Step.Action.EMIT;
 import static dev.dockslip.server.Step.Action.FAIL_TERMINALLY_UNTIL_FILE_EXISTS;
@@ -97,7 +98,7 @@ class HttpApiTest {
   }
 
   @Test
-  void idleProducerIsReplacedOnceAnotherNodeHasFencedIt() {
+  void openProducerIsReplacedOnceAnotherNodeHasFencedIt() {
     ApiClient first = selectNode();
     ApiClient second = selectNode();
     List<String> lines =
@@ -118,6 +119,30 @@ class HttpApiTest {
     second.submitBatch("producer=idle", lines.get(4)).expectStatus(200);
 
     assertThat(cluster.readHistory("idle")).containsExactly("1", "2", "3", "4", "5");
+  }
+
+  @Test
+  void batchJoinsUnansweredOneThatItFollows() {
+    ApiClient node = selectNode();
+    cluster.service.makeUnavailable("joined");
+    var first =
+        CompletableFuture.supplyAsync(
+            () -> node.submitBatch("producer=joined", createLine(1, "joined", CALL.with("joined"))),
+            Thread::startVirtualThread);
+    waitUntil("the call is attempted", () -> !cluster.service.getAttempts("joined").isEmpty());
+    var second =
+        CompletableFuture.supplyAsync(
+            () -> node.submitBatch("producer=joined", createLine(2, "joined", RECORD.with("2"))),
+            Thread::startVirtualThread);
+    waitUntil("the second batch is accepted", () -> cluster.readKey("joined").inboxSize() == 1);
+
+    cluster.service.makeAvailable("joined");
+
+    awaitResult(first).expectStatus(200);
+    assertThat(awaitResult(second).expectStatus(200).get("resume_position").asInt()).isEqualTo(2);
+    waitUntil(
+        "both are processed",
+        () -> cluster.readHistory("joined").equals(List.of("re: joined", "2")));
   }
 
   @Test
