@@ -23,6 +23,35 @@ These options were compared by reasoning, not by measurement.
 Two stalled disks test fsync without a power cut: any acknowledgement in that time preceded a
 majority's fsync.
 
+## HTTP and Kafka
+
+Only the Java client was recorded under faults, so HTTP and Kafka rested on their modules' tests, with
+few keys and no timers, calls or concurrent clients. Their clients now write into the same history, on
+the same keys, so every existing checker applies to them. They were written from the manual and the
+OpenAPI document.
+
+| question | chosen | rejected |
+| --- | --- | --- |
+| What Kafka's acknowledgement means | Only that the event must be processed in the end | Recording it as accepted: the order of inputs and timers, and the silence without a quorum, depend on arrival at the cluster |
+| How to check a second subscription | Compare each key's receipts with the Java consumer's, which the other checkers have examined | Running all checkers on each subscription triples the time, and adds only the delivery times |
+| How to test "not applied" | Abandon some requests after a failure | A client that always retries never finds out |
+| How to test deduplication without a lost answer | Repeat old requests, also with other bodies and keys that must never be applied | Waiting for a kill to hit the few milliseconds between commit and answer |
+
+## What `timer-storm` counts as live latency
+
+The requirement is a p99 of 100 ms for live input while the timers drain. `live_p99_ms` covers the
+inputs that are scheduled from the first firing to the last, from their scheduled time. Inputs of the
+outage itself are not counted, but later ones wait behind them in the producer. That wait looked
+unfair, and was reviewed. The measure stays:
+
+- A user sees that wait, and the timers lengthen it, since they take capacity from the backlog.
+- Without it, a cluster that serves its timers first and starves the backlog would pass. That is the
+  failure which the scenario exists to find. `live_p99_after_catch_up_ms` has this flaw, and no limit.
+- The limit can be met: overdue timers may wait, for a bounded time, until the backlog is gone. That
+  time counts against `drain_ms`, and `first_firing_ms` shows it.
+- Counting from the recovery instead cannot be met by any cluster. A 15 s outage leaves 750,000 inputs,
+  over a second of work even at saturation, and 1% of a 20 s drain is 0.2 s.
+
 ## Bugs in the system
 
 They are listed in [bugs](bugs.md), with a review of the test changes below.

@@ -40,7 +40,7 @@ public final class ChaosCommand {
     }
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
       RunSettings settings = options.createSettings();
       int firstPort = basePort != null ? basePort : LoopbackPorts.reserveRange(Scenario.PORT_COUNT);
       return options.finishRun(

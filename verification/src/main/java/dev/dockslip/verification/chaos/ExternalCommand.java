@@ -59,19 +59,27 @@ final class ExternalCommand implements Callable<Integer> {
   private int clockToleranceMs = 100;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     ClientConfiguration clientConfiguration = clientOptions.requireConfiguration(addresses);
     RunSettings settings = options.createSettings();
     Report report;
-    try (CheckedRun run =
-        new CheckedRun(
-            settings,
-            TcpProxy.resolveAddress(servicesAddress),
-            Duration.ofMillis(clockToleranceMs))) {
+    if (settings.usesAllInterfaces() && clientConfiguration.settings().credentials() != null) {
+      throw new IllegalArgumentException(
+          "--all-interfaces needs 'chaos node' processes, and does not support the credentials of --client-config");
+    }
+    try (HttpTunnels tunnels =
+            new HttpTunnels(
+                settings.usesAllInterfaces() ? clientConfiguration.addresses() : List.of());
+        CheckedRun run =
+            new CheckedRun(
+                settings,
+                TcpProxy.resolveAddress(servicesAddress),
+                Duration.ofMillis(clockToleranceMs))) {
       run.getRecorder().recordFault(Interval.ALL);
       report =
           run.checkCluster(
               clientConfiguration,
+              tunnels.getUrls(),
               _ -> {
                 LOGGER.info("The load runs for {} s", durationSeconds);
                 RunClock.sleepFor(Duration.ofSeconds(durationSeconds));

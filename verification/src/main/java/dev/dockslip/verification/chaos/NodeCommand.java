@@ -34,6 +34,7 @@ final class NodeCommand implements Callable<Integer> {
   private static final int PEER_PORT_OFFSET = 1;
   private static final int LISTEN_PORT_OFFSET = 2;
   private static final int HTTP_PORT_OFFSET = 4;
+  private static final int HTTP_PROXY_PORT_OFFSET = 5;
 
   @Option(
       names = "--id",
@@ -46,7 +47,7 @@ final class NodeCommand implements Callable<Integer> {
       required = true,
       split = ",",
       paramLabel = "HOST:PORT",
-      description = "The client address of every node. A node also uses the next four ports.")
+      description = "The client address of every node. A node also uses the next five ports.")
   private List<String> addresses = new ArrayList<>();
 
   @Option(
@@ -85,10 +86,18 @@ final class NodeCommand implements Callable<Integer> {
     try (DockslipServer _ =
             DockslipServer.start(configuration, configuration.application().loadApplication());
         TcpProxy _ = startProxy(member.clientAddress(), listenAddresses.client());
-        TcpProxy _ = startProxy(member.peerAddress(), listenAddresses.peer())) {
+        TcpProxy _ = startProxy(member.peerAddress(), listenAddresses.peer());
+        TcpProxy _ =
+            startProxy(getHttpProxyAddress(member.clientAddress()), listenAddresses.http())) {
       Thread.currentThread().join();
     }
     return 0;
+  }
+
+  /** Returns the address that the node at {@code clientAddress} forwards to its HTTP listener. */
+  static String getHttpProxyAddress(String clientAddress) {
+    InetSocketAddress address = NettyNetwork.parseAddress(clientAddress);
+    return address.getHostString() + ":" + (address.getPort() + HTTP_PROXY_PORT_OFFSET);
   }
 
   private Map<String, String> createSettings() {
@@ -116,7 +125,7 @@ final class NodeCommand implements Callable<Integer> {
     return settings;
   }
 
-  private static TcpProxy startProxy(String address, String target) throws IOException {
+  static TcpProxy startProxy(String address, String target) throws IOException {
     return new TcpProxy(
         TcpProxy.resolveAddress(address), TcpProxy.resolveAddress(target), new Gate(), new Gate());
   }

@@ -29,6 +29,11 @@ final class RunOptions {
   private boolean isShort;
 
   @Option(
+      names = "--all-interfaces",
+      description = "Add the HTTP and Kafka clients of the interfaces scenario.")
+  private boolean usesAllInterfaces;
+
+  @Option(
       names = "--directory",
       description =
           "Where the run creates its own directory, which is deleted if it passes (default: ${DEFAULT-VALUE}).")
@@ -43,7 +48,11 @@ final class RunOptions {
         Files.createTempDirectory(
             Files.createDirectories(parentDirectory).toRealPath(), "dockslip-chaos-");
     return new RunSettings(
-        directory, seed, Objects.requireNonNullElse(eventsPerSecond, defaultRate), isShort);
+        directory,
+        seed,
+        Objects.requireNonNullElse(eventsPerSecond, defaultRate),
+        isShort,
+        usesAllInterfaces);
   }
 
   /**

@@ -42,6 +42,11 @@ final class InputCheckers {
         reporter.report("the status contradicts the invocation", acknowledgement, event);
       }
     }
+    for (int inputId : history.interfaces().publishedInputs()) {
+      if (!consumedInputs.get(inputId)) {
+        reporter.report("an input in Kafka is lost", history.getEvent(inputId));
+      }
+    }
   }
 
   /** An input is processed at most once, by its own key, and never if it was "not applied". */
@@ -63,6 +68,13 @@ final class InputCheckers {
         reporter.report("an input was processed after NOT_APPLIED", history.inputs().get(inputId));
       }
       consumedInputs.set(inputId);
+    }
+    for (int inputId : history.interfaces().forbiddenInputs()) {
+      if (consumedInputs.get(inputId)) {
+        reporter.report(
+            "an input with a used identity or an aborted transaction was processed",
+            history.getEvent(inputId));
+      }
     }
     for (Delivery delivery : history.deliveries()) {
       Event event = history.getEvent(delivery.getInvocation().inputId());

@@ -22,7 +22,9 @@ public enum Promise {
   TIMER_EXACTLY_ONCE(TimerCheckers::checkExactlyOnce),
   TIMER_NEVER_EARLY(TimerCheckers::checkNeverEarly),
   TIMER_ORDER(TimerCheckers::checkOrder),
-  TIMER_DEADLINE(TimerCheckers::checkDeadlines);
+  TIMER_DEADLINE(TimerCheckers::checkDeadlines),
+  SAME_EMITS(InterfaceCheckers::checkSubscriptions),
+  COMMITTED_JOURNAL(InterfaceCheckers::checkJournals);
 
   @SuppressWarnings("ImmutableEnumChecker") // Checkers are static methods.
   private final BiConsumer<HistoryIndex, Reporter> checker;

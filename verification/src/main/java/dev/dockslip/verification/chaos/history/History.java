@@ -33,6 +33,7 @@ public record History(
     Map<Integer, Ledger> finalStates,
     List<Interval> faults,
     List<Interval> catchUps,
+    InterfaceHistory interfaces,
     long clockToleranceUs) {
 
   /** A sequence of inputs whose order is promised: a named producer, or an anonymous instance. */
@@ -78,6 +79,7 @@ public record History(
         new HashMap<>(),
         new ArrayList<>(),
         new ArrayList<>(),
+        InterfaceHistory.createEmpty(),
         clockToleranceUs);
   }
 

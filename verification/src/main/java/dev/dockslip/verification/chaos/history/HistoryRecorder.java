@@ -17,6 +17,7 @@ import dev.dockslip.verification.chaos.history.History.Input;
 import dev.dockslip.verification.chaos.history.History.Source;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -88,6 +89,27 @@ public final class HistoryRecorder {
     history.reads().add(read);
   }
 
+  public synchronized void recordPublishedInput(Event event) {
+    history.interfaces().publishedInputs().add(event.inputId());
+    unfinishedInputs.set(event.inputId());
+  }
+
+  public synchronized void recordForbiddenInput(Event event) {
+    history.interfaces().forbiddenInputs().add(event.inputId());
+  }
+
+  public synchronized void recordSubscribedReceipts(String subscription, List<Receipt> receipts) {
+    history
+        .interfaces()
+        .subscriptions()
+        .computeIfAbsent(subscription, _ -> new ArrayList<>())
+        .addAll(receipts);
+  }
+
+  public synchronized void recordJournalPage(InterfaceHistory.JournalPage page) {
+    history.interfaces().journalPages().add(page);
+  }
+
   public synchronized void recordFinalState(int key, Ledger ledger) {
     history.finalStates().put(key, ledger);
   }
@@ -126,6 +148,14 @@ public final class HistoryRecorder {
 
   public synchronized long getDurableCount() {
     return durableCount;
+  }
+
+  public synchronized int getInputCount() {
+    return history.inputs().size();
+  }
+
+  public synchronized Source getSource(int inputId) {
+    return history.inputs().get(inputId).source();
   }
 
   public synchronized int getDeliveryCount() {
@@ -170,6 +200,7 @@ public final class HistoryRecorder {
         new HashMap<>(history.finalStates()),
         List.copyOf(history.faults()),
         List.copyOf(history.catchUps()),
+        history.interfaces().createCopy(),
         history.clockToleranceUs());
   }
 

@@ -1,5 +1,7 @@
 package dev.dockslip.verification.chaos.load;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.client.ClientConfiguration;
 import dev.dockslip.client.ClientSettings;
 import dev.dockslip.client.DockslipClient;
@@ -24,6 +26,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The clients of one run: the live load, a reader, the consumer, and the loads that faults add. */
 public final class Workload implements AutoCloseable {
@@ -49,6 +52,7 @@ public final class Workload implements AutoCloseable {
   private final DockslipClient client;
   private final RecordingConsumer consumer;
   private final LoadGenerator liveLoad;
+  private final @Nullable InterfaceClients interfaceClients;
   private final List<LoadGenerator> generators = new ArrayList<>();
   private final List<ReadGenerator> readers = new ArrayList<>();
   private final Deque<Runnable> closeActions = new ArrayDeque<>();
@@ -61,10 +65,14 @@ public final class Workload implements AutoCloseable {
    */
   public record Settings(int eventsPerSecond, int keyCount, Duration maxTimerDelay) {}
 
-  /** Connects to {@code clientConfiguration}, and starts the clients. */
+  /**
+   * Connects to {@code clientConfiguration}, and starts the clients, including any {@code
+   * interfaceClients}.
+   */
   public Workload(
       ClientConfiguration clientConfiguration,
       Settings settings,
+      @Nullable InterfaceClients interfaceClients,
       SplittableRandom random,
       HistoryRecorder recorder,
       Violations.Reporter failureReporter) {
@@ -73,6 +81,7 @@ public final class Workload implements AutoCloseable {
             base -> base.withRequestTimeout(CLIENT_SETTINGS.requestTimeout()));
     this.recorder = recorder;
     this.random = random;
+    this.interfaceClients = interfaceClients;
     maxTimerDelay = settings.maxTimerDelay();
     liveKeys = IntStream.range(allocateKeys(settings.keyCount()), nextKey).toArray();
     client = openClient();
@@ -94,6 +103,9 @@ public final class Workload implements AutoCloseable {
         Load.of("short-timeout", mix, secondaryRate)
             .withSettings(anonymous.withDeliveryTimeout(SHORT_DELIVERY_TIMEOUT)));
     startReader(openClient(), recorder::getLastAcknowledgedKey);
+    if (interfaceClients != null) {
+      interfaceClients.startClients(mix, settings.eventsPerSecond());
+    }
   }
 
   public DockslipClient getClient() {
@@ -102,6 +114,10 @@ public final class Workload implements AutoCloseable {
 
   public RecordingConsumer getConsumer() {
     return consumer;
+  }
+
+  public InterfaceClients getInterfaceClients() {
+    return requireNonNull(interfaceClients, "the run has only Java clients");
   }
 
   public LoadGenerator getLiveLoad() {
@@ -198,6 +214,9 @@ public final class Workload implements AutoCloseable {
   public void finishRun() {
     readers.forEach(ReadGenerator::close);
     generators.forEach(LoadGenerator::stop);
+    if (interfaceClients != null) {
+      interfaceClients.finishInputs();
+    }
     generators.forEach(this::awaitLoad);
     // An input with an unknown outcome may have effects that nobody is waiting for.
     int deliveryCount;
@@ -212,6 +231,9 @@ public final class Workload implements AutoCloseable {
         throw new IllegalStateException("keys are still busy; " + describePendingWork());
       }
     } while (!areKeysIdle || deliveryCount != recorder.getDeliveryCount());
+    if (interfaceClients != null) {
+      interfaceClients.finishOutputs();
+    }
   }
 
   /** Returns the status of every partition. */

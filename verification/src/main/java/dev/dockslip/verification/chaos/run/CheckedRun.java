@@ -12,12 +12,15 @@ import dev.dockslip.verification.chaos.checker.Violations;
 import dev.dockslip.verification.chaos.history.HistoryIndex;
 import dev.dockslip.verification.chaos.history.HistoryRecorder;
 import dev.dockslip.verification.chaos.history.Interval;
+import dev.dockslip.verification.chaos.load.InterfaceClients;
 import dev.dockslip.verification.chaos.load.Workload;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -77,9 +80,12 @@ public final class CheckedRun implements AutoCloseable {
    * Runs {@code action} while the workload runs on the cluster at {@code clientConfiguration},
    * which must not have processed any event yet. Then waits for all effects, and checks every
    * promise.
+   *
+   * @param httpUrls the nodes' HTTP listeners, or none for a run without HTTP and Kafka clients
    */
-  public Report checkCluster(ClientConfiguration clientConfiguration, Consumer<Workload> action)
-      throws IOException {
+  public Report checkCluster(
+      ClientConfiguration clientConfiguration, List<URI> httpUrls, Consumer<Workload> action)
+      throws IOException, InterruptedException {
     var workloadSettings =
         new Workload.Settings(
             settings.eventsPerSecond(),
@@ -87,13 +93,16 @@ public final class CheckedRun implements AutoCloseable {
             settings.chooseBySize(Duration.ofSeconds(10), Duration.ofSeconds(1)));
     Violations.Reporter progress = violations.createReporter("PROGRESS");
     Placement placement;
-    try (Workload workload =
-        new Workload(
-            clientConfiguration,
-            workloadSettings,
-            new SplittableRandom(settings.seed()),
-            recorder,
-            progress)) {
+    try (InterfaceClients interfaceClients =
+            httpUrls.isEmpty() ? null : createInterfaceClients(clientConfiguration, httpUrls);
+        Workload workload =
+            new Workload(
+                clientConfiguration,
+                workloadSettings,
+                interfaceClients,
+                new SplittableRandom(settings.seed()),
+                recorder,
+                progress)) {
       placement = workload.getClient().getPlacement();
       runStep(() -> action.accept(workload), "the scenario ended early", progress);
       LOGGER.info("Stopping the load, and waiting for its effects");
@@ -128,6 +137,36 @@ public final class CheckedRun implements AutoCloseable {
     } catch (IllegalStateException | CompletionException | DockslipException exception) {
       progress.report(consequence, exception);
     }
+  }
+
+  private InterfaceClients createInterfaceClients(
+      ClientConfiguration clientConfiguration, List<URI> httpUrls)
+      throws IOException, InterruptedException {
+    for (String load :
+        List.of(
+            InterfaceClients.SINGLE_EVENT_LOAD,
+            InterfaceClients.BATCH_LOAD,
+            InterfaceClients.KAFKA_LOAD)) {
+      measurements.requirePositive(
+          load.replace('-', '_') + "_processed_count",
+          statistics -> statistics.countProcessed(load));
+    }
+    measurements.requirePositive(
+        "forbidden_input_count",
+        statistics -> statistics.getHistory().interfaces().forbiddenInputs().size());
+    measurements.requirePositive(
+        "journal_page_count",
+        statistics -> statistics.getHistory().interfaces().journalPages().size());
+    return new InterfaceClients(
+        new InterfaceClients.Settings(
+            httpUrls,
+            settings.directory().resolve("kafka"),
+            settings.chooseBySize(
+                List.of("-Xmx1g"), List.of("-Xmx384m", "-XX:TieredStopAtLevel=1")), Duration.ofMillis(settings.chooseBySize(20, 200))),
+        clientConfiguration.addresses(),
+        recorder,
+        new SplittableRandom(settings.seed()).split().split(),
+        violations.createReporter("INTERFACE_CONTRACT"));
   }
 
   private void addStandardFigures() {

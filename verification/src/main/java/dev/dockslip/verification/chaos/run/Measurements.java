@@ -32,6 +32,11 @@ public final class Measurements {
     measurements.add(new Measurement(name, function, Long.MIN_VALUE, 0));
   }
 
+  /** Adds a figure that must be above 0 in runs of every size. */
+  public void requirePositive(String name, ToLongFunction<Statistics> function) {
+    measurements.add(new Measurement(name, function, 1, Long.MAX_VALUE));
+  }
+
   /** Adds a figure that full runs limit to {@code maxValue}. */
   public void requireAtMost(String name, long maxValue, ToLongFunction<Statistics> function) {
     measurements.add(

@@ -143,6 +143,16 @@ public final class Statistics {
         .count();
   }
 
+  /** Counts the inputs with a receipt, of the loads whose name starts with {@code loadPrefix}. */
+  public long countProcessed(String loadPrefix) {
+    return history.inputs().stream()
+        .filter(
+            input ->
+                input.source().name().startsWith(loadPrefix)
+                    && index.findDelivery(Trigger.EVENT, input.event().inputId()) != null)
+        .count();
+  }
+
   /** Counts the timers that fired. */
   public long countFirings() {
     return streamFirings().count();

@@ -3,6 +3,7 @@ package dev.dockslip.verification.chaos.scenario;
 import dev.dockslip.client.ClientConfiguration;
 import dev.dockslip.client.ClientSettings;
 import dev.dockslip.server.cluster.JavaCommand;
+import dev.dockslip.server.cluster.LocalNode;
 import dev.dockslip.verification.chaos.fault.FaultyCluster;
 import dev.dockslip.verification.chaos.run.CheckedRun;
 import dev.dockslip.verification.chaos.run.Report;
@@ -30,6 +31,7 @@ public enum Scenario {
   OVERLOAD,
   REBALANCE,
   ROLLING_RESTART,
+  INTERFACES,
   RANDOM;
 
   /** The ports of the cluster, and one for the mock services. */
@@ -42,7 +44,8 @@ public enum Scenario {
   }
 
   /** Runs this scenario on a new cluster that uses {@link #PORT_COUNT} ports. */
-  public Report runScenario(RunSettings settings, int basePort) throws IOException {
+  public Report runScenario(RunSettings settings, int basePort)
+      throws IOException, InterruptedException {
     var servicesAddress =
         new InetSocketAddress(
             InetAddress.getLoopbackAddress(), basePort + FaultyCluster.PORT_COUNT);
@@ -55,6 +58,9 @@ public enum Scenario {
       cluster.startNodes();
       return run.checkCluster(
           new ClientConfiguration(cluster.getClientAddresses(), ClientSettings.DEFAULTS),
+          this == INTERFACES || settings.usesAllInterfaces()
+              ? cluster.getNodes().stream().map(LocalNode::getHttpUrl).toList()
+              : List.of(),
           workload -> {
             ScenarioContext context = new ScenarioContext(run, cluster, workload);
             context.injectFault("the JVMs warm up", () -> context.sleepScaled(8));
@@ -78,6 +84,7 @@ public enum Scenario {
       case OVERLOAD -> new Overload(context).runScenario();
       case REBALANCE -> new MembershipChanges(context).runRebalanceScenario();
       case ROLLING_RESTART -> new MembershipChanges(context).runRollingRestartScenario();
+      case INTERFACES -> new InterfaceFaults(context).runScenario();
       case RANDOM -> new RandomFaults(context).runScenario();
     }
   }
@@ -105,7 +112,8 @@ public enum Scenario {
     List<String> jvmOptions =
         settings.chooseBySize(
             JavaCommand.readNodeOptions(), List.of("-Xmx512m", "-XX:TieredStopAtLevel=1"));
-    return new FaultyCluster.Settings(
-        basePort, this == PARTITION || this == RANDOM, jvmOptions, nodeSettings);
+    boolean usesProxies =
+        this == PARTITION || this == RANDOM || (this == INTERFACES && !settings.isShort());
+    return new FaultyCluster.Settings(basePort, usesProxies, jvmOptions, nodeSettings);
   }
 }

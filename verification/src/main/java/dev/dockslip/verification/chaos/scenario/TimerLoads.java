@@ -74,6 +74,10 @@ final class TimerLoads {
               "drain_ms",
               20_000,
               statistics -> (statistics.findFiringInterval(LOAD_NAME).endUs() - recoveryUs) / 1000);
+          measurements.addFigure(
+              "first_firing_ms",
+              statistics ->
+                  (statistics.findFiringInterval(LOAD_NAME).startUs() - recoveryUs) / 1000);
           addLatencyAfterCatchUp();
           // The live load has to outlast the storm. The checkers report timers that never fire.
           HistoryRecorder recorder = context.run().getRecorder();

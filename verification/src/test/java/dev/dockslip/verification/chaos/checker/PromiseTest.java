@@ -10,11 +10,14 @@ import dev.dockslip.verification.chaos.application.Event;
 import dev.dockslip.verification.chaos.application.Invocation.Trigger;
 import dev.dockslip.verification.chaos.application.Ledger;
 import dev.dockslip.verification.chaos.application.Operation;
+import dev.dockslip.verification.chaos.application.Receipt;
 import dev.dockslip.verification.chaos.history.History;
 import dev.dockslip.verification.chaos.history.History.Delivery;
+import dev.dockslip.verification.chaos.history.InterfaceHistory.JournalPage;
 import dev.dockslip.verification.chaos.history.Interval;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Each test scripts one bug, and expects exactly the checkers that must catch it. */
@@ -304,6 +307,66 @@ class PromiseTest {
     assertViolated(Promise.TIMER_DEADLINE);
     history.catchUps().add(new Interval(1_000_000, 9_000_000));
     assertViolated();
+  }
+
+  @Test
+  void detectsLostKafkaRecord() {
+    history.interfaces().publishedInputs().add(sample.processCount().inputId());
+    assertViolated();
+    history.interfaces().publishedInputs().add(sample.submitEvent(Operation.COUNT, 0).inputId());
+    assertViolated(Promise.DURABLE_ACKNOWLEDGEMENT);
+  }
+
+  @Test
+  void detectsForbiddenInputThatWasApplied() {
+    history.interfaces().forbiddenInputs().add(sample.processCount().inputId());
+    assertViolated(Promise.INPUT_AT_MOST_ONCE);
+  }
+
+  @Test
+  void detectsSubscriptionThatLosesRepeatsOrReordersEmits() {
+    Receipt first = commitReceipt();
+    Receipt second = commitReceipt();
+    history.interfaces().subscriptions().put("other", List.of(first, second));
+    assertViolated();
+    for (List<Receipt> receipts :
+        List.of(
+            List.<Receipt>of(),
+            List.of(first),
+            List.of(second),
+            List.of(second, first),
+            List.of(first, second, second))) {
+      history.interfaces().subscriptions().put("other", receipts);
+      assertViolated(Promise.SAME_EMITS);
+    }
+  }
+
+  @Test
+  void detectsJournalWithMissingOrUncommittedRecords() {
+    Receipt first = commitReceipt();
+    Receipt second = commitReceipt();
+    Receipt third = commitReceipt();
+    List<JournalPage> pages = history.interfaces().journalPages();
+    pages.add(new JournalPage(KEY, List.of(third, second, first), true));
+    pages.add(new JournalPage(KEY, List.of(third, second), false));
+    assertViolated();
+    for (JournalPage page :
+        List.of(
+            new JournalPage(KEY, List.of(third, first), false),
+            new JournalPage(KEY, List.of(third, second), true),
+            new JournalPage(KEY, List.of(first, first), false),
+            new JournalPage(
+                KEY, List.of(new Receipt(KEY, third.invocation(), new Ledger(3, 99))), false),
+            new JournalPage(
+                KEY, List.of(new Receipt(KEY, third.invocation(), new Ledger(4, 99))), false))) {
+      pages.set(0, page);
+      assertViolated(Promise.COMMITTED_JOURNAL);
+    }
+  }
+
+  private Receipt commitReceipt() {
+    sample.processCount();
+    return history.deliveries().getLast().receipt();
   }
 
   private Event sendMessage() {

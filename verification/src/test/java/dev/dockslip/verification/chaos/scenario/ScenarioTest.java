@@ -27,6 +27,9 @@ class ScenarioTest {
   private static final int CONCURRENT_RUN_COUNT =
       Math.max(2, Runtime.getRuntime().availableProcessors() / 4);
 
+  /** Leaves room on two cores for the Kafka broker, the connector and two more subscriptions. */
+  private static final int INTERFACES_RATE = 200;
+
   @AutoClose
   private final ExecutorService executor = Executors.newFixedThreadPool(CONCURRENT_RUN_COUNT);
 
@@ -35,7 +38,13 @@ class ScenarioTest {
     List<DynamicTest> tests = new ArrayList<>();
     for (Scenario scenario : Scenario.values()) {
       Path directory = Files.createTempDirectory("dockslip-" + scenario + "-").toRealPath();
-      var settings = new RunSettings(directory, 1, RunSettings.SHORT_RATE, /* isShort= */ true);
+      var settings =
+          new RunSettings(
+              directory,
+              1,
+              scenario == Scenario.INTERFACES ? INTERFACES_RATE : RunSettings.SHORT_RATE,
+              /* isShort= */ true,
+              /* usesAllInterfaces= */ false);
       int basePort = LoopbackPorts.reserveRange(Scenario.PORT_COUNT);
       Future<Report> report = executor.submit(() -> scenario.runScenario(settings, basePort));
       tests.add(dynamicTest(scenario.toString(), () -> checkReport(report.get(), directory)));

@@ -1,0 +1,67 @@
+package dev.dockslip.verification.chaos.load.http;
+
+import dev.dockslip.verification.chaos.application.ChaosApplication;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Sends each request to a random node, whether or not that node runs. Thread-safe. */
+public final class HttpCluster implements AutoCloseable {
+  static final String JSON = "application/json";
+  static final Duration RETRY_DELAY = Duration.ofMillis(50);
+
+  /** Ends while a request waits in a paused node, which then runs it after its successors. */
+  private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(1);
+
+  /** Outlasts a node's wait for a leader, so that the node's own answer arrives. */
+  private static final Duration LONG_TIMEOUT = Duration.ofSeconds(12);
+
+  private static final double LONG_TIMEOUT_PROBABILITY = 0.25;
+
+  private final List<URI> urls;
+  private final HttpClient client =
+      HttpClient.newBuilder()
+          .version(HttpClient.Version.HTTP_1_1)
+          .proxy(HttpClient.Builder.NO_PROXY)
+          .build();
+
+  public HttpCluster(List<URI> urls) {
+    this.urls = List.copyOf(urls);
+  }
+
+  static String getKeyPath(int key) {
+    return "/v1/keys/" + ChaosApplication.LEDGERS.name() + "/" + key;
+  }
+
+  static HttpRequest.Builder createPost(String contentType, String body) {
+    return HttpRequest.newBuilder()
+        .header("Content-Type", contentType)
+        .POST(BodyPublishers.ofString(body));
+  }
+
+  HttpAnswer sendRequest(String path, HttpRequest.Builder request, RandomGenerator random)
+      throws InterruptedException {
+    request
+        .uri(urls.get(random.nextInt(urls.size())).resolve(path))
+        .timeout(random.nextDouble() < LONG_TIMEOUT_PROBABILITY ? LONG_TIMEOUT : SHORT_TIMEOUT);
+    try {
+      HttpResponse<byte[]> response = client.send(request.build(), BodyHandlers.ofByteArray());
+      return new HttpAnswer(response.statusCode(), JsonMapper.shared().readTree(response.body()));
+    } catch (IOException _) {
+      return HttpAnswer.NONE;
+    }
+  }
+
+  @Override
+  public void close() {
+    client.shutdownNow();
+  }
+}
