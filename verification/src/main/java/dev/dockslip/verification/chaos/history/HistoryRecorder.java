@@ -27,7 +27,14 @@ import java.util.function.IntFunction;
 
 /** Collects a {@link History}, and tracks which effects are still to come. Thread-safe. */
 public final class HistoryRecorder {
+  private final PackedList<Input> inputs = new PackedList<>(HistoryFormats.createInputFormat());
+  private final PackedList<Acknowledgement> acknowledgements =
+      new PackedList<>(HistoryFormats.ACKNOWLEDGEMENT);
+  private final PackedList<Delivery> deliveries = new PackedList<>(HistoryFormats.DELIVERY);
+
+  /** The other observations. */
   private final History history;
+
   private final BitSet keys = new BitSet();
   private final BitSet unfinishedInputs = new BitSet();
   private final BitSet finishedInputs = new BitSet();
@@ -44,8 +51,8 @@ public final class HistoryRecorder {
   /** Records the event that {@code eventFactory} creates for the next input id. */
   public synchronized Event recordInput(
       IntFunction<Event> eventFactory, Source source, long submitUs) {
-    Event event = eventFactory.apply(history.inputs().size());
-    history.inputs().add(new Input(event, source, submitUs));
+    Event event = eventFactory.apply(inputs.size());
+    inputs.add(new Input(event, source, submitUs));
     keys.set(event.key());
     return event;
   }
@@ -53,9 +60,8 @@ public final class HistoryRecorder {
   public void recordOutcome(Event event, Outcome outcome) {
     Ledger reply = outcome.decodeReply(ChaosApplication.REPLY_CODEC).orElse(null);
     synchronized (this) {
-      history
-          .acknowledgements()
-          .add(new Acknowledgement(event.inputId(), outcome.status(), RunClock.getTimeUs(), reply));
+      acknowledgements.add(
+          new Acknowledgement(event.inputId(), outcome.status(), RunClock.getTimeUs(), reply));
       if (outcome.isDurable()) {
         durableCount++;
         lastAcknowledgedKey = event.key();
@@ -66,9 +72,9 @@ public final class HistoryRecorder {
 
   public synchronized void recordDelivery(Receipt receipt, long invocationId) {
     long timeUs = RunClock.getTimeUs();
-    history.deliveries().add(new Delivery(receipt, invocationId, timeUs));
+    deliveries.add(new Delivery(receipt, invocationId, timeUs));
     keys.set(receipt.key());
-    Input input = history.inputs().get(receipt.invocation().inputId());
+    Input input = inputs.get(receipt.invocation().inputId());
     Event event = input.event();
     switch (receipt.invocation().trigger()) {
       case EVENT -> {
@@ -151,15 +157,15 @@ public final class HistoryRecorder {
   }
 
   public synchronized int getInputCount() {
-    return history.inputs().size();
+    return inputs.size();
   }
 
-  public synchronized Source getSource(int inputId) {
-    return history.inputs().get(inputId).source();
+  public synchronized Input getInput(int inputId) {
+    return inputs.get(inputId);
   }
 
   public synchronized int getDeliveryCount() {
-    return history.deliveries().size();
+    return deliveries.size();
   }
 
   public synchronized int getLastAcknowledgedKey() {
@@ -191,9 +197,9 @@ public final class HistoryRecorder {
 
   public synchronized History copyHistory() {
     return new History(
-        List.copyOf(history.inputs()),
-        List.copyOf(history.acknowledgements()),
-        List.copyOf(history.deliveries()),
+        inputs.createSnapshot(),
+        acknowledgements.createSnapshot(),
+        deliveries.createSnapshot(),
         List.copyOf(history.deadLetters()),
         List.copyOf(history.reads()),
         List.copyOf(history.callAttempts()),

@@ -34,7 +34,7 @@ public final class InterfaceClients implements AutoCloseable {
   private static final int ABORT_STEP_COUNT = 25;
 
   private final Duration stepInterval;
-private final HistoryRecorder recorder;
+  private final HistoryRecorder recorder;
   private final SplittableRandom random;
   private final Violations.Reporter failureReporter;
   private final HttpCluster http;
@@ -48,9 +48,10 @@ private final HistoryRecorder recorder;
    * Where the clients connect, and how often.
    *
    * @param directory receives the data and logs of the Kafka broker and the connectors
- * @param stepInterval the time between the batches, reads or fetches of one client
- */
-  public record Settings(List<URI> httpUrls, Path directory, List<String> jvmOptions, Duration stepInterval) {}
+   * @param stepInterval the time between the batches, reads or fetches of one client
+   */
+  public record Settings(
+      List<URI> httpUrls, Path directory, List<String> jvmOptions, Duration stepInterval) {}
 
   /**
    * Starts Kafka, and creates the subscriptions. No other consumer may have acknowledged an emit
@@ -64,7 +65,7 @@ private final HistoryRecorder recorder;
       Violations.Reporter failureReporter)
       throws IOException, InterruptedException {
     stepInterval = settings.stepInterval();
-this.recorder = recorder;
+    this.recorder = recorder;
     this.random = random;
     this.failureReporter = failureReporter;
     http = new HttpCluster(settings.httpUrls());
@@ -109,7 +110,11 @@ this.recorder = recorder;
         startTask(
             KAFKA_LOAD, stepInterval, () -> publisher.publishEvents(published, eventsPerStep)));
     EventSequence aborted = createSequence(KAFKA_LOAD, mix);
-    inputTasks.add(startTask("kafka-aborts", stepInterval.multipliedBy(ABORT_STEP_COUNT), () -> publisher.abortEvent(aborted)));
+    inputTasks.add(
+        startTask(
+            "kafka-aborts",
+            stepInterval.multipliedBy(ABORT_STEP_COUNT),
+            () -> publisher.abortEvent(aborted)));
 
     var stateReader = new HttpKeyReader(http, recorder, random.split());
     inputTasks.add(startTask("http-reads", stepInterval, stateReader::readState));

@@ -11,8 +11,7 @@ import dev.dockslip.verification.chaos.application.Event;
 import dev.dockslip.verification.chaos.history.History.Source;
 import dev.dockslip.verification.chaos.history.HistoryRecorder;
 import dev.dockslip.verification.chaos.history.RunClock;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -31,13 +30,18 @@ public final class LoadGenerator {
   private final Load load;
   private final HistoryRecorder recorder;
   private final RandomGenerator random;
-  private final List<Event> events = new ArrayList<>();
+
   private final AtomicLong pendingCount = new AtomicLong();
   private final AtomicBoolean isRestartRequested = new AtomicBoolean();
   private final CompletableFuture<?> submission;
   private volatile boolean isStopped;
   private @Nullable Producer producer;
   private Source source;
+
+  /** The input id of each event, by sequence. */
+  private int[] inputIds = new int[1024];
+
+  private int eventCount;
 
   public LoadGenerator(
       DockslipClient client, Load load, HistoryRecorder recorder, RandomGenerator random) {
@@ -83,8 +87,8 @@ public final class LoadGenerator {
     // Opening waits behind queued input, so generators that start together open concurrently.
     producer = client.openProducer(load.settings());
     long startUs = RunClock.getTimeUs();
-    while (!isStopped && events.size() < load.eventCount()) {
-      int sequence = events.size();
+    while (!isStopped && eventCount < load.eventCount()) {
+      int sequence = eventCount;
       long submitUs = startUs + (long) (sequence * 1e6 / load.eventsPerSecond());
       if (submitUs > RunClock.getTimeUs()) {
         RunClock.sleepUntil(submitUs + TICK_US);
@@ -92,24 +96,27 @@ public final class LoadGenerator {
       if (isRestartRequested.getAndSet(false)) {
         resumeFromSource();
       }
-      events.add(
+      Event event =
           recorder.recordInput(
-              inputId -> load.mix().createEvent(inputId, sequence, random), source, submitUs));
-      submitEvent(sequence);
+              inputId -> load.mix().createEvent(inputId, sequence, random), source, submitUs);
+      if (eventCount == inputIds.length) {
+        inputIds = Arrays.copyOf(inputIds, 2 * eventCount);
+      }
+      inputIds[eventCount++] = event.inputId();
+      submitEvent(event, sequence);
     }
   }
 
   private void resumeFromSource() {
     producer = client.openProducer(load.settings());
     for (int sequence = Math.toIntExact(producer.getResumePosition());
-        sequence < events.size();
+        sequence < eventCount;
         sequence++) {
-      submitEvent(sequence);
+      submitEvent(recorder.getInput(inputIds[sequence]).event(), sequence);
     }
   }
 
-  private void submitEvent(int sequence) {
-    Event event = events.get(sequence);
+  private void submitEvent(Event event, int sequence) {
     CompletableFuture<Outcome> outcome;
     try {
       outcome =

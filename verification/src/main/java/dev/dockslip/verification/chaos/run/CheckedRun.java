@@ -162,7 +162,8 @@ public final class CheckedRun implements AutoCloseable {
             httpUrls,
             settings.directory().resolve("kafka"),
             settings.chooseBySize(
-                List.of("-Xmx1g"), List.of("-Xmx384m", "-XX:TieredStopAtLevel=1")), Duration.ofMillis(settings.chooseBySize(20, 200))),
+                List.of("-Xmx1g"), List.of("-Xmx384m", "-XX:TieredStopAtLevel=1")),
+            Duration.ofMillis(settings.chooseBySize(20, 200))),
         clientConfiguration.addresses(),
         recorder,
         new SplittableRandom(settings.seed()).split().split(),

@@ -48,7 +48,7 @@ public final class KafkaReceiptReader implements AutoCloseable {
       }
       receipts.add(receipt);
       int inputId = receipt.invocation().inputId();
-      if (recorder.getSource(inputId).name().equals(InterfaceClients.KAFKA_LOAD)) {
+      if (recorder.getInput(inputId).source().name().equals(InterfaceClients.KAFKA_LOAD)) {
         lastRoundTripInputId.accumulateAndGet(inputId, Math::max);
       }
     }
