@@ -48,3 +48,11 @@ replica steps down instead.
 A producer asks a new leader for the outcome of every accepted input, and the leader reads each from
 RocksDB, in the same queue as other producers' inputs. With 200,000 inputs waiting for a service, a
 handover stalled for 686 ms. Four queries of 2,048 inputs were in flight; they now have 256 each.
+
+## Moves
+
+A leader whose replica moves away handed over to the first node of the target, which was often a
+JVM four seconds old that had held its replica for one. It now picks the replica that has been in
+sync longest, and the new node follows as the preferred leader, three seconds or more later. That is
+one more handover. In `rebalance` (seed 702, five nodes on 8 cores, one run each), the longest stall
+fell from 440 to 345 ms, and the client errors from 224 to 0.

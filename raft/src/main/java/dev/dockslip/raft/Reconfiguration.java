@@ -58,9 +58,11 @@ final class Reconfiguration {
             .filter(id -> !target.contains(id))
             .min(Comparator.comparing(id -> getReplicator(id).isInSync()));
     if (leavingId.isEmpty()) {
+      // A replica that has just caught up may be on a cold node, which gets its turn as the
+      // preferred leader.
       target.stream()
           .filter(id -> getReplicator(id).isInSync())
-          .findFirst()
+          .max(Comparator.comparingLong(id -> getReplicator(id).getReadyDuration()))
           .ifPresent(leader::startTransfer);
     } else if (!getReplicator(leavingId.get()).isInSync()
         || followers.stream().allMatch(id -> getReplicator(id).isInSync())) {
