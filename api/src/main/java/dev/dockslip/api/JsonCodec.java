@@ -3,6 +3,7 @@ package dev.dockslip.api;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.util.JsonRecyclerPools;
@@ -78,7 +79,13 @@ final class JsonCodec<T> implements Codec<T> {
 
   @Override
   public T decode(byte[] bytes) {
-    T value = reader.readValue(bytes);
+    T value;
+    try {
+      value = reader.readValue(bytes);
+    } catch (JacksonException exception) {
+      // The location names no source, and the message has the path of the field without it.
+      throw exception.clearLocation();
+    }
     if (value == null) {
       throw new IllegalArgumentException(
           "expected a JSON " + type.getSimpleName() + ", found null");

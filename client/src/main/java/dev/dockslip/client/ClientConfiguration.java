@@ -3,7 +3,7 @@ package dev.dockslip.client;
 import dev.dockslip.client.netty.NettyNetwork;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
+import java.util.SortedMap;
 import java.util.function.UnaryOperator;
 
 /**
@@ -27,9 +27,9 @@ public record ClientConfiguration(List<String> addresses, ClientSettings setting
    * @throws IllegalArgumentException naming the file and the setting, but never the token
    */
   public static ClientConfiguration load(Path file) {
-    Map<String, String> values = PropertiesFile.read(file);
+    PropertiesFile properties = PropertiesFile.read(file);
     try {
-      return parse(values, file);
+      return parse(properties, file);
     } catch (IllegalArgumentException exception) {
       throw new IllegalArgumentException(file + ": " + exception.getMessage(), exception);
     }
@@ -43,14 +43,17 @@ public record ClientConfiguration(List<String> addresses, ClientSettings setting
     return new ClientConfiguration(addresses, change.apply(settings));
   }
 
-  private static ClientConfiguration parse(Map<String, String> values, Path file) {
+  private static ClientConfiguration parse(PropertiesFile properties, Path file) {
+    SortedMap<String, String> values = properties.settings();
     String addresses = values.remove("addresses");
     String caCertificate = values.remove("ca-certificate");
     String token = values.remove("token");
     if (!values.isEmpty()) {
       // The unknown name is not shown, because it may be a token on a line of its own.
       throw new IllegalArgumentException(
-          "unknown setting; expected only addresses, ca-certificate and token");
+          "line "
+              + properties.lineNumbers().get(values.firstKey())
+              + ": unknown setting; expected only addresses, ca-certificate and token");
     }
     if (addresses == null) {
       throw new IllegalArgumentException("setting addresses is missing");

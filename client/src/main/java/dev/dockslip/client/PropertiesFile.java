@@ -1,43 +1,90 @@
 package dev.dockslip.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Properties;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
+import java.util.regex.Pattern;
 
-/** Reads the configuration files of clients and nodes: Java properties in UTF-8. */
-public final class PropertiesFile {
-  private PropertiesFile() {}
+/**
+ * A configuration file of a client or node: Java properties in UTF-8.
+ *
+ * @param settings the values by name, without surrounding white space
+ * @param lineNumbers the first line of each setting, from 1
+ */
+public record PropertiesFile(
+    SortedMap<String, String> settings, SortedMap<String, Integer> lineNumbers) {
+  private static final Pattern COMMENT_LINE = Pattern.compile("^\\s*[#!]");
+  private static final Pattern TRAILING_COMMENT = Pattern.compile("\\s#");
 
   /**
-   * Returns the settings of {@code file}, without surrounding white space.
+   * Reads {@code file}.
    *
-   * @throws IllegalArgumentException if the file is unreadable or repeats a setting
+   * @throws IllegalArgumentException naming the file, and the line that is malformed or repeats a
+   *     setting
    */
-  public static SortedMap<String, String> read(Path file) {
-    SortedMap<String, String> settings = new TreeMap<>();
-    Properties parser =
-        new Properties() {
-          @Override
-          public synchronized @Nullable Object put(Object name, Object value) {
-            if (settings.put((String) name, ((String) value).strip()) != null) {
-              throw new IllegalArgumentException("setting " + name + " appears twice");
-            }
-            return null;
-          }
-        };
+  public static PropertiesFile read(Path file) {
+    PropertiesFile result = new PropertiesFile(new TreeMap<>(), new TreeMap<>());
+    int lineNumber = 1;
     try {
-      parser.load(new StringReader(Files.readString(file).replaceFirst("^\uFEFF", "")));
+      List<String> lines =
+          new String(Files.readAllBytes(file), UTF_8).replaceFirst("^\uFEFF", "").lines().toList();
+      while (lineNumber <= lines.size()) {
+        int lastLineNumber = findLastLineNumber(lines, lineNumber);
+        result.addSetting(
+            String.join("\n", lines.subList(lineNumber - 1, lastLineNumber)), lineNumber);
+        lineNumber = lastLineNumber + 1;
+      }
     } catch (IOException exception) {
-      throw new IllegalArgumentException(
-          "cannot read " + file + " as UTF-8 text: " + exception, exception);
+      throw new IllegalArgumentException("cannot read " + file + ": " + exception, exception);
     } catch (IllegalArgumentException exception) {
-      throw new IllegalArgumentException(file + ": " + exception.getMessage(), exception);
+      throw new IllegalArgumentException(
+          file + ": line " + lineNumber + ": " + exception.getMessage(), exception);
     }
-    return settings;
+    return result;
+  }
+
+  private static int findLastLineNumber(List<String> lines, int firstLineNumber) {
+    int lineNumber = firstLineNumber;
+    if (!COMMENT_LINE.matcher(lines.get(lineNumber - 1)).find()) {
+      while (lineNumber < lines.size() && isContinued(lines.get(lineNumber - 1))) {
+        lineNumber++;
+      }
+    }
+    return lineNumber;
+  }
+
+  private static boolean isContinued(String line) {
+    return line.replace("\\\\", "").endsWith("\\");
+  }
+
+  private void addSetting(String text, int lineNumber) throws IOException {
+    if (COMMENT_LINE.matcher(text).find()) {
+      return;
+    }
+    // Malformed bytes have become U+FFFD, and UTF-16 has a zero byte in each ASCII character.
+    if (text.contains("\uFFFD") || text.contains("\0")) {
+      throw new IllegalArgumentException("the text is not UTF-8");
+    }
+    if (TRAILING_COMMENT.matcher(text).find()) {
+      throw new IllegalArgumentException(
+          "a comment needs a line of its own; write \\# for that character in a value");
+    }
+    Properties parsed = new Properties();
+    parsed.load(new StringReader(text));
+    for (String name : parsed.stringPropertyNames()) {
+      Integer earlierLineNumber = lineNumbers.put(name, lineNumber);
+      if (earlierLineNumber != null) {
+        throw new IllegalArgumentException(
+            "setting " + name + " appears twice, first on line " + earlierLineNumber);
+      }
+      settings.put(name, parsed.getProperty(name).strip());
+    }
   }
 }

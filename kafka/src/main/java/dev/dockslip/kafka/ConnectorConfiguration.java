@@ -25,7 +25,7 @@ record ConnectorConfiguration(
 
   /** Throws a {@link ConfigurationException} that names {@code file} and the invalid setting. */
   static ConnectorConfiguration load(Path file) {
-    SettingsReader reader = new SettingsReader(SettingsFile.read(file));
+    SettingsReader reader = new SettingsReader(SettingsFile.readWithLineNumbers(file), Map.of());
     try {
       return parse(reader);
     } catch (ConfigurationException exception) {

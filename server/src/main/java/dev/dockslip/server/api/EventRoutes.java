@@ -91,7 +91,7 @@ final class EventRoutes {
     byte[] event = Json.removeByteOrderMark(body);
     String error = Json.findSyntaxError(event);
     if (error != null) {
-      throw new IllegalArgumentException("the body is not JSON: " + error);
+      throw new IllegalArgumentException("the body is not JSON in UTF-8: " + error);
     }
     return event;
   }

@@ -22,6 +22,7 @@ import picocli.CommandLine.ScopeType;
       "%n'dockslip demo' runs the freight example through the loss of a node.",
       "'dockslip kafka' runs connectors from and to Kafka."
     },
+    versionProvider = DockslipCommand.VersionProvider.class,
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       NewCommand.class,
@@ -53,6 +54,18 @@ public final class DockslipCommand {
       scope = ScopeType.INHERIT,
       description = "Show this help.")
   boolean isHelpRequested;
+
+  @Option(names = "--version", versionHelp = true, description = "Show the version.")
+  boolean isVersionRequested;
+
+  static final class VersionProvider implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {
+        "dockslip " + DockslipCommand.class.getPackage().getImplementationVersion()
+      };
+    }
+  }
 
   public static void main(String[] arguments) {
     if (arguments.length > 0 && arguments[0].equals("server")) {

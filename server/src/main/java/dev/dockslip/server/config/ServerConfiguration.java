@@ -2,6 +2,7 @@ package dev.dockslip.server.config;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dockslip.client.PropertiesFile;
 import dev.dockslip.engine.NodeSettings;
 import dev.dockslip.engine.control.ClusterSettings;
 import dev.dockslip.protocol.Placement;
@@ -53,7 +54,7 @@ public record ServerConfiguration(
    */
   public static ServerConfiguration load(Path file, Map<String, String> environment) {
     Path absoluteFile = file.toAbsolutePath().normalize();
-    Map<String, String> settings = SettingsFile.read(absoluteFile);
+    PropertiesFile settings = SettingsFile.readWithLineNumbers(absoluteFile);
     try {
       ServerConfiguration configuration =
           new ConfigurationParser(

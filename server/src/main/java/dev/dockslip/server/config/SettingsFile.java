@@ -22,6 +22,10 @@ public final class SettingsFile {
 
   /** Returns the settings of {@code file}, without surrounding white space. */
   public static SortedMap<String, String> read(Path file) {
+    return readWithLineNumbers(file).settings();
+  }
+
+  public static PropertiesFile readWithLineNumbers(Path file) {
     try {
       return PropertiesFile.read(file);
     } catch (IllegalArgumentException exception) {

@@ -2,6 +2,7 @@ package dev.dockslip.server.config;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dockslip.client.PropertiesFile;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Collections;
@@ -28,6 +29,7 @@ public final class SettingsReader {
   /** Not just DOCKSLIP_, which Kubernetes uses for the variables of a service with that name. */
   private static final String VARIABLE_PREFIX = "DOCKSLIP_SETTING_";
 
+  private static final Pattern QUOTED_VALUE = Pattern.compile("([\"']).*\\1");
   private static final Pattern QUANTITY = Pattern.compile("([0-9]{1,18}) *([a-z]*)");
   private static final Map<String, Long> BYTES_BY_UNIT =
       Map.of("", 1L, "b", 1L, "kib", 1L << 10, "mib", 1L << 20, "gib", 1L << 30, "tib", 1L << 40);
@@ -36,16 +38,19 @@ public final class SettingsReader {
   private static final Duration MAX_DURATION = Duration.of(365, ChronoUnit.DAYS);
 
   private final SortedMap<String, String> unreadSettings;
+  private final Map<String, Integer> lineNumbers;
 
   /** The variable behind each overridden setting. */
   private final Map<String, String> variablesByName = new TreeMap<>();
 
-  public SettingsReader(Map<String, String> settings) {
-    this(settings, Map.of());
+  SettingsReader(Map<String, String> settings) {
+    this(new PropertiesFile(new TreeMap<>(settings), new TreeMap<>()), Map.of());
   }
 
-  SettingsReader(Map<String, String> settings, Map<String, String> environment) {
-    unreadSettings = new TreeMap<>(settings);
+  /** Reads {@code file}, with the overrides among the variables of {@code environment}. */
+  public SettingsReader(PropertiesFile file, Map<String, String> environment) {
+    unreadSettings = new TreeMap<>(file.settings());
+    lineNumbers = file.lineNumbers();
     new TreeMap<>(environment)
         .forEach(
             (variable, value) -> {
@@ -60,21 +65,29 @@ public final class SettingsReader {
     String givenName = findEquivalentName(name, variablesByName.keySet());
     String value = unreadSettings.remove(givenName);
     if (value != null && value.isEmpty()) {
-      throw new ConfigurationException("setting " + describeSetting(name, givenName) + " is empty");
+      throw new ConfigurationException(
+          describeLine(name) + "setting " + describeSetting(name, givenName) + " is empty");
     }
     try {
+      if (value != null && QUOTED_VALUE.matcher(value).matches()) {
+        throw new IllegalArgumentException("expected a value without quotes");
+      }
       return Optional.ofNullable(value).map(parser);
     } catch (IllegalArgumentException | ArithmeticException exception) {
       throw new ConfigurationException(
-          "setting %s = %s: %s"
-              .formatted(describeSetting(name, givenName), value, exception.getMessage()),
+          describeLine(name)
+              + "setting %s = %s: %s"
+                  .formatted(describeSetting(name, givenName), value, exception.getMessage()),
           exception);
     }
   }
 
   public <T> T readRequired(String name, Function<String, T> parser) {
     return readOptional(name, parser)
-        .orElseThrow(() -> new ConfigurationException("setting " + name + " is missing"));
+        .orElseThrow(
+            () ->
+                new ConfigurationException(
+                    "setting " + name + " is missing" + describeOtherSpelling(name)));
   }
 
   long readBytes(String name, long minBytes, long defaultBytes) {
@@ -126,7 +139,8 @@ public final class SettingsReader {
   public void checkAllRead() {
     if (!unreadSettings.isEmpty()) {
       throw new ConfigurationException(
-          "unknown setting "
+          describeLine(unreadSettings.firstKey())
+              + "unknown setting "
               + unreadSettings.keySet().stream()
                   .map(name -> describeSetting(name, name))
                   .collect(Collectors.joining(", ")));
@@ -160,9 +174,25 @@ public final class SettingsReader {
     unreadSettings.put(name, value);
   }
 
+  private String describeOtherSpelling(String name) {
+    String otherName = findEquivalentName(name, unreadSettings.keySet());
+    return otherName.equals(name)
+        ? ""
+        : "; " + describeLine(otherName) + otherName + " is spelled differently";
+  }
+
   private String describeSetting(String name, String givenName) {
     String variable = variablesByName.get(givenName);
     return variable == null ? name : name + " (from " + variable + ")";
+  }
+
+  /**
+   * Returns the start of a message about {@code name}, or nothing unless the file gives its value.
+   */
+  private String describeLine(String name) {
+    return lineNumbers.containsKey(name) && !variablesByName.containsKey(name)
+        ? "line " + lineNumbers.get(name) + ": "
+        : "";
   }
 
   /**

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.TokenStreamFactory;
+import tools.jackson.core.TokenStreamLocation;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.databind.DeserializationFeature;
@@ -75,7 +76,9 @@ public final class Json {
       parser.skipChildren();
       return parser.nextToken() == null ? null : "there is more than one value";
     } catch (JacksonException exception) {
-      return exception.getOriginalMessage();
+      TokenStreamLocation location = exception.getLocation();
+      return (location == null ? "" : "line " + location.getLineNr() + ": ")
+          + exception.getOriginalMessage();
     }
   }
 }

@@ -159,6 +159,29 @@ class ServerConfigurationTest {
     assertThat(SettingsFile.read(directory.resolve("written"))).isEqualTo(settings);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      log.retention = 1GB             | line 4: setting log.retention = 1GB
+      log.retension = 1GiB            | line 4: unknown setting log.retension
+      application.jar = app.jar # new | line 4: a comment needs a line of its own
+      application.jar = "app.jar"     | line 4: setting application.jar = "app.jar": expected a value without quotes
+      application.jar = C:\\users      | line 4: Malformed
+      member.1.zone = Z\uFFFDrich      | line 4: the text is not UTF-8
+      """)
+  void errorNamesLine(String line, String expectedMessage) {
+    String head =
+        "# A comment is not continued \\\r\napplication.property.list = a, \\\r\n  b\\\\\r\n";
+
+    assertThatThrownBy(
+            () ->
+                loadText(
+                    head + line + "\n" + MINIMAL_FILE.replaceAll("(?m)^application.jar.*", "")))
+        .hasMessageContainingAll("node.properties", expectedMessage);
+  }
+
   @Test
   void rejectsDuplicateSetting() {
     assertThatThrownBy(() -> loadText(MINIMAL_FILE + "node.id = 1"))
