@@ -66,18 +66,18 @@ final class IdempotencyTable implements InputOutcomes {
   }
 
   /** Returns the event to run, or null if it is a duplicate, which is answered from its row. */
-  Trigger.@Nullable Event admitEvent(Caller caller, KeyId keyId, Request.SubmitEvent request) {
+  Trigger.@Nullable Event admitEvent(Caller caller, KeyRow key, Request.SubmitEvent request) {
 
     String producerId = PRODUCER_PREFIX + request.idempotencyKey();
     long waitNanos =
         TimeUnit.MILLISECONDS.toNanos(Math.clamp(request.maxWaitMillis(), 0, MAX_WAIT_MILLIS));
     Waiter waiter = new Waiter(caller, context.clock().getNanoTime() + waitNanos);
-    byte[] value = findRow(keyId, producerId);
+    byte[] value = findRow(key, producerId);
     if (value != null) {
-      answerDuplicate(waiter, new WaitKey(keyId, producerId), request, new ByteReader(value));
+      answerDuplicate(waiter, new WaitKey(key.id, producerId), request, new ByteReader(value));
       return null;
     }
-    checkPredecessor(keyId, request.previousIdempotencyKey());
+    checkPredecessor(key, request.previousIdempotencyKey());
     PartitionHeader header = journal.getHeader();
     if (header.firstIdempotencyDay == 0) {
       header.firstIdempotencyDay = getToday();
@@ -126,13 +126,13 @@ final class IdempotencyTable implements InputOutcomes {
   }
 
   /** The predecessor's row precedes this event in the log, so no failover can reorder the two. */
-  private void checkPredecessor(KeyId keyId, String previousIdempotencyKey) {
+  private void checkPredecessor(KeyRow key, String previousIdempotencyKey) {
     if (!previousIdempotencyKey.isEmpty()
-        && findRow(keyId, PRODUCER_PREFIX + previousIdempotencyKey) == null) {
+        && findRow(key, PRODUCER_PREFIX + previousIdempotencyKey) == null) {
       throw new RequestException(
           ErrorCode.PREDECESSOR_MISSING,
           "key %s has no event with the previous idempotency key '%s'"
-              .formatted(keyId, previousIdempotencyKey));
+              .formatted(key.id, previousIdempotencyKey));
     }
   }
 
@@ -178,15 +178,16 @@ final class IdempotencyTable implements InputOutcomes {
         new Response.Submitted(InputResult.Status.ACCEPTED, RowWriter.EMPTY_VALUE));
   }
 
-  private byte @Nullable [] findRow(KeyId keyId, String producerId) {
+  private byte @Nullable [] findRow(KeyRow key, String producerId) {
     long firstDay = journal.getHeader().firstIdempotencyDay;
     for (long day = getToday(); firstDay != 0 && day >= firstDay; day--) {
-      byte[] value = journal.get(createKey(day, keyId, producerId));
+      byte[] value = journal.get(createKey(day, key.id, producerId));
       if (value != null) {
         return value;
       }
     }
-    return journal.get(createKey(WAITING_DAY, keyId, producerId));
+    // Only a busy key has waiting events, and each miss costs a read of the state store.
+    return key.isBusy() ? journal.get(createKey(WAITING_DAY, key.id, producerId)) : null;
   }
 
   private void putResult(

@@ -28,6 +28,7 @@ final class InputAdmission {
   private final LeaderContext context;
   private final ProducerTable producers;
   private final IdempotencyTable idempotencyKeys;
+  private final KeyStore keys;
   private final InvocationStarter starter;
   private final Streams streams;
   private final ArrayDeque<QueuedRequest> queue = new ArrayDeque<>();
@@ -46,11 +47,13 @@ final class InputAdmission {
       LeaderContext context,
       ProducerTable producers,
       IdempotencyTable idempotencyKeys,
+      KeyStore keys,
       InvocationStarter starter,
       Streams streams) {
     this.context = context;
     this.producers = producers;
     this.idempotencyKeys = idempotencyKeys;
+    this.keys = keys;
     this.starter = starter;
     this.streams = streams;
   }
@@ -123,7 +126,7 @@ final class InputAdmission {
 
   private @Nullable Execution admitSingleEvent(
       QueuedRequest request, Request.SubmitEvent submission) {
-    KeyId keyId = new KeyId(submission.keyType(), submission.key());
+    KeyRow row;
     Trigger.Event event;
     try {
       RequestException.validate(
@@ -136,13 +139,14 @@ final class InputAdmission {
             Limits.checkPayload("event", submission.payload());
           });
       checkQuota();
-      event = idempotencyKeys.admitEvent(request.caller(), keyId, submission);
+      row = keys.load(new KeyId(submission.keyType(), submission.key()));
+      event = idempotencyKeys.admitEvent(request.caller(), row, submission);
     } catch (RequestException exception) {
       context.respondAfterCommit(request.caller(), exception.toFailure());
       return null;
     }
     recordLatencyAfterCommit(request);
-    return event == null ? null : starter.startEvent(keyId, event, request.arrivalTime());
+    return event == null ? null : starter.startEvent(row, event, request.arrivalTime());
   }
 
   private void beginRequest(QueuedRequest head) {

@@ -31,13 +31,16 @@ final class InvocationStarter {
 
   /** Starts a new event, or puts it into the inbox if anything has to run before it. */
   @Nullable Execution startEvent(KeyId keyId, Trigger.Event event, long arrivalTime) {
-    KeyRow row = keys.load(keyId);
+    return startEvent(keys.load(keyId), event, arrivalTime);
+  }
+
+  @Nullable Execution startEvent(KeyRow row, Trigger.Event event, long arrivalTime) {
     if (!row.isBusy() && arrivalTime < row.data.getFirstDueTime()) {
       return startInvocation(row, event, Execution.Source.BATCH);
     }
     keys.appendToInbox(row, new KeyStore.InboxItem(arrivalTime, Invocation.createUnstarted(event)));
     keys.save(row);
-    outcomes.apply(event).reportAccepted(keyId, event);
+    outcomes.apply(event).reportAccepted(row.id, event);
     return null;
   }
 

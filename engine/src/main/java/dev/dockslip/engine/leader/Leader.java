@@ -85,7 +85,7 @@ public final class Leader {
             streams,
             new CallQueues(context, callResults),
             deadLetters);
-    admission = new InputAdmission(context, producers, idempotencyKeys, starter, streams);
+    admission = new InputAdmission(context, producers, idempotencyKeys, keys, starter, streams);
     subscriptions = new Subscriptions(context, streams);
     router =
         new RequestRouter(
