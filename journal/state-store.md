@@ -45,7 +45,15 @@ In the four paired runs, ingestion against `WriteBatch` cost 5.2 and 7.4, 5.6 an
 
 **The lever is the interval, not RocksDB.** At 0.54 rows per event, checkpoints cost about 8 µs per event on three replicas. Distinct rows grow much more slowly than events, and never beyond the key count, so checkpoints should be as rare as memory and recovery time allow.
 
-Partitioned indexes stay, although a pinned whole index reads faster: once a whole index no longer fits its cache shard, a get takes 104 µs.
+A whole index inside the block cache is dangerous: once it no longer fits its cache shard, a get takes 104 µs. We first chose partitioned indexes for that reason, and overlooked RocksDB's default, which keeps each open file's index and filter outside the cache. A profile of the timer storm then showed 11% of a node in the filter partitions alone. Thread CPU per get, in µs, with 600,000 rows in six files, on a busy EPYC (family 26); each cell has two runs:
+
+| index and filter | cache of 4 MiB | cache of 20 MiB |
+| --- | --- | --- |
+| partitioned, in the cache | 12.5, 15.4 | 18.6, 19.7 |
+| the same, pinned at level 0 | 17.5, 14.2 | 10.8, 15.7 |
+| **whole, held by the open file** | 9.1, 8.1 | 9.6, 14.0 |
+
+Its price is native memory that grows with the stored rows, up to the limit of 4,096 open files: 10 bits per row and one index entry per 4 KiB, which we estimate at 1% of the rows' size.
 
 ### Durability
 RocksDB's `ExternalSstFileIngestionJob` links each file, syncs it, syncs the directory and adds all files in one version edit. `strace` of a checkpoint confirms the order: `fdatasync` of the file, `link`, `fdatasync`, `fsync` of the directory, then the manifest's `write` and `fdatasync`. The checkpoint is a row in that file, so it cannot be separated from its changes. Tests kill the process; they do not cut power.

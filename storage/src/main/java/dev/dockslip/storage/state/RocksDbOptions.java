@@ -6,7 +6,6 @@ import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.EnvOptions;
-import org.rocksdb.IndexType;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
@@ -37,7 +36,7 @@ final class RocksDbOptions implements AutoCloseable {
   private final BloomFilter bloomFilter;
 
   RocksDbOptions(StateStoreSettings settings, boolean createDatabase) {
-    blockCache = new LRUCache(settings.blockCacheBytes(), -1, false, 0.5);
+    blockCache = new LRUCache(settings.blockCacheBytes());
     bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
     database =
         new DBOptions()
@@ -48,16 +47,11 @@ final class RocksDbOptions implements AutoCloseable {
             .setAvoidUnnecessaryBlockingIO(true)
             .setMaxLogFileSize(MAX_INFO_LOG_BYTES)
             .setKeepLogFileNum(MAX_INFO_LOG_COUNT);
-    // Partitioned indexes and filters are paged through the cache, so state may outgrow it.
+    // An open file holds its index and filter, about 1% of its rows' size, outside the cache.
+    // Paging
+    // them through the cache made a read half as expensive again.
     BlockBasedTableConfig tableFormat =
-        new BlockBasedTableConfig()
-            .setBlockCache(blockCache)
-            .setFilterPolicy(bloomFilter)
-            .setIndexType(IndexType.kTwoLevelIndexSearch)
-            .setPartitionFilters(true)
-            .setCacheIndexAndFilterBlocks(true)
-            .setCacheIndexAndFilterBlocksWithHighPriority(true)
-            .setPinTopLevelIndexAndFilter(true);
+        new BlockBasedTableConfig().setBlockCache(blockCache).setFilterPolicy(bloomFilter);
     columnFamily =
         new ColumnFamilyOptions()
             .setTableFormatConfig(tableFormat)

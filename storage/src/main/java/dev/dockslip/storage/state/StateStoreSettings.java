@@ -3,7 +3,7 @@ package dev.dockslip.storage.state;
 /**
  * The resources of a {@link RocksDbStateStore}, shared by all its partitions.
  *
- * @param blockCacheBytes the bound on cached data, index and filter blocks, outside the heap
+ * @param blockCacheBytes the bound on cached data blocks, outside the heap
  */
 public record StateStoreSettings(long blockCacheBytes) {
   private static final long MIN_BLOCK_CACHE_BYTES = 1L << 20;
