@@ -157,6 +157,11 @@ public final class LogGenerator {
     }
 
     @Override
+    public long getMaxCleanBytes() {
+      return Long.MAX_VALUE;
+    }
+
+    @Override
     public ClockBounds getClockBounds() {
       long offsetNanos = PartitionEvents.START_MILLIS * 1_000_000;
       return new ClockBounds(offsetNanos, offsetNanos);

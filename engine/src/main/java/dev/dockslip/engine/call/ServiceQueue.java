@@ -2,6 +2,7 @@ package dev.dockslip.engine.call;
 
 import dev.dockslip.api.Application;
 import dev.dockslip.engine.invocation.CallRequest;
+import dev.dockslip.engine.metrics.BacklogPacer;
 import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.metrics.ServiceSample;
 import dev.dockslip.engine.spi.AttemptResult;
@@ -29,6 +30,9 @@ final class ServiceQueue {
   private static final long RECHECK_DELAY_MILLIS = 20;
   private static final long SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** The calls per second that pacing always allows. */
+  static final double MIN_DRAIN_RATE = 1_000;
 
   /** A call that has waited longer is paced. */
   private static final long MAX_FRESH_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -79,7 +83,7 @@ final class ServiceQueue {
       RandomGenerator random,
       EngineMetrics metrics) {
     this.service = service;
-    pacer = new BacklogPacer(metrics, eventLoop.getNanoTime());
+    pacer = new BacklogPacer(metrics, MIN_DRAIN_RATE, eventLoop.getNanoTime());
     limiter = new ServiceLimiter(service.policy(), eventLoop.getNanoTime());
     livePermits = new PermitHolder(service, /* isBacklog= */ false, network);
     backlogPermits = new PermitHolder(service, /* isBacklog= */ true, network);
@@ -220,7 +224,7 @@ final class ServiceQueue {
     CallRequest request = attempt.call.request;
     attempt.call.attemptCount++;
     attempts.add(attempt);
-    pacer.onAttemptStarted();
+    pacer.takeToken();
 
     transport.send(
         service,

@@ -59,6 +59,11 @@ public final class Journal implements RowReader, RowWriter {
     rows.prefetchBatch(/* isForReading= */ true);
   }
 
+  /** Loads the main row of {@code keyId} into memory, as {@link RowCache#preloadRow} describes. */
+  public boolean preloadKey(KeyId keyId, long maxBytes) {
+    return rows.preloadRow(keyId.getRowKey(), maxBytes);
+  }
+
   /** Returns the value of a row that an invariant requires. */
   public byte[] getExisting(byte[] key) {
     byte[] value = rows.get(key);

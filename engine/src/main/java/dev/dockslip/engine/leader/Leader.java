@@ -40,6 +40,7 @@ public final class Leader {
   private final Journal journal;
   private final LeaderClock clock;
   private final TimerIndex timers;
+  private final OverdueTimers overdueTimers;
   private final RunQueue runQueue;
   private final ProducerTable producers;
   private final IdempotencyTable idempotencyKeys;
@@ -97,7 +98,7 @@ public final class Leader {
             callResults,
             this::getStatus);
     TimerIndex.Cursor current = timers.getCurrentCursor();
-    TimerIndex.Cursor overdue = timers.getOverdueCursor();
+    overdueTimers = new OverdueTimers(context, timers, starter);
     // Waiting inputs get more steps than new ones, so that a hot key's inbox drains under any load.
     shares =
         new WorkShares(
@@ -108,7 +109,11 @@ public final class Leader {
                     () -> starter.startWaitingInput(runQueue.removeFirst())),
                 new WorkShares.Share(64, admission::hasWork, admission::admitNext),
                 new WorkShares.Share(64, current::hasHint, () -> starter.startTimer(current)),
-                new WorkShares.Share(32, overdue::hasHint, () -> starter.startTimer(overdue))));
+                new WorkShares.Share(32, overdueTimers::canFire, overdueTimers::fireNext),
+                new WorkShares.Share(
+                    32,
+                    () -> !admission.hasWork() && overdueTimers.canPreload(),
+                    overdueTimers::preloadNext)));
     lastTickNanos = clock.getNanoTime();
     lastProducerExpiryNanos = lastTickNanos;
     nextSampleNanos = lastTickNanos;
@@ -224,6 +229,7 @@ public final class Leader {
   private void tick(long nowNanos) {
     lastTickNanos = nowNanos;
     runQueue.endBackoffs(nowNanos);
+    overdueTimers.tick(nowNanos);
     recorder.pauseTimedOutRuns(nowNanos);
     subscriptions.answerWaitingFetches();
     idempotencyKeys.expireEntries(nowNanos);

@@ -63,6 +63,10 @@ final class LeaderClock {
     return nanoTime;
   }
 
+  boolean isInGracePeriod() {
+    return header.time < header.graceEndTime;
+  }
+
   /** Returns what the timer clock showed at monotonic time {@code atNanos}. */
   long getTimerTime(long atNanos) {
     long earliest = host.getClockBounds().getEarliestMillis(atNanos);

@@ -51,6 +51,9 @@ public interface LeaderHost extends CallOwner {
 
   long getNanoTime();
 
+  /** Returns this partition's share of the memory for the leaders' read caches. */
+  long getMaxCleanBytes();
+
   /**
    * Returns how long this replica has seen no leader, or {@link Long#MAX_VALUE} if it never has.
    */

@@ -43,6 +43,11 @@ final class TimerIndex {
     return overdueCursor;
   }
 
+  /** Returns another cursor over the overdue hints, whose progress is not saved. */
+  Cursor createOverdueLookahead() {
+    return new Cursor(overdueCursor.nextTime, overdueCursor.lastTime);
+  }
+
   Cursor getCurrentCursor() {
     return currentCursor;
   }
@@ -110,8 +115,12 @@ final class TimerIndex {
 
     /** Returns whether a hint has been reached. It may have been removed since it was read. */
     boolean hasHint() {
-      if (page.isEmpty() && nextTime <= Math.min(horizon, lastTime)) {
-        readPage(Math.min(horizon, lastTime));
+      return hasHintUpTo(horizon);
+    }
+
+    boolean hasHintUpTo(long time) {
+      if (page.isEmpty() && nextTime <= Math.min(time, lastTime)) {
+        readPage(Math.min(time, lastTime));
       }
       return !page.isEmpty();
     }

@@ -1,21 +1,18 @@
-package dev.dockslip.engine.call;
+package dev.dockslip.engine.metrics;
 
-import dev.dockslip.engine.metrics.EngineMetrics;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Limits how fast one service's backlog shrinks, while the node's commits are slow. A service that
- * returns after an outage would otherwise get calls until the CPUs saturate, and delay every key.
+ * Limits how fast a backlog of calls or timers shrinks, while the node's commits are slow. After an
+ * outage it would otherwise drain until the CPUs saturate, and delay every key.
  *
- * <p>An attempt of an old call needs a token. Each new call and each failed attempt adds one, so
- * pacing never makes a backlog grow. Further tokens come at the drain rate, which falls by a factor
- * in each window with slow commits and rises by a smaller one in the others. See
+ * <p>Each item of the backlog needs a token. Tokens come at the drain rate, which falls by a factor
+ * in each window with slow commits and rises by a smaller one in the others. An owner whose backlog
+ * gets new items adds a token for each, so pacing never makes a backlog grow. See
  * journal/backlog-pacing.md.
  */
-final class BacklogPacer {
-  static final double MIN_DRAIN_RATE = 1_000;
-
-  /** More than one node can send. */
+public final class BacklogPacer {
+  /** More than one owner can drain. */
   private static final double MAX_DRAIN_RATE = 200_000;
 
   /** Covers a refill of several partitions' windows. */
@@ -27,37 +24,40 @@ final class BacklogPacer {
   private static final double INCREASE_FACTOR = 1.04;
 
   private final EngineMetrics metrics;
+  private final double minDrainRate;
   private double drainRate = MAX_DRAIN_RATE;
   private double tokenCount = MAX_TOKEN_COUNT;
   private long refillNanos;
   private long windowStartNanos;
-  private long windowAttemptCount;
+  private long windowItemCount;
   private long previousCommitCount;
   private long previousSlowCommitCount;
 
-  BacklogPacer(EngineMetrics metrics, long nowNanos) {
+  /** Creates a pacer that always allows {@code minDrainRate} items per second. */
+  public BacklogPacer(EngineMetrics metrics, double minDrainRate, long nowNanos) {
+    this.minDrainRate = minDrainRate;
     this.metrics = metrics;
     refillNanos = nowNanos;
     windowStartNanos = nowNanos;
   }
 
-  /** Returns whether an attempt of an old call may start. */
-  boolean hasToken(long nowNanos) {
+  /** Returns whether an item of the backlog may start. */
+  public boolean hasToken(long nowNanos) {
     addTokens((nowNanos - refillNanos) / 1e9 * drainRate);
     refillNanos = nowNanos;
     return tokenCount >= 1 || drainRate == MAX_DRAIN_RATE;
   }
 
-  void addTokens(double count) {
+  public void addTokens(double count) {
     tokenCount = Math.min(MAX_TOKEN_COUNT, tokenCount + count);
   }
 
-  void onAttemptStarted() {
+  public void takeToken() {
     tokenCount = Math.max(0, tokenCount - 1);
-    windowAttemptCount++;
+    windowItemCount++;
   }
 
-  void tick(long nowNanos) {
+  public void tick(long nowNanos) {
     if (nowNanos - windowStartNanos < WINDOW_NANOS) {
       return;
     }
@@ -65,14 +65,14 @@ final class BacklogPacer {
     long slowCommitCount = metrics.getSlowCommitCount();
     if (slowCommitCount - previousSlowCommitCount
         > MAX_SLOW_COMMIT_SHARE * (commitCount - previousCommitCount)) {
-      double attemptRate = windowAttemptCount * 1e9 / (nowNanos - windowStartNanos);
-      drainRate = Math.max(MIN_DRAIN_RATE, DECREASE_FACTOR * Math.min(drainRate, attemptRate));
+      double itemRate = windowItemCount * 1e9 / (nowNanos - windowStartNanos);
+      drainRate = Math.max(minDrainRate, DECREASE_FACTOR * Math.min(drainRate, itemRate));
     } else {
       drainRate = Math.min(MAX_DRAIN_RATE, INCREASE_FACTOR * drainRate);
     }
     previousCommitCount = commitCount;
     previousSlowCommitCount = slowCommitCount;
     windowStartNanos = nowNanos;
-    windowAttemptCount = 0;
+    windowItemCount = 0;
   }
 }

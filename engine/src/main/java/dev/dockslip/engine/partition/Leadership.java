@@ -150,6 +150,11 @@ final class Leadership implements LeaderHost, RowReader {
   }
 
   @Override
+  public long getMaxCleanBytes() {
+    return engine.getMaxCleanBytes();
+  }
+
+  @Override
   public List<Integer> getLowDiskNodeIds() {
     return partition.getLowDiskNodeIds();
   }

@@ -192,6 +192,11 @@ class LeaderTest {
     }
 
     @Override
+    public long getMaxCleanBytes() {
+      return Long.MAX_VALUE;
+    }
+
+    @Override
     public ClockBounds getClockBounds() {
       return new ClockBounds(TimeUnit.DAYS.toNanos(20_000), TimeUnit.DAYS.toNanos(20_000));
     }

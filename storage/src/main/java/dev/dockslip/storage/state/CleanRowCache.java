@@ -48,6 +48,18 @@ final class CleanRowCache {
     spareTable = table;
   }
 
+  /** Adds a row of the store, which no newer layer has. */
+  void addRow(byte[] key, byte[] value) {
+    if (mergedTable == null) {
+      mergedTable = new PointRowTable();
+    }
+    mergedTable.put(key, 0, key.length, value, 0, value.length);
+  }
+
+  long getUsedBytes() {
+    return mergedTable == null ? 0 : mergedTable.getUsedBytes();
+  }
+
   /** Returns an empty table. */
   PointRowTable takeSpareTable() {
     while (mergingTable != null) {

@@ -3,6 +3,7 @@ package dev.dockslip.storage.state;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +45,9 @@ public final class RowCache implements RowReader {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    return RowKeys.isPointKey(key, 0, key.length) ? getPointRow(key) : getOrderedRow(key);
+    return RowKeys.isPointKey(key, 0, key.length)
+        ? getPointRow(key, store::get)
+        : getOrderedRow(key);
   }
 
   @Override
@@ -75,6 +78,19 @@ public final class RowCache implements RowReader {
       }
     }
     prefetchCount = 0;
+  }
+
+  /**
+   * Brings a point row into memory for a later read.
+   *
+   * @return false, without reading, if the read cache holds {@code maxBytes} already
+   */
+  public boolean preloadRow(byte[] key, long maxBytes) {
+    if (cleanRows.getUsedBytes() >= maxBytes) {
+      return false;
+    }
+    var _ = getPointRow(key, this::readIntoCleanRows);
+    return true;
   }
 
   /** Sets a row. The cache may keep both arrays. */
@@ -172,7 +188,8 @@ public final class RowCache implements RowReader {
     this.maxCleanBytes = maxCleanBytes;
   }
 
-  private byte @Nullable [] getPointRow(byte[] key) {
+  private byte @Nullable [] getPointRow(
+      byte[] key, Function<byte[], byte @Nullable []> missHandler) {
     int hash = PointRowTable.hashKey(key, 0, key.length);
     for (int layer = 0; layer < POINT_LAYER_COUNT; layer++) {
       PointRowTable table = getPointLayer(layer);
@@ -181,7 +198,15 @@ public final class RowCache implements RowReader {
         return table.copyValue(row);
       }
     }
-    return store.get(key);
+    return missHandler.apply(key);
+  }
+
+  private byte @Nullable [] readIntoCleanRows(byte[] key) {
+    byte[] value = store.get(key);
+    if (value != null) {
+      cleanRows.addRow(key, value);
+    }
+    return value;
   }
 
   /** Returns a table of point rows, newest first. Nothing is merging while changes are frozen. */

@@ -47,6 +47,8 @@ final class RowCacheModel {
         String prefix = createOrderedKey(3);
         cache.deletePrefix(toBytes(prefix));
         expectedRows.keySet().removeIf(key -> key.startsWith(prefix));
+      } else if (choice < 600) {
+        cache.preloadRow(toBytes(POINT + createText(1, 4)), Long.MAX_VALUE);
       } else if (choice < 830) {
         String key = createKey();
         assertThat(getValue(cache, key)).as("seed %d", seed).isEqualTo(expectedRows.get(key));

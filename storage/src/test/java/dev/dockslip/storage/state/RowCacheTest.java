@@ -58,6 +58,16 @@ final class RowCacheTest {
   }
 
   @Test
+  void preloadingStopsAtItsLimit() {
+    cache.put(toBytes(POINT + "a"), new byte[1000]);
+    cache.put(toBytes(POINT + "b"), new byte[1000]);
+    checkpointChanges(false);
+
+    assertThat(cache.preloadRow(toBytes(POINT + "a"), 1000)).isTrue();
+    assertThat(cache.preloadRow(toBytes(POINT + "b"), 1000)).isFalse();
+  }
+
+  @Test
   void deletedPrefixIsScannedWithoutTheStore() {
     writeRows(store, 1, Map.of("q1", "stored"));
     store.close();

@@ -1,0 +1,46 @@
+# Timers after an outage
+
+## Problem
+
+In `timer-storm`, 2 million timers become overdue while all nodes are down. They must fire within 20 s
+of recovery while live input keeps a p99 of 100 ms. The first version waited 1 s and then gave overdue
+timers a third of each partition's steps. It drained in 17.5 s on 16 cores, but live p99 was 5 s.
+
+That was not only slow. Producers needed 4.5 to 6 s to resend what they had held for the outage of
+12 to 16 s, so most of those inputs arrived after the grace period. A check-in timer would have fired
+although its ping had been sent in time.
+
+## How long to wait
+
+| option | verdict |
+| --- | --- |
+| Until the input queue is empty | It is also empty before producers have reconnected, and whenever a producer's buffer is full for another partition. Users could not predict it |
+| A longer fixed period after every election | Timers would be late after each failover |
+| **As long as the outage lasted, up to 8 s** | Chosen. The backlog is proportional to the outage |
+
+The longer period exposed two flaws. The outage was measured from the last log entry, so an idle
+partition took hours of idleness for an outage; it is now also bounded by how long the replica has
+seen no leader. And a change of leader ended the period; the partition's header now stores it.
+
+We tried 10 s first. The scenario's 10,000 texts need 10 s at the service's rate limit, which left no
+margin, and we spent two runs on CPU before we noticed that bound. Eight seconds fits both.
+
+## The cost of a firing
+
+With 2 million timers due at once on a warm cluster (`bin/bench --timer-burst 2000000 --rate 150000`),
+all had fired after 3.0 s. After a restart the rate was a third of that, and 31% of a node was
+RocksDB reading the keys' rows in random order. Single runs on a busy EPYC (family 26), 16 cores, with
+the period at 10 s:
+
+| change | drain, s | live p99, ms | share of `RocksDB.get` |
+| --- | --- | --- | --- |
+| the longer period alone | 21.4, 20.5 | 144, 119 | 31% |
+| indexes outside the block cache (`state-store.md`) | 21.8 | 177 | not read |
+| also: preload during the period, and pacing | 19.2 | 126 | below 21% |
+
+The machine's load varied between 33 and 68 in these runs, so they do not separate the changes.
+
+- **Preloading.** The grace period is idle once the resent inputs are done. The leader uses it to read
+  the overdue keys into its cache.
+- **Pacing** reuses the calls' pacer (`backlog-pacing.md`), with a floor that still meets the deadline.
+  Timers that come due under a healthy leader are not paced: their 5 s promise comes first.
