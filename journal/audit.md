@@ -25,3 +25,55 @@ An explicit `TerminalException` after a call still dead-letters: there the handl
 
 Left as they are: a repeated JSON property takes its last value, because detecting it costs a set
 per object on every event; and a number for a time means seconds, as everywhere in Jackson.
+
+## The contracts of libraries
+
+| contract | source read | result |
+| --- | --- | --- |
+| RocksDB: ingestion syncs each file and its directory; a failed compaction is counted in `background-errors` | `options.h`, `external_sst_file_ingestion_job.cc` and `db_impl_compaction_flush.cc` of 11.9 (the build has 11.8.1) | The store matches. It writes no memtable, so no flush rule applies |
+| A file's name is durable only with its directory | the code's every create, rename and delete | The log and the store match. `dockslip init` did not. The three copies of the directory sync are now `DurableFiles` |
+| Netty: buffers are released | 80 rounds each of 11 kinds of request (aborted, oversized, malformed, 400 pipelined, event streams, bad frames) against three nodes with `leakDetection.level=paranoid`, while the service dropped connections | No leak was reported |
+| Netty: nothing blocks an event loop | `SlowNameResolutionTest` | Connecting to a peer by name ran the JDK's blocking look-up on the loop that runs every Raft group. The manual's Kubernetes set-up uses names |
+| Netty: writes are bounded by the caller | the code | Client sessions, previews, event streams and HTTP responses check writability or have a byte limit |
+| Kafka: `initTransactions` settles the previous transaction, and a timed-out commit may succeed | the code, against [the connectors' entry](kafka-connectors.md) | The sink matches. Its cursor topic was less durable than its records |
+| The Idempotency-Key draft | its source in `ietf-wg-httpapi/idempotency` | Outgoing ids lacked the quotes; incoming ones accepted Java's escapes |
+| Jackson's coercions | its 3.3.0 source, and probes | See above |
+
+The draft asks for 409 while the original request is in progress. The API instead waits, and answers
+200 or 202 as it does for the original, because that tells the client that its event is durable.
+
+Quoting outgoing ids is a trade-off. A service that follows the draft refuses a bare id, one that
+validates a UUID refuses a quoted one, and one that treats the header as opaque takes both. The
+default follows the standard, and `CallIdHeader` covers the rest.
+
+## Warnings and caveats
+
+The manual's and the Javadoc's caveats, the journal's open points and each log message at level warn
+or error were checked for a wrong result, a loss or a leak under default settings.
+
+| caveat | verdict |
+| --- | --- |
+| "An output without a subscription keeps all emits", beside a runbook that advised `subscription delete` | Deleting the only subscription freed nothing, and the partition went on refusing input. `dead-letters` grew likewise. Releasing emits on that deletion was rejected: a temporary subscription would destroy what a later consumer needs. `output discard` is explicit instead |
+| "Avoid `Set.of` in requests"; "replicate the cursor topic"; "a call is not undone" | Fixed, as above |
+| A killed node leaves `liblz4-java-*.so` in the temporary directory | Bounded: lz4-java 1.14.1 deletes those older than an hour whenever it loads |
+| "Never reuse `cluster.id`" | **Open.** A cluster that is wiped and bootstrapped again from the same files repeats its call ids, and a service would answer with the old responses. `cluster up` and `init` draw a new id, so it takes an operator's step. A salt that each partition commits at its founding would close it, and would have to reach `replay` too |
+| "Stored cursors belong to one cluster" | **Open** for the same reason: `Cursor` carries no cluster id. HTTP cursors and the Kafka sink do |
+| A key whose maps and overflow timers were emptied keeps its main row until `deleteKey` | Left: finding out would cost a scan per removal |
+| Named producers are kept for good | Left: forgetting one would apply its inputs twice |
+
+## Design
+
+The path of an event changes threads six times, and each hop is a lambda, so a stack trace shows
+only one leg. The table in `docs/architecture.md` now names the method on both sides of each hop.
+
+A search for shared runs of six lines found 275 pairs, of which 19 were identical text. Those in the
+product are parameter lists and the copy methods of records; the rest were test set-up. No logic was
+repeated, other than the directory sync above.
+
+A count of references found two unused methods, now deleted, and one constant that only a test
+used. `DockslipServer` also sampled readiness and disk space, which are classes of their own now.
+Metaphors in names (donor, welcome, evacuation, room, quiet) were replaced by technical terms.
+
+Some class names occur twice, such as `Leader` (Raft's role, and a partition's term), `Producer`
+(the client's, and its row in the engine) and `RunQueue`. They were left, since each pair lies in
+different packages.

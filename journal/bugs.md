@@ -69,6 +69,7 @@ The last row has no failing test. Each of the others failed one first ([method](
 | A Kafka sink's cursor could be lost while its records survived, which repeats emits | The cursor topic had the broker's default of one replica | It has as many as the sink's topic |
 | The idempotency keys `"\141"` and `"a"` were duplicates, and an unclosed quote was part of the key | A quoted header was unescaped as a Java literal | Anything but an RFC 8941 string gets 400 |
 | A power loss after `dockslip init` could lose the authority's key (no failing test) | Its files were synced, but not their directories | Both are |
+| An event in Latin-1 was processed with replaced characters | `Codec.utf8()` used the lenient methods of `String` | It fails, so the event becomes a dead letter |
 
 ## Review of changes to the tests
 

@@ -1,7 +1,5 @@
 package dev.dockslip.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.function.Function;
 
 /**
@@ -56,9 +54,9 @@ public interface Codec<T> {
     };
   }
 
-  /** Returns a codec for UTF-8 text. */
+  /** Returns a codec for UTF-8 text, which rejects malformed bytes and unpaired surrogates. */
   static Codec<String> utf8() {
-    return of(text -> text.getBytes(UTF_8), bytes -> new String(bytes, UTF_8));
+    return new Utf8Codec();
   }
 
   /** Returns a codec that copies bytes unchanged. */

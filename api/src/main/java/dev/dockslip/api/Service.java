@@ -1,5 +1,7 @@
 package dev.dockslip.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 /** An outside service that deduplicates requests by call id. {@link Application} binds it. */
 public record Service<Q, R>(String name, Codec<Q> requestCodec, Codec<R> responseCodec) {
   public Service {
@@ -16,6 +18,8 @@ public record Service<Q, R>(String name, Codec<Q> requestCodec, Codec<R> respons
    * empty for {@code 204 No Content}.
    */
   public static <Q> Service<Q, String> of(String name, Class<Q> requestType) {
-    return new Service<>(name, Codec.json(requestType), Codec.utf8());
+    // Lenient, so that a response which the handler ignores cannot pause its key.
+    Codec<String> text = Codec.of(Codec.utf8()::encode, bytes -> new String(bytes, UTF_8));
+    return new Service<>(name, Codec.json(requestType), text);
   }
 }

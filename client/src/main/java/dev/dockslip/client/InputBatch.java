@@ -33,10 +33,6 @@ final class InputBatch {
     return inputs;
   }
 
-  long getFirstPosition() {
-    return inputs.get(0).getPosition();
-  }
-
   long getLastPosition() {
     return inputs.get(inputs.size() - 1).getPosition();
   }

@@ -70,7 +70,7 @@ final class ProducerBuffer {
     boolean wakeUp;
     lock.lock();
     try {
-      while (refusal == null && !hasRoom(queue, cost)) {
+      while (refusal == null && !hasCapacity(queue, cost)) {
         if (!blocking) {
           return null;
         }
@@ -192,7 +192,7 @@ final class ProducerBuffer {
   }
 
   /** A partition without inputs may always have one, so that a large input cannot starve. */
-  private boolean hasRoom(PartitionQueue queue, int cost) {
+  private boolean hasCapacity(PartitionQueue queue, int cost) {
     return usedBytes + cost <= sharedBytes
         || queue.usedBytes + cost <= reservedBytesPerPartition
         || queue.usedBytes == 0;

@@ -7,8 +7,6 @@ package dev.dockslip.raft;
  * @param recovering whether the replica may have lost votes or entries that others rely on
  */
 public record HardState(long term, int votedFor, boolean recovering) {
-  /** The state of a founding member of a new group. */
-  public static final HardState FOUNDING = new HardState(0, 0, false);
 
   /** The state of a replica whose storage holds nothing. */
   public static final HardState LOST = new HardState(0, 0, true);

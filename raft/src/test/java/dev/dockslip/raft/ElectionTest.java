@@ -75,7 +75,7 @@ final class ElectionTest extends GroupScenario {
   }
 
   @Test
-  void restartedFollowerHonoursLease() {
+  void restartedFollowerRespectsLease() {
     SimulatedNode leader = startGroup(3, 3);
     SimulatedNode candidate = getFollowers().getFirst();
     SimulatedNode voter = getFollowers().getLast();

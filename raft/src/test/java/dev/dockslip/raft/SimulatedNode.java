@@ -26,7 +26,7 @@ final class SimulatedNode implements RaftTransport {
     this.id = id;
     this.storage =
         new MemoryStorage(
-            HardState.FOUNDING,
+            new HardState(0, 0, /* recovering= */ false),
             group.checker::getMembershipAt,
             task -> schedule(group.random.nextInt(5), task));
   }

@@ -57,7 +57,7 @@ final class DataDirectory {
   }
 
   /** Records that the log is complete, although its files are copies. */
-  void trust() throws IOException {
+  void trustLog() throws IOException {
     updateLog(
         log -> {
           if (log.getCondition() == LogStore.Condition.EMPTY
@@ -177,10 +177,5 @@ final class DataDirectory {
           "cluster.replicas = " + placement.partitions().getFirst().replicas().size());
     }
     return settings;
-  }
-
-  /** Returns whether the free space is below the configured minimum. Blocks on the file system. */
-  boolean isSpaceLow() {
-    return path.toFile().getUsableSpace() < configuration.minFreeDiskBytes();
   }
 }

@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -63,30 +64,28 @@ public final class DockslipServer implements AutoCloseable {
   /** Also the time in which clients learn of the last handover. */
   private static final Duration HANDOVER_POLL_INTERVAL = Duration.ofMillis(100);
 
-  private static final Duration DISK_SPACE_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration READINESS_INTERVAL = Duration.ofMillis(100);
-
-  /** How long a readiness sample holds. It expires if the event loop stalls. */
-  private static final Duration READINESS_VALIDITY = Duration.ofSeconds(2);
-
   private static final int LOG_THREAD_COUNT = 2;
 
   private final ServerConfiguration configuration;
+  private final InstantSource wallClock;
   private final DataDirectory dataDirectory;
   private final NettyEventLoop eventLoop = new NettyEventLoop("node", this::haltAfterFatalError);
 
   /** The actions that release what has been started, most recent first. */
   private final Deque<AutoCloseable> closeActions = new ArrayDeque<>(List.of(eventLoop));
 
-  private final NodeMetrics metrics = new NodeMetrics(this::isReady, () -> this.isDiskSpaceLow);
+  private final ReadinessSampler readiness = new ReadinessSampler(eventLoop);
+  private final DiskSpaceSampler diskSpace;
+  private final NodeMetrics metrics;
 
   private volatile boolean isClosing;
-  private volatile boolean isDiskSpaceLow;
-  private volatile long readyUntilNanos = System.nanoTime();
 
-  private DockslipServer(ServerConfiguration configuration) {
+  private DockslipServer(ServerConfiguration configuration, InstantSource wallClock) {
+    this.wallClock = wallClock;
     this.configuration = configuration;
-    this.dataDirectory = new DataDirectory(configuration);
+    dataDirectory = new DataDirectory(configuration);
+    diskSpace = new DiskSpaceSampler(configuration, eventLoop);
+    metrics = new NodeMetrics(this::isReady, diskSpace::isLow);
   }
 
   /**
@@ -106,7 +105,7 @@ public final class DockslipServer implements AutoCloseable {
    * @throws ConfigurationException if the directory's log is empty or corrupt
    */
   public static void trustDataDirectory(ServerConfiguration configuration) throws IOException {
-    new DataDirectory(configuration).trust();
+    new DataDirectory(configuration).trustLog();
   }
 
   /**
@@ -127,7 +126,13 @@ public final class DockslipServer implements AutoCloseable {
    */
   public static DockslipServer start(ServerConfiguration configuration, Application application)
       throws IOException {
-    DockslipServer server = new DockslipServer(configuration);
+    return start(configuration, application, InstantSource.system());
+  }
+
+  static DockslipServer start(
+      ServerConfiguration configuration, Application application, InstantSource wallClock)
+      throws IOException {
+    DockslipServer server = new DockslipServer(configuration, wallClock);
     try {
       server.startNode(application);
     } catch (IOException | RuntimeException exception) {
@@ -139,7 +144,7 @@ public final class DockslipServer implements AutoCloseable {
 
   /** Returns whether every partition of this node has a leader and the node has caught up. */
   public boolean isReady() {
-    return !isClosing && readyUntilNanos - System.nanoTime() > 0;
+    return !isClosing && readiness.isReady();
   }
 
   /**
@@ -191,7 +196,7 @@ public final class DockslipServer implements AutoCloseable {
                 addresses.client(),
                 security.authorizeClients(callOnEventLoop(node::getClientListener))));
     closeActions.push(() -> handOverLeadership(node.getReplication()));
-    eventLoop.execute(() -> sampleReadiness(node));
+    eventLoop.execute(() -> readiness.startSampling(node));
     httpApi.connect(configuration.getMember().clientAddress());
     LOGGER.info(
         "Node {} of cluster {} listens for clients on {}, for peers on {} and for HTTP on {}",
@@ -222,19 +227,19 @@ public final class DockslipServer implements AutoCloseable {
             LOGGER.warn("A handler ignores interrupts and is still running");
           }
         });
-    sampleDiskSpace(startThreadPool("disk-space", 1));
+    diskSpace.startSampling(startThreadPool("disk-space", 1));
 
     return new NodeEnvironment(
         eventLoop,
         network,
-        () -> ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now()),
+        () -> ChronoUnit.NANOS.between(Instant.EPOCH, wallClock.instant()),
         new SplittableRandom(new SecureRandom().nextLong()),
         log,
         stateStore,
         backgroundExecutor,
         scheduler,
         serviceTransport,
-        () -> isDiskSpaceLow,
+        diskSpace::isLow,
         this::haltAfterFatalError);
   }
 
@@ -286,20 +291,6 @@ public final class DockslipServer implements AutoCloseable {
     return pool;
   }
 
-  private void sampleDiskSpace(Executor executor) {
-    executor.execute(
-        () -> {
-          boolean isLow = dataDirectory.isSpaceLow();
-          if (isLow && !isDiskSpaceLow) {
-            LOGGER.warn(
-                "The free space of {} is below limits.min-free-disk; handing over leadership, and refusing input as a leader",
-                configuration.dataDirectory());
-          }
-          isDiskSpaceLow = isLow;
-          eventLoop.schedule(DISK_SPACE_INTERVAL.toNanos(), () -> sampleDiskSpace(executor));
-        });
-  }
-
   private void handOverLeadership(ReplicationHost replication) throws InterruptedException {
     runOnEventLoop(replication::startHandover);
     long deadlineNanos = System.nanoTime() + HANDOVER_TIMEOUT.toNanos();
@@ -307,13 +298,6 @@ public final class DockslipServer implements AutoCloseable {
     while (!isComplete && System.nanoTime() - deadlineNanos < 0) {
       isComplete = callOnEventLoop(replication::isHandoverComplete);
       Thread.sleep(HANDOVER_POLL_INTERVAL);
-    }
-  }
-
-  private void sampleReadiness(Node node) {
-    if (!isClosing) {
-      readyUntilNanos = System.nanoTime() + (node.isReady() ? READINESS_VALIDITY.toNanos() : 0);
-      eventLoop.schedule(READINESS_INTERVAL.toNanos(), () -> sampleReadiness(node));
     }
   }
 

@@ -51,7 +51,7 @@ class DiskRecoveryTest {
   }
 
   @Test
-  void dataSurvivesLossOfEveryDiskInTurn() throws IOException {
+  void dataSurvivesLossOfEachDiskSequentially() throws IOException {
     for (LocalNode node : cluster.nodes.getNodes()) {
       node.kill();
       if (node.getId() == 2) {

@@ -17,7 +17,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,16 +26,11 @@ import org.junit.jupiter.api.io.TempDir;
 class FailoverTest {
   private static final String KEY_TYPE = ScriptedApplication.SCRIPTS.name();
 
-  private static ScriptedCluster cluster;
+  @AutoClose private static ScriptedCluster cluster;
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws IOException {
     cluster = new ScriptedCluster(directory, Map.of());
-  }
-
-  @AfterAll
-  static void stopCluster() {
-    cluster.close();
   }
 
   @Test

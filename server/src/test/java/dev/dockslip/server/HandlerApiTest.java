@@ -34,23 +34,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The handler API on three healthy node processes, through the real client. */
 class HandlerApiTest {
-  private static ScriptedCluster cluster;
+  @AutoClose private static ScriptedCluster cluster;
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws IOException {
     cluster = new ScriptedCluster(directory, Map.of());
-  }
-
-  @AfterAll
-  static void stopCluster() {
-    cluster.close();
   }
 
   @Test

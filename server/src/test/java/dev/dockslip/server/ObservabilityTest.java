@@ -32,7 +32,7 @@ import java.util.function.Supplier;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -47,16 +47,11 @@ class ObservabilityTest {
   private static final String TRACE_ID = "1234567890abcdef1234567890abcdef";
   private static final TraceContext TRACE =
       new TraceContext("00-" + TRACE_ID + "-00000000000000a1-01", "vendor=1");
-  private static ScriptedCluster cluster;
+  @AutoClose private static ScriptedCluster cluster;
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws IOException {
     cluster = new ScriptedCluster(directory, Map.of());
-  }
-
-  @AfterAll
-  static void stopCluster() {
-    cluster.close();
   }
 
   /** Runs before the failovers, because a handover of leadership may repeat an attempt. */

@@ -72,7 +72,7 @@ final class LeaderBalancer {
         continue;
       }
       int receiverId = Collections.min(partition.replicas(), byNodeLoad);
-      if (samples.stream().allMatch(loads -> loads.justifiesTransfer(partition, receiverId))) {
+      if (samples.stream().allMatch(loads -> loads.shouldTransfer(partition, receiverId))) {
         samples.forEach(loads -> loads.applyTransfer(partition, receiverId));
         transfers.put(partition.id(), receiverId);
       }
@@ -100,11 +100,11 @@ final class LeaderBalancer {
       return nodeLoads.getOrDefault(nodeId, 0.0);
     }
 
-    boolean justifiesTransfer(Placement.Partition partition, int receiverId) {
-      double donorLoad = getNodeLoad(partition.replicas().getFirst());
+    boolean shouldTransfer(Placement.Partition partition, int receiverId) {
+      double sourceLoad = getNodeLoad(partition.replicas().getFirst());
       double receiverLoad = getNodeLoad(receiverId);
-      return donorLoad > MIN_LOAD_RATIO * receiverLoad
-          && donorLoad - receiverLoad > MIN_GAP_RATIO * getPartitionLoad(partition);
+      return sourceLoad > MIN_LOAD_RATIO * receiverLoad
+          && sourceLoad - receiverLoad > MIN_GAP_RATIO * getPartitionLoad(partition);
     }
 
     void applyTransfer(Placement.Partition partition, int receiverId) {

@@ -37,18 +37,18 @@ final class ReplicaLayout {
     return sharedCounts.getOrDefault(firstId, Map.of()).containsKey(secondId);
   }
 
-  /** Returns how many peers {@code receiverId} would gain by replacing {@code donorId}. */
-  int countNewPeers(int group, int donorId, int receiverId) {
+  /** Returns how many peers {@code receiverId} would gain by replacing {@code sourceId}. */
+  int countNewPeers(int group, int sourceId, int receiverId) {
     int count = 0;
     for (int nodeId : getTarget(group)) {
-      count += nodeId == donorId || arePeers(receiverId, nodeId) ? 0 : 1;
+      count += nodeId == sourceId || arePeers(receiverId, nodeId) ? 0 : 1;
     }
     return count;
   }
 
-  void replaceReplica(int group, int donorId, int receiverId) {
+  void replaceReplica(int group, int sourceId, int receiverId) {
     countGroup(group, -1);
-    Collections.replaceAll(getTarget(group), donorId, receiverId);
+    Collections.replaceAll(getTarget(group), sourceId, receiverId);
     countGroup(group, 1);
   }
 

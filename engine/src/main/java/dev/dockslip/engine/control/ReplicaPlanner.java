@@ -30,11 +30,12 @@ final class ReplicaPlanner {
   /** The deviation from the average replica count that is accepted in exchange for fewer peers. */
   private static final double TOLERANCE = 0.25;
 
-  private record Donation(int group, int donorId, boolean needsNewPeers, int donorReplicaCount) {}
+  private record CandidateMove(
+      int group, int sourceId, boolean needsNewPeers, int sourceReplicaCount) {}
 
-  private static final Comparator<Donation> DONATION_ORDER =
-      Comparator.comparing(Donation::needsNewPeers)
-          .thenComparingInt(donation -> -donation.donorReplicaCount());
+  private static final Comparator<CandidateMove> MOVE_ORDER =
+      Comparator.comparing(CandidateMove::needsNewPeers)
+          .thenComparingInt(candidate -> -candidate.sourceReplicaCount());
 
   private final Placement placement;
   private final ReplicaLayout layout;
@@ -84,21 +85,21 @@ final class ReplicaPlanner {
   }
 
   private void repairGroup(int group, boolean isSpreading) {
-    List<Integer> donorIds = new ArrayList<>(layout.getTarget(group));
-    donorIds.sort(Comparator.comparing(zonesByNodeId::containsKey));
-    for (int donorId : donorIds) {
-      boolean isEligible = zonesByNodeId.containsKey(donorId);
-      if (!isEligible || (isSpreading && !fitsZone(group, donorId, donorId))) {
+    List<Integer> sourceIds = new ArrayList<>(layout.getTarget(group));
+    sourceIds.sort(Comparator.comparing(zonesByNodeId::containsKey));
+    for (int sourceId : sourceIds) {
+      boolean isEligible = zonesByNodeId.containsKey(sourceId);
+      if (!isEligible || (isSpreading && !fitsZone(group, sourceId, sourceId))) {
         zonesByNodeId.keySet().stream()
             .filter(nodeId -> !layout.getTarget(group).contains(nodeId))
-            .filter(nodeId -> !isEligible || fitsZone(group, donorId, nodeId))
+            .filter(nodeId -> !isEligible || fitsZone(group, sourceId, nodeId))
             .min(
-                Comparator.<Integer, Boolean>comparing(nodeId -> !fitsZone(group, donorId, nodeId))
+                Comparator.<Integer, Boolean>comparing(nodeId -> !fitsZone(group, sourceId, nodeId))
                     .thenComparingInt(
                         nodeId -> Math.max(layout.getReplicaCount(nodeId) + 1, maxReplicaCount))
-                    .thenComparingInt(nodeId -> layout.countNewPeers(group, donorId, nodeId))
+                    .thenComparingInt(nodeId -> layout.countNewPeers(group, sourceId, nodeId))
                     .thenComparingInt(layout::getReplicaCount))
-            .ifPresent(receiverId -> moveReplica(group, donorId, receiverId));
+            .ifPresent(receiverId -> moveReplica(group, sourceId, receiverId));
       }
     }
   }
@@ -111,33 +112,33 @@ final class ReplicaPlanner {
     while (!receiverIds.isEmpty()) {
       int receiverId =
           Collections.min(receiverIds, Comparator.comparingInt(layout::getReplicaCount));
-      Donation donation = findDonation(receiverId);
-      if (donation == null) {
+      CandidateMove candidate = findCandidateMove(receiverId);
+      if (candidate == null) {
         receiverIds.remove(receiverId);
       } else {
-        moveReplica(donation.group(), donation.donorId(), receiverId);
-        completeCopyset(donation.group(), receiverId);
+        moveReplica(candidate.group(), candidate.sourceId(), receiverId);
+        completeCopyset(candidate.group(), receiverId);
       }
     }
   }
 
-  private @Nullable Donation findDonation(int receiverId) {
+  private @Nullable CandidateMove findCandidateMove(int receiverId) {
     if (zonesByNodeId.keySet().stream()
-        .noneMatch(donorId -> improvesBalance(donorId, receiverId))) {
+        .noneMatch(sourceId -> improvesBalance(sourceId, receiverId))) {
       return null;
     }
-    Donation best = null;
+    CandidateMove best = null;
     for (Placement.Partition partition : placement.partitions()) {
       int group = partition.id();
-      for (int donorId : layout.getTarget(group)) {
-        if (canMove(group, donorId, receiverId)) {
-          Donation donation =
-              new Donation(
+      for (int sourceId : layout.getTarget(group)) {
+        if (canMove(group, sourceId, receiverId)) {
+          CandidateMove candidate =
+              new CandidateMove(
                   group,
-                  donorId,
-                  layout.countNewPeers(group, donorId, receiverId) > 0,
-                  layout.getReplicaCount(donorId));
-          best = best == null || DONATION_ORDER.compare(donation, best) < 0 ? donation : best;
+                  sourceId,
+                  layout.countNewPeers(group, sourceId, receiverId) > 0,
+                  layout.getReplicaCount(sourceId));
+          best = best == null || MOVE_ORDER.compare(candidate, best) < 0 ? candidate : best;
         }
       }
     }
@@ -149,46 +150,48 @@ final class ReplicaPlanner {
    * Nodes that are added together thereby form copysets of their own.
    */
   private void completeCopyset(int group, int receiverId) {
-    for (int donorId : List.copyOf(layout.getTarget(group))) {
+    for (int sourceId : List.copyOf(layout.getTarget(group))) {
       zonesByNodeId.keySet().stream()
-          .filter(nodeId -> underloadedIds.contains(nodeId) && !underloadedIds.contains(donorId))
+          .filter(nodeId -> underloadedIds.contains(nodeId) && !underloadedIds.contains(sourceId))
           .filter(
               nodeId -> layout.arePeers(receiverId, nodeId) || layout.getReplicaCount(nodeId) == 0)
-          .filter(nodeId -> canMove(group, donorId, nodeId))
-          .min(Comparator.comparingInt(nodeId -> layout.countNewPeers(group, donorId, nodeId)))
-          .ifPresent(nodeId -> moveReplica(group, donorId, nodeId));
+          .filter(nodeId -> canMove(group, sourceId, nodeId))
+          .min(Comparator.comparingInt(nodeId -> layout.countNewPeers(group, sourceId, nodeId)))
+          .ifPresent(nodeId -> moveReplica(group, sourceId, nodeId));
     }
   }
 
-  private boolean canMove(int group, int donorId, int receiverId) {
-    return improvesBalance(donorId, receiverId)
+  private boolean canMove(int group, int sourceId, int receiverId) {
+    return improvesBalance(sourceId, receiverId)
         && !layout.getTarget(group).contains(receiverId)
-        && fitsZone(group, donorId, receiverId);
+        && fitsZone(group, sourceId, receiverId);
   }
 
-  private boolean improvesBalance(int donorId, int receiverId) {
-    int donorCount = layout.getReplicaCount(donorId);
+  private boolean improvesBalance(int sourceId, int receiverId) {
+    int sourceCount = layout.getReplicaCount(sourceId);
     int receiverCount = layout.getReplicaCount(receiverId);
-    return donorCount - receiverCount > 1
-        && (donorCount > maxReplicaCount
+    return sourceCount - receiverCount > 1
+        && (sourceCount > maxReplicaCount
             || (underloadedIds.contains(receiverId)
                 && receiverCount < averageReplicaCount
-                && donorCount > minReplicaCount));
+                && sourceCount > minReplicaCount));
   }
 
-  /** Returns whether the zone of {@code receiverId} has room for the replica of {@code donorId}. */
-  private boolean fitsZone(int group, int donorId, int receiverId) {
+  /**
+   * Returns whether the zone of {@code receiverId} has room for the replica of {@code sourceId}.
+   */
+  private boolean fitsZone(int group, int sourceId, int receiverId) {
     List<Integer> target = layout.getTarget(group);
     String zone = requireNonNull(zonesByNodeId.get(receiverId));
     int count = 0;
     for (int nodeId : target) {
-      count += nodeId != donorId && zone.equals(zonesByNodeId.get(nodeId)) ? 1 : 0;
+      count += nodeId != sourceId && zone.equals(zonesByNodeId.get(nodeId)) ? 1 : 0;
     }
     return count < Math.ceilDiv(target.size(), zoneCount);
   }
 
-  private void moveReplica(int group, int donorId, int receiverId) {
-    layout.replaceReplica(group, donorId, receiverId);
+  private void moveReplica(int group, int sourceId, int receiverId) {
+    layout.replaceReplica(group, sourceId, receiverId);
     changedGroups.add(group);
   }
 }

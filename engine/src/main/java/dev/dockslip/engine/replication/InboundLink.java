@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.engine.replication.PeerMessage.Application;
 import dev.dockslip.engine.replication.PeerMessage.Hello;
+import dev.dockslip.engine.replication.PeerMessage.HelloResponse;
 import dev.dockslip.engine.replication.PeerMessage.Ping;
 import dev.dockslip.engine.replication.PeerMessage.PlacementUpdate;
 import dev.dockslip.engine.replication.PeerMessage.Pong;
 import dev.dockslip.engine.replication.PeerMessage.Progress;
 import dev.dockslip.engine.replication.PeerMessage.Raft;
-import dev.dockslip.engine.replication.PeerMessage.Welcome;
 import dev.dockslip.protocol.transport.Connection;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +48,7 @@ final class InboundLink implements PeerConnections.Handler {
     // The peer judges the remembered position by the groups that the two share.
     sendPlacementIfNewer(hello.placementVersion());
     sendReply(
-        new Welcome(
+        new HelloResponse(
             host.bootHistory.getCurrentBoot().bootId(), host.placement.version(), peerPosition));
     OutboundLink outboundLink = host.outboundLinks.get(peerId);
     if (outboundLink != null) {

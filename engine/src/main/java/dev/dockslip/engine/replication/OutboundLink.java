@@ -3,11 +3,11 @@ package dev.dockslip.engine.replication;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.engine.replication.PeerMessage.Application;
+import dev.dockslip.engine.replication.PeerMessage.HelloResponse;
 import dev.dockslip.engine.replication.PeerMessage.Ping;
 import dev.dockslip.engine.replication.PeerMessage.PlacementUpdate;
 import dev.dockslip.engine.replication.PeerMessage.Pong;
 import dev.dockslip.engine.replication.PeerMessage.Progress;
-import dev.dockslip.engine.replication.PeerMessage.Welcome;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.transport.Connection;
 import java.util.ArrayList;
@@ -45,7 +45,7 @@ final class OutboundLink implements PeerConnections.Handler {
 
   private enum State {
     DISCONNECTED,
-    AWAITING_WELCOME,
+    AWAITING_HELLO_RESPONSE,
     AWAITING_FSYNC,
     ESTABLISHED
   }
@@ -108,7 +108,7 @@ final class OutboundLink implements PeerConnections.Handler {
 
   /** The peer has connected to this node, so it is up, and may have restarted. */
   void onPeerConnected(long bootId) {
-    if (connection != null && state != State.AWAITING_WELCOME && bootId != peerBootId) {
+    if (connection != null && state != State.AWAITING_HELLO_RESPONSE && bootId != peerBootId) {
       host.connections.close(connection);
     }
     if (connection == null && host.isReplicationPeer(peerId)) {
@@ -169,7 +169,8 @@ final class OutboundLink implements PeerConnections.Handler {
   void sendPlacement() {
     if (connection == null) {
       connect();
-    } else if (state != State.AWAITING_WELCOME && sentPlacementVersion < host.placement.version()) {
+    } else if (state != State.AWAITING_HELLO_RESPONSE
+        && sentPlacementVersion < host.placement.version()) {
       sentPlacementVersion = host.placement.version();
       connection.send(PeerMessage.encodeFrame(new PlacementUpdate(host.placement)));
     }
@@ -210,11 +211,12 @@ final class OutboundLink implements PeerConnections.Handler {
   public void handleMessage(PeerMessage message) {
     PeerConnections.checkCertifiedNodeId(requireNonNull(connection), peerId);
     silentTicks = 0;
-    isResponseDue = state == State.AWAITING_WELCOME && !(message instanceof Welcome);
+    isResponseDue = state == State.AWAITING_HELLO_RESPONSE && !(message instanceof HelloResponse);
     long now = host.loop.getNanoTime();
     resumeBlockedReplicas();
     switch (message) {
-      case Welcome welcome when state == State.AWAITING_WELCOME -> handleWelcome(welcome);
+      case HelloResponse response when state == State.AWAITING_HELLO_RESPONSE ->
+          handleHelloResponse(response);
       case Pong pong when now - pong.timestamp() >= 0 ->
           host.clockEstimator.addSample(peerId, pong.timestamp(), pong.wallClockNanos(), now);
       case PlacementUpdate update -> host.offerPlacement(update.placement());
@@ -241,7 +243,7 @@ final class OutboundLink implements PeerConnections.Handler {
   }
 
   private void connect() {
-    state = State.AWAITING_WELCOME;
+    state = State.AWAITING_HELLO_RESPONSE;
     silentTicks = 0;
     ticksSincePing = 0;
     isResponseDue = true;
@@ -249,13 +251,13 @@ final class OutboundLink implements PeerConnections.Handler {
     connection.send(PeerMessage.encodeFrame(host.createHello(peerId)));
   }
 
-  private void handleWelcome(Welcome welcome) {
-    peerBootId = welcome.bootId();
-    if (host.bootHistory.isRolledBack(welcome.rememberedPosition())) {
-      handleRollback(welcome.rememberedPosition());
+  private void handleHelloResponse(HelloResponse response) {
+    peerBootId = response.bootId();
+    if (host.bootHistory.isRolledBack(response.rememberedPosition())) {
+      handleRollback(response.rememberedPosition());
     }
     state = State.AWAITING_FSYNC;
-    sentPlacementVersion = welcome.placementVersion();
+    sentPlacementVersion = response.placementVersion();
     sendPlacement();
     onDurable();
   }

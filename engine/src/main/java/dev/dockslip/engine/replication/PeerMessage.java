@@ -18,7 +18,7 @@ import java.util.UUID;
  *
  * <pre>
  * link:      dialer    Hello           Progress, then any of Raft, Application, Ping
- *            acceptor        Welcome                                                 Pong
+ *            acceptor        HelloResponse                                           Pong
  * snapshot:  dialer    Hello, SnapshotOffer    JournalChunk ...  SnapshotChunk ...  SnapshotEnd
  *            acceptor                      SnapshotCredit ...                     (closes)
  * </pre>
@@ -29,7 +29,7 @@ sealed interface PeerMessage {
   /** The ordinal is sent. {@code HELLO} and its leading version field never change. */
   enum Tag {
     HELLO,
-    WELCOME,
+    HELLO_RESPONSE,
     PROGRESS,
     RAFT,
     APPLICATION,
@@ -56,7 +56,7 @@ sealed interface PeerMessage {
   record PlacementUpdate(Placement placement) implements PeerMessage {}
 
   /** Accepts a link, and reports what the acceptor remembers of the dialer's disk. */
-  record Welcome(long bootId, long placementVersion, DiskPosition rememberedPosition)
+  record HelloResponse(long bootId, long placementVersion, DiskPosition rememberedPosition)
       implements PeerMessage {}
 
   /** Reports the sender's durable position. It precedes the first message after each fsync. */
@@ -132,14 +132,14 @@ sealed interface PeerMessage {
       case PlacementUpdate update ->
           PlacementFormat.writePlacement(
               update.placement(), writer.writeEnum(Tag.PLACEMENT_UPDATE));
-      case Welcome welcome ->
-          welcome
+      case HelloResponse response ->
+          response
               .rememberedPosition()
               .write(
                   writer
-                      .writeEnum(Tag.WELCOME)
-                      .writeLong(welcome.bootId())
-                      .writeVarint(welcome.placementVersion()));
+                      .writeEnum(Tag.HELLO_RESPONSE)
+                      .writeLong(response.bootId())
+                      .writeVarint(response.placementVersion()));
       case Progress progress -> progress.position().write(writer.writeEnum(Tag.PROGRESS));
       case Raft raft ->
           RaftMessageCodec.writeMessage(
@@ -175,8 +175,8 @@ sealed interface PeerMessage {
   private static PeerMessage read(ByteReader reader) {
     return switch (reader.readEnum(Tag.VALUES)) {
       case HELLO -> readHello(reader);
-      case WELCOME ->
-          new Welcome(reader.readLong(), reader.readVarint(), DiskPosition.read(reader));
+      case HELLO_RESPONSE ->
+          new HelloResponse(reader.readLong(), reader.readVarint(), DiskPosition.read(reader));
       case PROGRESS -> new Progress(DiskPosition.read(reader));
       case RAFT -> new Raft(reader.readVarintAsInt(), RaftMessageCodec.readMessage(reader));
       case APPLICATION -> new Application(reader.readBytes());

@@ -67,7 +67,7 @@ final class ControllerTest {
   }
 
   @Test
-  void nodeWithAHotPartitionShedsItsOthersOnceDespiteNoise() {
+  void nodeWithAHotPartitionTransfersItsOthersOnceDespiteNoise() {
     startCluster(3);
     SplittableRandom random = new SplittableRandom(1);
     runsPerSecond = partition -> (partition == 0 ? 6_000 : 600) * random.nextLong(70, 130) / 100;
@@ -138,7 +138,7 @@ final class ControllerTest {
   }
 
   @Test
-  void refusesCommandsThatWouldStrandReplicas() {
+  void refusesCommandsThatWouldLeaveTooFewNodes() {
     Placement three = Placements.createFounding(3);
 
     assertThatThrownBy(() -> Controller.setMemberState(three, 2, MemberState.DRAINING))

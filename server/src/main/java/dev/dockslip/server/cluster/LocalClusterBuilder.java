@@ -25,7 +25,7 @@ public final class LocalClusterBuilder {
 
   final Path directory;
   final Map<String, String> settings = new TreeMap<>();
-  final List<Path> classpath = new ArrayList<>();
+
   final List<String> jvmOptions = new ArrayList<>();
   @Nullable Integer nodeCount;
   @Nullable Integer basePort;
@@ -84,12 +84,6 @@ public final class LocalClusterBuilder {
   /** Sets one setting of every node's configuration file. */
   public LocalClusterBuilder setting(String name, String value) {
     settings.put(name, value);
-    return this;
-  }
-
-  /** Adds {@code entry} to the nodes' class path, which otherwise is this JVM's. */
-  public LocalClusterBuilder classpathEntry(Path entry) {
-    classpath.add(entry.toAbsolutePath());
     return this;
   }
 

@@ -92,7 +92,7 @@ public final class LocalNode {
     command.addAll(
         JavaCommand.create(
             options.jvmOptions,
-            options.classpath,
+            List.of(),
             "dev.dockslip.server.cli.DockslipCommand",
             List.of("server", "--config", getConfigurationFile().toString())));
     Map<String, String> environment = options.environment.apply(id);

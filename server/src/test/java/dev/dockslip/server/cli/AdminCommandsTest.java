@@ -19,23 +19,18 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 class AdminCommandsTest {
-  private static ScriptedCluster cluster;
+  @AutoClose private static ScriptedCluster cluster;
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws IOException {
     cluster = new ScriptedCluster(directory, Map.of());
-  }
-
-  @AfterAll
-  static void stopCluster() {
-    cluster.close();
   }
 
   @Test

@@ -196,18 +196,20 @@ class SecuredClusterTest {
     CertificateAuthority authority =
         CertificateAuthority.load(getAuthorityFile(), directory.resolve("authority/ca.key"));
 
-    assertThat(greetAsNode3(createPeerNetwork(authority, new NodeIdentity(clusterId, 3))))
+    assertThat(sendHelloAsNode3(createPeerNetwork(authority, new NodeIdentity(clusterId, 3))))
         .isNotNull();
-    assertThat(greetAsNode3(createPeerNetwork(authority, new NodeIdentity(clusterId, 4)))).isNull();
-    assertThat(greetAsNode3(createPeerNetwork(authority, new NodeIdentity(UUID.randomUUID(), 3))))
+    assertThat(sendHelloAsNode3(createPeerNetwork(authority, new NodeIdentity(clusterId, 4))))
         .isNull();
     assertThat(
-            greetAsNode3(
+            sendHelloAsNode3(createPeerNetwork(authority, new NodeIdentity(UUID.randomUUID(), 3))))
+        .isNull();
+    assertThat(
+            sendHelloAsNode3(
                 createPeerNetwork(
                     CertificateAuthority.create(clusterId), new NodeIdentity(clusterId, 3))))
         .isNull();
-    assertThat(greetAsNode3(createClientNetwork(getAuthorityFile()))).isNull();
-    assertThat(greetAsNode3(new NettyNetwork(eventLoop))).isNull();
+    assertThat(sendHelloAsNode3(createClientNetwork(getAuthorityFile()))).isNull();
+    assertThat(sendHelloAsNode3(new NettyNetwork(eventLoop))).isNull();
   }
 
   @Test
@@ -263,7 +265,7 @@ class SecuredClusterTest {
   }
 
   /** Sends the first message of the peer protocol, and returns the answer. */
-  private byte[] greetAsNode3(NettyNetwork network) {
+  private byte[] sendHelloAsNode3(NettyNetwork network) {
     UUID clusterId = firstNode.placement().clusterId();
     ByteWriter hello = new ByteWriter().writeByte(0).writeVarint(1);
     hello

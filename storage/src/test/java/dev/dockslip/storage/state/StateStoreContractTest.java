@@ -117,7 +117,7 @@ abstract class StateStoreContractTest {
   }
 
   @Test
-  void scanHonoursPrefixStartKeyAndVisitorResult() {
+  void scanRespectsPrefixStartKeyAndVisitorResult() {
     PartitionStore partition = store.openPartition(0);
     writeRows(partition, 1, Map.of("a", "", "b1", "", "b2", "", "b\u00ff", "", "c", ""));
 

@@ -123,7 +123,7 @@ class ClusterMembershipTest extends SimulatedScenario {
 
     getNode(1).losePower();
     runFor(ClusterSettings.DEFAULT.deadNodeTimeout());
-    awaitEvacuation(1);
+    awaitDrained(1);
     getNode(2).losePower();
     processEvents(KEYS, "second");
 
@@ -175,7 +175,7 @@ class ClusterMembershipTest extends SimulatedScenario {
   }
 
   @Test
-  void nodeWithAHotKeyShedsItsOtherPartitionsAndStatusNamesTheKey() {
+  void nodeWithAHotKeyTransfersItsOtherPartitionsAndStatusNamesTheKey() {
     partitionCount = 6;
     startCluster();
     int hotPartition = client.getPlacement().findPartition("hub").id();
@@ -276,10 +276,10 @@ class ClusterMembershipTest extends SimulatedScenario {
   private void drainNode(int nodeId) {
     awaitConvergence(status -> client.getPlacement().members().size() == cluster.getNodes().size());
     setMemberState(nodeId, MemberState.DRAINING);
-    awaitEvacuation(nodeId);
+    awaitDrained(nodeId);
   }
 
-  private void awaitEvacuation(int nodeId) {
+  private void awaitDrained(int nodeId) {
     awaitConvergence(_ -> client.getPlacement().listGroups(nodeId).isEmpty());
     runFor(Duration.ofSeconds(1));
   }

@@ -52,7 +52,7 @@ final class MembershipChanges {
             "node " + drainedNode.getId() + " is drained and removed",
             () -> {
               admin.setMemberState(drainedNode.getId(), MemberState.DRAINING).join();
-              awaitEvacuation(drainedNode);
+              awaitDrained(drainedNode);
               admin.setMemberState(drainedNode.getId(), MemberState.REMOVED).join();
               drainedNode.stop();
             });
@@ -63,7 +63,7 @@ final class MembershipChanges {
             "node " + lostNode.getId() + " is lost for good",
             () -> {
               lostNode.kill();
-              awaitEvacuation(lostNode);
+              awaitDrained(lostNode);
             }));
     context
         .getMeasurements()
@@ -102,7 +102,7 @@ final class MembershipChanges {
         .requireAtMost("client_error_count", 0, statistics -> statistics.countErrors(interval));
   }
 
-  private void awaitEvacuation(LocalNode node) {
+  private void awaitDrained(LocalNode node) {
     awaitConvergence(
         "node " + node.getId() + " holds no replica",
         status ->

@@ -34,7 +34,7 @@ public final class FaultInjector {
   private final MembershipFaults membershipFaults;
   private final List<SimulatedNode> skewableNodes;
   private final List<Runnable> pendingRepairs = new ArrayList<>();
-  private long quietUntilNanos;
+  private long faultFreeUntilNanos;
   private boolean isHealed;
 
   /** Creates an injector. {@code clientHosts} take part in partitions. */
@@ -62,7 +62,7 @@ public final class FaultInjector {
       membershipFaults.connect();
     }
     if (enabledTypes.contains(FaultType.ROLLED_BACK_DISK)) {
-      quietUntilNanos = dataLossFaults.prepareRollback();
+      faultFreeUntilNanos = dataLossFaults.prepareRollback();
     }
     scheduleFault();
   }
@@ -81,7 +81,7 @@ public final class FaultInjector {
       return;
     }
     simulator.schedule(
-        Math.max(0, quietUntilNanos - simulator.getNowNanos())
+        Math.max(0, faultFreeUntilNanos - simulator.getNowNanos())
             + (long) (simulator.getRandom().nextExponential() * meanIntervalMillis * 1e6),
         () -> {
           if (isHealed) {

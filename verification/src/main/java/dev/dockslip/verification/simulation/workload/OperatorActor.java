@@ -65,7 +65,7 @@ final class OperatorActor {
   }
 
   /** Pauses a random key, or skips whatever invocation it has open. */
-  void interfere() {
+  void runRandomCommand() {
     if (client == null) {
       return;
     }

@@ -60,7 +60,7 @@ public final class Workload {
       case CONSUMER_CRASH -> consumers.stopInstance();
       case CONSUMER_PAUSE -> consumers.pauseInstance();
       case OPERATOR_INTERFERENCE -> {
-        operator.interfere();
+        operator.runRandomCommand();
         yield () -> {};
       }
       default -> throw new IllegalArgumentException(type + " is not a fault of the workload");
@@ -74,9 +74,9 @@ public final class Workload {
     operator.stopLoad();
   }
 
-  /** Returns what is unfinished, or null once all is done and idle for {@code quietDuration}. */
-  public @Nullable String findUnfinishedWork(Duration quietDuration) {
-    if (context.getNowNanos() - context.getLastActivityNanos() < quietDuration.toNanos()) {
+  /** Returns what is unfinished, or null once all is done and idle for {@code idleDuration}. */
+  public @Nullable String findUnfinishedWork(Duration idleDuration) {
+    if (context.getNowNanos() - context.getLastActivityNanos() < idleDuration.toNanos()) {
       return "invocations, deliveries or operator commands continue";
     }
     for (ProducerActor producer : producers) {
