@@ -16,14 +16,15 @@ although its ping had been sent in time.
 | --- | --- |
 | Until the input queue is empty | It is also empty before producers have reconnected, and whenever a producer's buffer is full for another partition. Users could not predict it |
 | A longer fixed period after every election | Timers would be late after each failover |
-| **As long as the outage lasted, up to 8 s** | Chosen. The backlog is proportional to the outage |
+| As long as the outage lasted, up to 8 or 10 s | Built first. Review showed that it breaks the 5 s deadline on a cluster that is healthy again and has no backlog |
+| **The same up to 4 s, and up to 10 s while the input rate is 1.5 times that before the outage** | Chosen. The rate shows a backlog through every interface, and needs nothing from clients |
 
 The longer period exposed two flaws. The outage was measured from the last log entry, so an idle
 partition took hours of idleness for an outage; it is now also bounded by how long the replica has
 seen no leader. And a change of leader ended the period; the partition's header now stores it.
 
-We tried 10 s first. The scenario's 10,000 texts need 10 s at the service's rate limit, which left no
-margin, and we spent two runs on CPU before we noticed that bound. Eight seconds fits both.
+A fixed 10 s also left no margin in the scenario: its 10,000 texts need 10 s at the service's rate
+limit. We spent two runs on CPU before we noticed that bound.
 
 ## The cost of a firing
 

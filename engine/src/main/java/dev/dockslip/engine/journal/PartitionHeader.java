@@ -37,6 +37,9 @@ public final class PartitionHeader {
   /** The end of the latest grace period, or 0. */
   public long graceEndTime;
 
+  /** The invocations per second, as last sampled outside a grace period. */
+  public long invocationRate;
+
   /** The first day since the epoch that may have {@link Table#IDEMPOTENCY_KEY} rows, or 0. */
   public long firstIdempotencyDay;
 
@@ -73,6 +76,7 @@ public final class PartitionHeader {
       header.firstHintTime = reader.readVarint();
       header.outageStartTime = reader.readVarint();
       header.graceEndTime = reader.readVarint();
+      header.invocationRate = reader.readVarint();
       header.firstIdempotencyDay = reader.readVarint();
       header.recoveryCount = reader.readVarintAsInt();
       header.areCallsSuspended = reader.readBoolean();
@@ -93,6 +97,7 @@ public final class PartitionHeader {
             .writeVarint(firstHintTime)
             .writeVarint(outageStartTime)
             .writeVarint(graceEndTime)
+            .writeVarint(invocationRate)
             .writeVarint(firstIdempotencyDay)
             .writeVarint(recoveryCount)
             .writeBoolean(areCallsSuspended)

@@ -8,10 +8,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * A leader's time, in epoch milliseconds, read once per round from the majority's clock bounds.
  *
- * <p>Timers and the arrival of inputs are compared on the <em>timer clock</em>. After an outage it
- * stands still, at the time of the last log entry, for as long as the outage lasted and at most for
- * the grace period. Inputs that producers resend meanwhile thus precede the timers that they would
- * have cancelled. The header stores this period, so that it outlasts a change of leader.
+ * <p>Timers and the arrival of inputs are compared on the <em>timer clock</em>. During a {@link
+ * GracePeriod} it stands still, at the time at which the outage began.
  */
 final class LeaderClock {
   /** Allows for the time that a follower needs to notice that its leader is gone. */
@@ -19,34 +17,29 @@ final class LeaderClock {
 
   private final LeaderHost host;
   private final PartitionHeader header;
+  private final GracePeriod gracePeriod;
   private long nanoTime;
   private long uncertainty;
 
-  LeaderClock(LeaderHost host, PartitionHeader header, Duration gracePeriod) {
+  LeaderClock(LeaderHost host, PartitionHeader header, Duration maxGracePeriod) {
     this.host = host;
     this.header = header;
     long lastEntryTime = header.time;
-    update();
+    readTime();
     // The last entry of an idle partition is older than its outage.
     long outageMillis =
-        Math.min(
-            header.time - lastEntryTime,
-            TimeUnit.NANOSECONDS.toMillis(host.getLeaderlessNanos()) + MAX_UNNOTICED_OUTAGE_MILLIS);
-    if (lastEntryTime != 0 && outageMillis > 0) {
-      if (lastEntryTime >= header.graceEndTime) {
-        header.outageStartTime = lastEntryTime;
-      }
-      header.graceEndTime =
-          Math.max(
-              header.graceEndTime, header.time + Math.min(outageMillis, gracePeriod.toMillis()));
-    }
+        lastEntryTime == 0
+            ? 0
+            : Math.min(
+                header.time - lastEntryTime,
+                TimeUnit.NANOSECONDS.toMillis(host.getLeaderlessNanos())
+                    + MAX_UNNOTICED_OUTAGE_MILLIS);
+    gracePeriod = new GracePeriod(header, lastEntryTime, outageMillis, maxGracePeriod);
   }
 
   void update() {
-    nanoTime = host.getNanoTime();
-    ClockBounds bounds = host.getClockBounds();
-    header.time = Math.max(header.time, bounds.getEarliestMillis(nanoTime));
-    uncertainty = Math.max(0, bounds.getLatestMillis(nanoTime) - header.time);
+    readTime();
+    gracePeriod.update();
   }
 
   /** Returns a lower bound on the time that never decreases. */
@@ -64,7 +57,7 @@ final class LeaderClock {
   }
 
   boolean isInGracePeriod() {
-    return header.time < header.graceEndTime;
+    return gracePeriod.includes(header.time);
   }
 
   /** Returns what the timer clock showed at monotonic time {@code atNanos}. */
@@ -72,6 +65,13 @@ final class LeaderClock {
     long earliest = host.getClockBounds().getEarliestMillis(atNanos);
     // The bounds change between readings, and a timer must not see a time before its due time.
     header.time = Math.max(header.time, earliest);
-    return earliest < header.graceEndTime ? Math.min(earliest, header.outageStartTime) : earliest;
+    return gracePeriod.includes(earliest) ? Math.min(earliest, header.outageStartTime) : earliest;
+  }
+
+  private void readTime() {
+    nanoTime = host.getNanoTime();
+    ClockBounds bounds = host.getClockBounds();
+    header.time = Math.max(header.time, bounds.getEarliestMillis(nanoTime));
+    uncertainty = Math.max(0, bounds.getLatestMillis(nanoTime) - header.time);
   }
 }

@@ -144,8 +144,8 @@ class TimerTest extends SimulatedScenario {
     processEvent("other", "cancel");
 
     failOver();
-    runFor(Duration.ofSeconds(3));
-    processEvent("resent", "cancel");
+    runFor(Duration.ofSeconds(2));
+processEvent("resent", "cancel");
 
     assertEmits("silent", "fired");
     assertEmits("resent");

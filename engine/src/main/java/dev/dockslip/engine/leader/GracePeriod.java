@@ -1,0 +1,72 @@
+package dev.dockslip.engine.leader;
+
+import dev.dockslip.engine.journal.PartitionHeader;
+import java.time.Duration;
+
+/**
+ * The time after an outage in which timers wait, so that the inputs that producers resend precede
+ * the timers that they would have cancelled. It lasts as long as the outage did, but beyond {@link
+ * #MAX_UNCONDITIONAL_MILLIS} only while a backlog is evidently arriving. The header stores it, so
+ * that it outlasts a change of leader. Times are epoch milliseconds.
+ */
+final class GracePeriod {
+  /** Keeps a timer that is due after the recovery within its deadline of 5 s. */
+  private static final long MAX_UNCONDITIONAL_MILLIS = 4000;
+
+  private static final long SAMPLE_MILLIS = 500;
+  private static final long EXTENSION_MILLIS = 2 * SAMPLE_MILLIS;
+
+  /** A backlog shows as a rate of this many times the one before the outage. */
+  private static final double MIN_BACKLOG_RATE_FACTOR = 1.5;
+
+  /** Below this many invocations per second, that factor says nothing. */
+  private static final long MIN_BACKLOG_RATE = 1000;
+
+  private final PartitionHeader header;
+  private final long latestEndTime;
+  private long sampleTime;
+  private long sampleInvocationId;
+
+  /** Starts a period at the header's time, or continues one that the outage has interrupted. */
+  GracePeriod(PartitionHeader header, long lastEntryTime, long outageMillis, Duration maxDuration) {
+    this.header = header;
+    long maxMillis = Math.min(outageMillis, maxDuration.toMillis());
+    latestEndTime = header.time + maxMillis;
+    if (maxMillis > 0) {
+      if (lastEntryTime >= header.graceEndTime) {
+        header.outageStartTime = lastEntryTime;
+      }
+      extendTo(header.time + MAX_UNCONDITIONAL_MILLIS);
+    }
+    startSample();
+  }
+
+  boolean includes(long time) {
+    return time < header.graceEndTime;
+  }
+
+  /** Samples the invocation rate. Called whenever the header's time has advanced. */
+  void update() {
+    long elapsedMillis = header.time - sampleTime;
+    if (elapsedMillis < SAMPLE_MILLIS) {
+      return;
+    }
+    long rate = (header.lastInvocationId - sampleInvocationId) * 1000 / elapsedMillis;
+    if (!includes(header.time)) {
+      header.invocationRate = rate;
+    } else if (rate
+        >= Math.max(MIN_BACKLOG_RATE, MIN_BACKLOG_RATE_FACTOR * header.invocationRate)) {
+      extendTo(header.time + EXTENSION_MILLIS);
+    }
+    startSample();
+  }
+
+  private void extendTo(long endTime) {
+    header.graceEndTime = Math.max(header.graceEndTime, Math.min(endTime, latestEndTime));
+  }
+
+  private void startSample() {
+    sampleTime = header.time;
+    sampleInvocationId = header.lastInvocationId;
+  }
+}
