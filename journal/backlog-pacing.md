@@ -28,4 +28,7 @@ by 4%. The floor is 1,000 calls/s per node and service, so a cluster with slow l
 | unpaced, 16 cores | 27,000 to 35,000 | 5 s | 179 to 586 ms |
 | paced, 8 cores | 4,600 to 13,000 | 22 s | 74 to 261 ms |
 
+In a later run, the drain's first half second, before the rate had fallen, still stalled partitions
+for up to 221 ms. An open circuit therefore resets the rate to the floor.
+
 The cost is the longer drain on a busy node, and new calls to that service wait behind it.

@@ -117,6 +117,9 @@ final class ServiceQueue {
   void tick() {
     long nowNanos = eventLoop.getNanoTime();
     pacer.tick(nowNanos);
+    if (limiter.isCircuitOpen()) {
+      pacer.resetDrainRate();
+    }
     Duration timeout = service.policy().timeout();
     while (!attempts.isEmpty() && nowNanos - attempts.getFirst().startNanos >= timeout.toNanos()) {
       finishAttempt(

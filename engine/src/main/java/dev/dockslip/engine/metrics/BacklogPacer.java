@@ -57,6 +57,11 @@ public final class BacklogPacer {
     windowItemCount++;
   }
 
+  /** Makes the drain start again from its minimum rate. */
+  public void resetDrainRate() {
+    drainRate = minDrainRate;
+  }
+
   public void tick(long nowNanos) {
     if (nowNanos - windowStartNanos < WINDOW_NANOS) {
       return;

@@ -172,6 +172,19 @@ class ServiceQueueTest {
   }
 
   @Test
+  void startsSlowlyAfterAnOutage() {
+    automaticAnswer = FAILURE;
+    submitCalls(50_000, false);
+    advanceClock(10_000);
+
+    automaticAnswer = RESPONSE;
+    advanceClock(500);
+    assertThat(results).hasSizeBetween(500, 2_000);
+    advanceClock(10_000);
+    assertThat(results).hasSize(50_000);
+  }
+
+  @Test
   void doesNotPaceABurstOfNewCalls() {
     automaticAnswer = RESPONSE;
     countResultsDuringSlowCommits(/* newCallsPerTick= */ 0);
