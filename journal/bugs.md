@@ -31,6 +31,7 @@ Bugs of the product, by the method that found them, and then a review of the cha
 | `NotYetConnectedException` about once per run | the logs; then 41 of 100 rounds of a loop | A new socket reused a descriptor during Netty's dispatch, and got the old one's event | Sockets open in a task |
 | The first partition that a restarted node led stalled for up to 750 ms | `rolling-restart`, seed 701 | A follower loads none of the leader's code | A node warms up at its start ([handover](handover.md)) |
 | A service's return delayed all other keys by up to 586 ms | `service-outage`, seed 701 | Its backlog drained until the CPUs saturated | The drain follows the commit latency ([pacing](backlog-pacing.md)) |
+| After almost every planned handover, the old leader replayed its log from the checkpoint | reading the code, for `rolling-restart` | Proposals between the worker and Raft were dropped, which invalidated its rows | The transfer waits for them ([handover](handover.md)) |
 | Obsolete files stayed after compaction | a store test, 23 of 25 runs | RocksDB does not search for them when an overlapping ingestion ends | Each checkpoint triggers the search |
 | Pipelined HTTP events of a key ran out of order, although all answered 200 | `BenchCommandTest` on saturated cores | The benchmark relied on an order that concurrent events do not have, probably across a change of leader ([HTTP](http-api.md)) | The manual says so, and the test waits for each key's response. The server is unchanged |
 

@@ -107,14 +107,15 @@ timed out, so that history is incomplete too. It made at most 3 calls a second w
 290 events/s, so calls were not the limit. The same code passed that seed at a load average of 20 to
 50. Starving `hot-key` of CPU reproduced the collapse ([scheduling](handler-scheduling.md)).
 
+Later work on the failures is in [backlogs](backlogs.md), [handover](handover.md) and
+[pacing](backlog-pacing.md).
+
 ## Open
 
 - `timer-storm`: the restarted JVMs are cold, and the producer needs 10 s to resend what it held
   during the outage, while overdue timers wait only 1 s. Live inputs queue behind that backlog. Once
   it was gone, timers fired at 160,000 to 186,000/s, and the slowest live input of each second took
   40 to 160 ms.
-- `service-outage`: live latency rises while 100,000 calls drain at 20,000/s, and while they start.
-  CPU saturation is likely, and not shown.
 - With 24 spinning processes on the cluster's 3 cores, three `hot-key` runs each had over 80 elections,
   and reported `TIMER_DEADLINE` (57, 101, 29) and `TIMER_ORDER` (15, 24, 37). The checker did not know
   of that fault. All 18 printed examples lie within 0.9 s of an election, so the grace period is the

@@ -56,3 +56,10 @@ JVM four seconds old that had held its replica for one. It now picks the replica
 sync longest, and the new node follows as the preferred leader, three seconds or more later. That is
 one more handover. In `rebalance` (seed 702, five nodes on 8 cores, one run each), the longest stall
 fell from 440 to 345 ms, and the client errors from 224 to 0.
+
+## What remains
+
+We traced a 350 ms stall of a first leadership in `rebalance`. The worker used 140 ms of CPU in 600 ms,
+about 80 µs per event: it waited for a core, behind the compiler threads of five JVMs. Running those at
+nice 8 (`CompilerThreadPriority`) kept the founders cold for longer, and their stalls reached 545 ms
+(one run), so we dropped it.
