@@ -56,8 +56,8 @@ or error were checked for a wrong result, a loss or a leak under default setting
 | "An output without a subscription keeps all emits", beside a runbook that advised `subscription delete` | Deleting the only subscription freed nothing, and the partition went on refusing input. `dead-letters` grew likewise. Releasing emits on that deletion was rejected: a temporary subscription would destroy what a later consumer needs. `output discard` is explicit instead |
 | "Avoid `Set.of` in requests"; "replicate the cursor topic"; "a call is not undone" | Fixed, as above |
 | A killed node leaves `liblz4-java-*.so` in the temporary directory | Bounded: lz4-java 1.14.1 deletes those older than an hour whenever it loads |
-| "Never reuse `cluster.id`" | **Open.** A cluster that is wiped and bootstrapped again from the same files repeats its call ids, and a service would answer with the old responses. `cluster up` and `init` draw a new id, so it takes an operator's step. A salt that each partition commits at its founding would close it, and would have to reach `replay` too |
-| "Stored cursors belong to one cluster" | **Open** for the same reason: `Cursor` carries no cluster id. HTTP cursors and the Kafka sink do |
+| "Never reuse `cluster.id`", for call ids | A cluster that was wiped and bootstrapped again from the same files repeated its call ids, so a service would answer with the old responses and do nothing. Ids now also derive from the time of their partition's first invocation. Each invocation's own time was rejected, because a crash can move it, so the test kit could not compare ids; so was starting invocation ids at the time, which makes them long in every record and command |
+| "Stored cursors belong to one cluster" | **Open.** `Cursor` names no cluster, and HTTP cursors and the Kafka sink name only its id. A cursor that is kept from an earlier cluster is refused while it is past the new output's end, and skips emits afterwards |
 | A key whose maps and overflow timers were emptied keeps its main row until `deleteKey` | Left: finding out would cost a scan per removal |
 | Named producers are kept for good | Left: forgetting one would apply its inputs twice |
 

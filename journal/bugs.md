@@ -71,6 +71,7 @@ The last row has no failing test. Each of the others failed one first ([method](
 | The idempotency keys `"\141"` and `"a"` were duplicates, and an unclosed quote was part of the key | A quoted header was unescaped as a Java literal | Anything but an RFC 8941 string gets 400 |
 | A power loss after `dockslip init` could lose the authority's key (no failing test) | Its files were synced, but not their directories | Both are |
 | An event in Latin-1 was processed with replaced characters | `Codec.utf8()` used the lenient methods of `String` | It fails, so the event becomes a dead letter |
+| A cluster that was wiped and founded again from the same files repeated its call ids | They derived from the configured cluster id alone | They also derive from the time of the partition's first invocation |
 
 ## Review of changes to the tests
 

@@ -39,6 +39,7 @@ suspension and ignores whatever the run does afterwards.
 ## Ids
 
 An id is SHA-256 of the cluster id, key type, key, invocation id, purpose, call name and occurrence.
+The [audit](audit.md#warnings-and-caveats) added the time of the partition's first invocation.
 
 - The invocation id is a counter of the partition, not of the key, so deleting a key cannot repeat it.
 - A stale leader can assign the same number to another input, but that id never leaves the node,

@@ -17,6 +17,7 @@ import dev.dockslip.protocol.message.JournalRecord;
 import dev.dockslip.testkit.EventResult.Status;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
@@ -97,6 +98,20 @@ class TestRuntimeTest {
     runtime.retryKey(KEYS, "a");
     assertThat(runtime.getEmits(NOTES)).containsExactly("released");
     assertThat(runtime.getCalls(ECHO)).hasSize(2);
+  }
+
+  /** Every runtime has the same cluster id, like a cluster that is wiped and founded again. */
+  @Test
+  void clusterThatIsFoundedAgainWithTheSameIdRepeatsNoCallId() {
+    List<String> callIds = new ArrayList<>();
+    for (Duration delay : List.of(Duration.ZERO, Duration.ofMinutes(1))) {
+      TestRuntime runtime = startRuntime((context, event) -> context.call("hold", ECHO, event));
+      runtime.advanceTime(delay);
+      runtime.submit(KEYS, "a", "request");
+      callIds.add(runtime.getCalls(ECHO).getFirst().callId());
+    }
+
+    assertThat(callIds).doesNotHaveDuplicates();
   }
 
   @Test

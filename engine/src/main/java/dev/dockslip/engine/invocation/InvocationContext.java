@@ -56,7 +56,9 @@ public final class InvocationContext implements Context {
     this.keyId = keyId;
     this.invocation = invocation;
     this.data = data;
-    ids = new StableIds(environment.clusterId(), keyId, invocation.id());
+    ids =
+        new StableIds(
+            environment.clusterId(), environment.firstInvocationTime(), keyId, invocation.id());
     calls = new CallReplay(invocation, application.version(), ids, guard);
   }
 

@@ -8,10 +8,11 @@ import java.security.NoSuchAlgorithmException;
 import java.util.UUID;
 
 /**
- * Derives the ids and the random seed of an invocation from the cluster id, the key and the
- * invocation id. They do not depend on the node, term, attempt, request or random numbers drawn.
+ * Derives the ids and the random seed of an invocation from the cluster id, the time of its
+ * partition's first invocation, the key and the invocation id. They do not depend on the node,
+ * term, attempt, request or random numbers drawn.
  */
-record StableIds(UUID clusterId, KeyId keyId, long invocationId) {
+record StableIds(UUID clusterId, long firstInvocationTime, KeyId keyId, long invocationId) {
   /** Separates the sequences, so that drawing from one never shifts another. */
   enum Purpose {
     CALL,
@@ -25,7 +26,8 @@ record StableIds(UUID clusterId, KeyId keyId, long invocationId) {
     ByteWriter input =
         new ByteWriter(128)
             .writeLong(clusterId.getMostSignificantBits())
-            .writeLong(clusterId.getLeastSignificantBits());
+            .writeLong(clusterId.getLeastSignificantBits())
+            .writeLong(firstInvocationTime);
     keyId
         .writeTo(input)
         .writeLong(invocationId)

@@ -20,6 +20,9 @@ public final class PartitionHeader {
   /** Epoch milliseconds; never decreases. */
   public long time;
 
+  /** The time of the partition's first invocation, or 0 before it. All ids derive from it. */
+  public long firstInvocationTime;
+
   public long lastInvocationId;
   public long lastCallSequence;
 
@@ -69,6 +72,7 @@ public final class PartitionHeader {
             "rows have format version " + version + "; this release reads " + FORMAT_VERSION);
       }
       header.time = reader.readVarint();
+      header.firstInvocationTime = reader.readVarint();
       header.lastInvocationId = reader.readVarint();
       header.lastCallSequence = reader.readVarint();
       header.backlogBytes = reader.readVarint();
@@ -90,6 +94,7 @@ public final class PartitionHeader {
         new ByteWriter()
             .writeByte(FORMAT_VERSION)
             .writeVarint(time)
+            .writeVarint(firstInvocationTime)
             .writeVarint(lastInvocationId)
             .writeVarint(lastCallSequence)
             .writeVarint(backlogBytes)

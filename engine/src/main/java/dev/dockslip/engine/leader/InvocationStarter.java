@@ -1,9 +1,11 @@
 package dev.dockslip.engine.leader;
 
 import dev.dockslip.engine.invocation.Invocation;
+import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.engine.invocation.Trigger;
 import dev.dockslip.engine.invocation.VersionPin;
 import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.engine.journal.PartitionHeader;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,7 @@ final class InvocationStarter {
   private final KeyStore keys;
   private final TimerIndex timers;
   private final Function<Trigger.Event, InputOutcomes> outcomes;
+  private InvocationEnvironment environment;
 
   InvocationStarter(
       LeaderContext context,
@@ -27,6 +30,10 @@ final class InvocationStarter {
     this.keys = keys;
     this.timers = timers;
     this.outcomes = outcomes;
+    environment =
+        context
+            .invocations()
+            .withFirstInvocationTime(context.journal().getHeader().firstInvocationTime);
   }
 
   /** Starts a new event, or puts it into the inbox if anything has to run before it. */
@@ -52,17 +59,14 @@ final class InvocationStarter {
     }
     if (row.hasOpenInvocation) {
       return new Execution(
-          context.invocations(),
-          row,
-          keys.getOpenInvocation(row),
-          Execution.Source.OPEN_INVOCATION);
+          environment, row, keys.getOpenInvocation(row), Execution.Source.OPEN_INVOCATION);
     }
     KeyStore.InboxItem item = keys.getInboxHead(row);
     if (row.data.getFirstDueTime() <= item.arrivalTime()) {
       return startInvocation(row, row.data.getFirstTimer(), Execution.Source.TIMER);
     }
     return item.invocation().redriven()
-        ? new Execution(context.invocations(), row, item.invocation(), Execution.Source.INBOX)
+        ? new Execution(environment, row, item.invocation(), Execution.Source.INBOX)
         : startInvocation(row, item.invocation().trigger(), Execution.Source.INBOX);
   }
 
@@ -87,10 +91,16 @@ final class InvocationStarter {
   }
 
   private Execution startInvocation(KeyRow row, Trigger trigger, Execution.Source source) {
-    long id = ++context.journal().getHeader().lastInvocationId;
+    PartitionHeader header = context.journal().getHeader();
     LeaderClock clock = context.clock();
+    if (header.firstInvocationTime == 0) {
+      // Every entry stores the header, so this commits before any id that derives from it leaves.
+      header.firstInvocationTime = Math.max(1, clock.getTime());
+      environment = environment.withFirstInvocationTime(header.firstInvocationTime);
+    }
+    long id = ++header.lastInvocationId;
     return new Execution(
-        context.invocations(),
+        environment,
         row,
         new Invocation(
             id,

@@ -29,6 +29,7 @@ final class JournalScan implements LogScan {
   private final RecordParser parser;
   private final int limit;
   private final boolean isForReplay;
+  private final long firstInvocationTime;
   private final List<StoredRecord> records = new ArrayList<>();
   private final List<byte[]> encodedRecords = new ArrayList<>();
   private long pageBytes;
@@ -37,7 +38,9 @@ final class JournalScan implements LogScan {
   private long nextIndex;
 
   /** {@code lastRecordIndex} is that of the key's main row. */
-  JournalScan(KeyId keyId, Request.ReadJournal request, long lastRecordIndex) {
+  JournalScan(
+      KeyId keyId, Request.ReadJournal request, long lastRecordIndex, long firstInvocationTime) {
+    this.firstInvocationTime = firstInvocationTime;
     this.keyId = keyId;
     parser = new RecordParser(keyId);
     limit = Math.clamp(request.limit(), 1, MAX_RECORD_COUNT);
@@ -93,7 +96,7 @@ final class JournalScan implements LogScan {
             ? new byte[0]
             : new ByteWriter().writeLong(estimatedIndex).writeInt(skipCount).toByteArray();
     if (isForReplay) {
-      return new Response.ReplayPage(encodedRecords, token);
+      return new Response.ReplayPage(firstInvocationTime, encodedRecords, token);
     }
     List<JournalRecord> described = new ArrayList<>();
     for (int index = 0; index < records.size(); index++) {

@@ -64,7 +64,8 @@ final class KeyQueries {
   }
 
   LogScan createJournalScan(KeyId keyId, Request.ReadJournal request) {
-    return new JournalScan(keyId, request, keys.load(keyId).lastRecordIndex);
+    return new JournalScan(
+        keyId, request, keys.load(keyId).lastRecordIndex, journal.getHeader().firstInvocationTime);
   }
 
   Response.Failures listFailures(Request.ListFailures request) {

@@ -53,10 +53,14 @@ public final class KeyReplay {
 
   /** Replays the consecutive {@code records} of {@link Response.ReplayPage}s, newest first. */
   public static ReplayResult replayRecords(
-      UUID clusterId, Application application, Response.KeyName key, List<byte[]> records) {
+      UUID clusterId,
+      long firstInvocationTime,
+      Application application,
+      Response.KeyName key,
+      List<byte[]> records) {
     KeyReplay replay =
         new KeyReplay(
-            new InvocationEnvironment(clusterId, application, NO_WATCHERS),
+            new InvocationEnvironment(clusterId, firstInvocationTime, application, NO_WATCHERS),
             new KeyId(key.keyType(), key.key()));
     ReplayResult.Difference difference = null;
     for (int index = records.size() - 1; index >= 0 && difference == null; index--) {

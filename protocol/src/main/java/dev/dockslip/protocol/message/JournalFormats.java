@@ -58,11 +58,14 @@ final class JournalFormats {
               Response.ReplayPage.class,
               (page, writer) ->
                   writer
+                      .writeVarint(page.firstInvocationTime())
                       .writeList(page.records(), (record, target) -> target.writeBytes(record))
                       .writeBytes(page.nextPageToken()),
               reader ->
                   new Response.ReplayPage(
-                      reader.readList(ByteReader::readBytes), reader.readBytes())),
+                      reader.readVarint(),
+                      reader.readList(ByteReader::readBytes),
+                      reader.readBytes())),
           new MessageFormat<>(
               172,
               Response.Keys.class,

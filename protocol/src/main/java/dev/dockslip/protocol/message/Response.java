@@ -103,8 +103,12 @@ public sealed interface Response extends Message {
   record JournalPage(List<JournalRecord> records, byte[] nextPageToken, boolean truncated)
       implements Response {}
 
-  /** Like {@link JournalPage}, with records in the engine's own encoding. */
-  record ReplayPage(List<byte[]> records, byte[] nextPageToken) implements Response {}
+  /**
+   * Like {@link JournalPage}, with records in the engine's own encoding, and the time that the ids
+   * of their partition derive from.
+   */
+  record ReplayPage(long firstInvocationTime, List<byte[]> records, byte[] nextPageToken)
+      implements Response {}
 
   /** Keys, the most recently invoked first. */
   record Keys(List<KeyName> keys) implements Response {}

@@ -30,8 +30,9 @@ public final class ClusterReplay {
     List<byte[]> records = new ArrayList<>();
     long byteCount = 0;
     byte[] pageToken = new byte[0];
+    Response.ReplayPage page;
     do {
-      Response.ReplayPage page =
+      page =
           client
               .getJournalReader()
               .readReplayPage(key.keyType(), key.key(), pageToken, limit - records.size())
@@ -40,7 +41,8 @@ public final class ClusterReplay {
       byteCount += page.records().stream().mapToLong(record -> record.length).sum();
       pageToken = page.nextPageToken();
     } while (pageToken.length > 0 && records.size() < limit && byteCount < MAX_JOURNAL_BYTES);
-    return KeyReplay.replayRecords(client.getPlacement().clusterId(), application, key, records);
+    return KeyReplay.replayRecords(
+        client.getPlacement().clusterId(), page.firstInvocationTime(), application, key, records);
   }
 
   /** Returns up to {@code keyCount} recently invoked keys, evenly from all partitions. */
