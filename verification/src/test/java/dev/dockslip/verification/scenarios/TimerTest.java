@@ -145,7 +145,7 @@ class TimerTest extends SimulatedScenario {
 
     failOver();
     runFor(Duration.ofSeconds(2));
-processEvent("resent", "cancel");
+    processEvent("resent", "cancel");
 
     assertEmits("silent", "fired");
     assertEmits("resent");
