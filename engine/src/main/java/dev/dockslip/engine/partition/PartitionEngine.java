@@ -18,7 +18,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener {
   private static final int MAX_TASKS_PER_ROUND = 4096;
+  private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
 
   /** The threads of handlers that wait for this monitor or hold it, to read rows. */
   final Set<Long> readingThreadIds = ConcurrentHashMap.newKeySet();
@@ -176,7 +177,9 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
 
   void replaceStore(PartitionStore store) {
     releaseRows();
-    rows = new ReplicatedRows(store, services.maxDirtyBytes(), this);
+    // Multiples of the golden ratio spread evenly, however many there are.
+    double phase = (3L * partition.getId() + services.nodeId()) * GOLDEN_RATIO % 1;
+    rows = new ReplicatedRows(store, services.maxDirtyBytes(), phase, this);
   }
 
   void applyEntries(List<Entry> entries) {
@@ -225,18 +228,22 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   }
 
   @Override
-  public void runInBackground(boolean isUrgent, Runnable task, Runnable completion) {
-    Executor executor =
-        isUrgent ? services.environment().backgroundExecutor() : services.serialExecutor();
-    executor.execute(
+  public Runnable runInBackground(Runnable task, Runnable completion) {
+    AtomicBoolean isStarted = new AtomicBoolean();
+    Runnable runOnce =
         () -> {
+          if (isStarted.getAndSet(true)) {
+            return;
+          }
           try {
             task.run();
             post(completion);
           } catch (RuntimeException | Error failure) {
             services.environment().fatalErrorHandler().accept(failure);
           }
-        });
+        };
+    services.serialExecutor().execute(runOnce);
+    return () -> services.environment().backgroundExecutor().execute(runOnce);
   }
 
   @Override

@@ -28,10 +28,11 @@ final class ReplicatedRows {
 
     /**
      * Runs {@code task} on another thread, and then {@code completion} on the engine's. A node runs
-     * one task at a time unless they are urgent, because the log asks all partitions for a
-     * checkpoint at once.
+     * one task at a time, because checkpoints side by side take the CPUs from live input.
+     *
+     * @return an action that starts the task at once, if it is still waiting for its turn
      */
-    void runInBackground(boolean isUrgent, Runnable task, Runnable completion);
+    Runnable runInBackground(Runnable task, Runnable completion);
 
     boolean isLeader();
 
@@ -54,12 +55,24 @@ final class ReplicatedRows {
   private @Nullable RowChanges frozenChanges;
 
   private int frozenSpeculativeCount;
-  private boolean isCheckpointUrgent;
+
+  /** The dirty bytes at which the next checkpoint starts. */
+  private long checkpointBytes;
+
+  /** Starts the checkpoint that is being written ahead of its turn. */
+  private @Nullable Runnable expediteAction;
+
   private boolean isWritingCheckpoint;
   private boolean isClosed;
 
-  /** Keeps about {@code maxDirtyBytes} in memory: half of it changing and half being written. */
-  ReplicatedRows(PartitionStore store, long maxDirtyBytes, Listener listener) {
+  /**
+   * Keeps about {@code maxDirtyBytes} in memory: half of it changing and half being written.
+   *
+   * @param phase how far, from 0 to 1, the first checkpoint comes early. Replicas fill at the same
+   *     rate, and would otherwise all write their checkpoints at the same time
+   */
+  ReplicatedRows(PartitionStore store, long maxDirtyBytes, double phase, Listener listener) {
+    checkpointBytes = (long) Math.ceil((1 - phase) * maxDirtyBytes / 2);
     this.store = store;
     this.maxDirtyBytes = maxDirtyBytes;
     this.listener = listener;
@@ -82,7 +95,8 @@ final class ReplicatedRows {
 
   /** Returns whether changes have to wait for a checkpoint. */
   boolean isFull() {
-    return (isWritingCheckpoint || frozenChanges != null) && isHalfFull();
+    return (isWritingCheckpoint || frozenChanges != null)
+        && cache.getDirtyBytes() >= getHalfBytes();
   }
 
   /** Notes that the rows now include one more uncommitted entry of {@code term}. */
@@ -107,6 +121,10 @@ final class ReplicatedRows {
 
   /** Starts a checkpoint if one is needed. The rows must be at the end of an entry. */
   void startCheckpointIfNeeded() {
+    if (expediteAction != null && cache.getDirtyBytes() >= maxDirtyBytes / 4) {
+      expediteAction.run();
+      expediteAction = null;
+    }
     boolean isRequested =
         requestedCheckpointIndex > store.getCheckpoint().index()
             && applied.index() >= requestedCheckpointIndex;
@@ -115,8 +133,8 @@ final class ReplicatedRows {
     if (!isWritingCheckpoint
         && frozenChanges == null
         && hasProgress
-        && (isRequested || isHalfFull())) {
-      isCheckpointUrgent = isHalfFull();
+        && (isRequested || cache.getDirtyBytes() >= checkpointBytes)) {
+      checkpointBytes = getHalfBytes();
       frozenChanges = cache.freezeChanges();
       frozenSpeculativeCount = speculativeEntryCount;
       writeCheckpointIfCommitted();
@@ -130,8 +148,8 @@ final class ReplicatedRows {
     }
   }
 
-  private boolean isHalfFull() {
-    return cache.getDirtyBytes() >= Math.ceilDiv(maxDirtyBytes, 2);
+  private long getHalfBytes() {
+    return Math.ceilDiv(maxDirtyBytes, 2);
   }
 
   private void applyCommittedEntries() {
@@ -190,15 +208,15 @@ final class ReplicatedRows {
       Checkpoint checkpoint = applied;
       frozenChanges = null;
       isWritingCheckpoint = true;
-      listener.runInBackground(
-          isCheckpointUrgent,
-          () -> store.writeCheckpoint(checkpoint, changes),
-          this::onCheckpointWritten);
+      expediteAction =
+          listener.runInBackground(
+              () -> store.writeCheckpoint(checkpoint, changes), this::onCheckpointWritten);
     }
   }
 
   private void onCheckpointWritten() {
     isWritingCheckpoint = false;
+    expediteAction = null;
     if (isClosed) {
       store.close();
       return;
