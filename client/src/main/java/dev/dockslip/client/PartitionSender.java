@@ -13,13 +13,17 @@ import org.jspecify.annotations.Nullable;
  * Decides when a producer sends to one partition.
  *
  * <p>With nothing in flight, a batch leaves at once. Each batch in flight raises the size that the
- * next one must reach, so batches grow with load and latency, and no timer delays an input. After a
- * refusal, sending waits for the other answers and a backoff, and restarts at the oldest batch.
+ * next one must reach, so batches grow with load. Where answers are slow, a smaller batch leaves
+ * after a short linger. After a refusal, sending waits for the other answers and a backoff, and
+ * restarts at the oldest batch.
  */
 final class PartitionSender implements Route.Observer {
   static final int MAX_IN_FLIGHT_COUNT = 4;
   static final int PIPELINE_STEP_BYTES = 64 << 10;
   static final int MAX_BATCH_BYTES = 512 << 10;
+
+  /** How long a small batch waits for the answer to the one before it. See journal/scaling.md. */
+  private static final long MAX_LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   /**
    * After this long without a request, an anonymous producer opens again, in case it expired. It
@@ -51,6 +55,8 @@ final class PartitionSender implements Route.Observer {
   private State state = State.UNOPENED;
   private @Nullable PartitionCall<?> openCall;
   private int inFlightCount;
+  private boolean isLingering;
+  private boolean hasLingered;
   private long lastSendTimeNanos;
   private long lastQueryTimeNanos;
 
@@ -166,11 +172,27 @@ final class PartitionSender implements Route.Observer {
     }
     while (inFlightCount < MAX_IN_FLIGHT_COUNT) {
       List<PendingInput> inputs =
-          buffer.takeInputs(queue, (long) inFlightCount * PIPELINE_STEP_BYTES, MAX_BATCH_BYTES);
+          buffer.takeInputs(
+              queue, hasLingered ? 0 : (long) inFlightCount * PIPELINE_STEP_BYTES, MAX_BATCH_BYTES);
       if (inputs.isEmpty()) {
+        startLinger();
         return;
       }
       sendBatch(ledger.addBatch(inputs));
+    }
+  }
+
+  /** All partitions' lingers end together, so that their batches for one node share a packet. */
+  private void startLinger() {
+    if (inFlightCount > 0 && !isLingering && !hasLingered) {
+      isLingering = true;
+      loop.schedule(
+          MAX_LINGER_NANOS - Math.floorMod(loop.getNanoTime(), MAX_LINGER_NANOS),
+          () -> {
+            isLingering = false;
+            hasLingered = true;
+            sendBatches();
+          });
     }
   }
 
@@ -205,6 +227,7 @@ final class PartitionSender implements Route.Observer {
 
   private void sendBatch(InputBatch batch) {
     inFlightCount++;
+    hasLingered = false;
     lastSendTimeNanos = loop.getNanoTime();
     boolean previousAccepted = batch.getPreviousPosition() <= ledger.getAcceptedPosition();
     Request.Produce request =

@@ -112,6 +112,11 @@ class ProducerOutcomeTest extends ProducerFixture {
     Producer producer = openProducer(SETTINGS);
     var unanswered = submitInput(producer, 0);
     var batch = takeBatch(1L);
+    for (long position = 2; position <= PartitionSender.MAX_IN_FLIGHT_COUNT; position++) {
+      var unused = submitInput(producer, 0);
+      cluster.advanceMillis(5);
+      takeBatch(position);
+    }
     var queued = submitInput(producer, 0);
     var flush = producer.flushAsync();
     cluster.advanceMillis(60_100);

@@ -36,6 +36,20 @@ class ProducerSendingTest extends ProducerFixture {
   }
 
   @Test
+  void smallBatchLeavesAfterTheLingerIfTheAnswerIsSlow() {
+    Producer producer = openProducer(SETTINGS);
+    var first = submitInput(producer, 0);
+    takeBatch(1L);
+    var later = List.of(submitInput(producer, 0), submitInput(producer, 0));
+    cluster.advanceMillis(5);
+
+    takeBatch(2L, 3L).respond(ALL_PROCESSED);
+
+    assertThat(later).extracting(this::getStatus).containsOnly(PROCESSED);
+    assertThat(first).isNotDone();
+  }
+
+  @Test
   void limitsTheBatchesInFlightAndTakesAnswersInAnyOrder() {
     var outcomes = submitLargeInputs(openProducer(SETTINGS), 6);
     var batches = takeBatches();

@@ -25,6 +25,7 @@ final class HostContext {
   final LogStore logStore;
   final HostLoop loop;
   final PeerConnections connections;
+  final ProposalBatcher proposals;
   final NodeMetadata metadata;
   final BootHistory bootHistory;
   final ClockEstimator clockEstimator = new ClockEstimator();
@@ -65,6 +66,7 @@ final class HostContext {
     this.logStore = environment.logStore();
     this.loop = new HostLoop(environment, this::closeConnections);
     this.connections = new PeerConnections(loop, environment.network(), acceptor);
+    this.proposals = new ProposalBatcher(loop);
     this.metadata = new NodeMetadata(logStore);
     long startPosition = logStore.getWrittenPosition();
     metadata.claimStore(configuredPlacement.clusterId(), nodeId);

@@ -1,9 +1,10 @@
 package dev.dockslip.engine.replication;
 
+import dev.dockslip.protocol.transport.EventLoop;
 import java.util.function.Consumer;
 
 /** Runs the host's work on the event loop, until the host closes or fails. */
-final class HostLoop {
+final class HostLoop implements EventLoop {
   private final ReplicationHost.Environment environment;
   private final Runnable shutdownTask;
   private boolean isStopped;
@@ -14,7 +15,8 @@ final class HostLoop {
     this.shutdownTask = shutdownTask;
   }
 
-  long getNanoTime() {
+  @Override
+  public long getNanoTime() {
     return environment.eventLoop().getNanoTime();
   }
 
@@ -36,11 +38,13 @@ final class HostLoop {
   }
 
   /** Runs {@code task} later. Thread-safe. */
-  void execute(Runnable task) {
+  @Override
+  public void execute(Runnable task) {
     environment.eventLoop().execute(() -> runGuarded(task));
   }
 
-  void schedule(long delayNanos, Runnable task) {
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
     environment.eventLoop().schedule(delayNanos, () -> runGuarded(task));
   }
 

@@ -23,7 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Connects one partition's Raft replica to the log, the peers and the state machine. */
-final class PartitionReplica implements Replica {
+final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
   private static final Logger LOGGER = LoggerFactory.getLogger(PartitionReplica.class);
 
   private final HostContext host;
@@ -49,6 +49,7 @@ final class PartitionReplica implements Replica {
 
   private boolean isClockUpdateDue;
   private boolean isFlushScheduled;
+  private boolean isDeliveryDue;
   private boolean isClosed;
   private boolean hasReplayedLog;
 
@@ -116,6 +117,7 @@ final class PartitionReplica implements Replica {
     snapshots.tick(raft::getFollowerIndex, checkpointIndex);
     releaseLog();
     isClockUpdateDue = true;
+    isDeliveryDue = true;
     scheduleFlush();
   }
 
@@ -215,10 +217,12 @@ final class PartitionReplica implements Replica {
         listener.onClockUpdated(bounds);
       }
     }
-    List<Entry> entries = commitQueue.pollEntries(raft.getCommitIndex());
-    if (!entries.isEmpty()) {
-      listener.onCommitted(entries);
-      scheduleDelivery();
+    if (!raft.isLeader() || raft.getCommitIndex() == log.getLastIndex()) {
+      host.proposals.onReplicated(this);
+    }
+    // Nothing waits for a follower's rows, so it wakes a worker once per tick, not once per append.
+    if (raft.isLeader() || isDeliveryDue) {
+      deliverEntries();
     }
   }
 
@@ -291,9 +295,16 @@ final class PartitionReplica implements Replica {
   @Override
   public void propose(long term, byte[] command) {
     ReplicationHost.checkPayloadSize("command", command);
-    if (isRunning() && raft.propose(term, command)) {
+    host.proposals.addProposal(this, term, command);
+  }
+
+  @Override
+  public boolean appendCommand(long term, byte[] command) {
+    boolean isAppended = isRunning() && raft.propose(term, command);
+    if (isAppended) {
       scheduleFlush();
     }
+    return isAppended;
   }
 
   @Override
@@ -379,8 +390,18 @@ final class PartitionReplica implements Replica {
   }
 
   private void onProposalsDrained(long term) {
+    host.proposals.releaseProposals();
     leaderChoice.onProposalsDrained(term);
     scheduleFlush();
+  }
+
+  private void deliverEntries() {
+    List<Entry> entries = commitQueue.pollEntries(raft.getCommitIndex());
+    if (!entries.isEmpty()) {
+      listener.onCommitted(entries);
+      scheduleDelivery();
+    }
+    isDeliveryDue = commitQueue.getDeliveredIndex() < raft.getCommitIndex();
   }
 
   private void scheduleDelivery() {

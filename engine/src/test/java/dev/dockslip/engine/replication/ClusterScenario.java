@@ -68,8 +68,8 @@ abstract class ClusterScenario {
     RecordingListener leader = findLeader().orElseThrow().getListener();
     byte[] command = new byte[byteCount];
     command[0] = (byte) id;
+    long index = findLeader().orElseThrow().host.getStatus().getFirst().lastIndex() + 1;
     leader.replica.propose(leader.leadingTerm, command);
-    long index = findLeader().orElseThrow().host.getStatus().getFirst().lastIndex();
     clock.runUntil("command " + id + " commits", 1_000, () -> leader.deliveredIndex >= index);
   }
 

@@ -104,6 +104,12 @@ final class SnapshotTest extends ClusterScenario {
     commandIds.add(commandIds.size());
     commitCommand(commandIds.getLast(), byteCount);
     clock.runFor(60);
+    // A follower learns of the commit with one tick's heartbeat, and applies it at its own next
+    // tick.
+    clock.runUntil(
+        "node 2 has applied it",
+        60,
+        () -> getNode(2).getListener().getCommandIds().equals(commandIds));
     getNode(1).getListener().writeCheckpoint();
     getNode(2).getListener().writeCheckpoint();
     clock.runFor(1);

@@ -42,6 +42,11 @@ final class RunOptions {
   @Option(names = "--json", description = "Print the report as one JSON object.")
   private boolean isJson;
 
+  @Option(
+      names = "--keep-directory",
+      description = "Keep the run's logs and timeline even if it passes.")
+  private boolean keepsDirectory;
+
   RunSettings createSettings() throws IOException {
     int defaultRate = isShort ? RunSettings.SHORT_RATE : RunSettings.FULL_RATE;
     Path directory =
@@ -67,7 +72,7 @@ final class RunOptions {
     fields.put("violations", report.violationCounts());
     fields.put("violation_count", report.countViolations());
     report.examples().forEach(System.err::println);
-    if (report.countViolations() == 0) {
+    if (report.countViolations() == 0 && !keepsDirectory) {
       DataDirectories.deleteDirectory(settings.directory());
     } else {
       System.err.println("The logs and data of this run are in " + settings.directory());

@@ -1,0 +1,108 @@
+package dev.dockslip.engine.replication;
+
+import dev.dockslip.protocol.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Group commit across the partitions that a node leads. The proposals of a batch share one frame
+ * per peer, one fsync per replica and one acknowledgement, each of which costs far more than an
+ * event.
+ *
+ * <p>The interval between batches follows the time that the last one took to commit. It is
+ * therefore short where batches are cheap, grows when the CPU is scarce, and has passed on an idle
+ * node. See journal/scaling.md.
+ */
+final class ProposalBatcher {
+  private static final double INTERVAL_PER_COMMIT_TIME = 1.5;
+
+  /** Also the most that a partition without a quorum can delay the others. */
+  private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** A replica, as the batcher sees it. */
+  interface Proposer {
+    /** Appends {@code command}, and returns false instead if {@code term} has ended. */
+    boolean appendCommand(long term, byte[] command);
+  }
+
+  private record Proposal(Proposer proposer, long term, byte[] command) {}
+
+  private final EventLoop loop;
+
+  /** Bounded by each leader's limit on its uncommitted entries. */
+  private final List<Proposal> waitingProposals = new ArrayList<>();
+
+  /** Those that have not committed their part of the last batch. */
+  private final Set<Proposer> replicatingProposers = new HashSet<>();
+
+  private long lastReleaseNanos;
+  private long nextReleaseNanos;
+  private boolean isReleaseScheduled;
+
+  /** Counts the changes of the release time, each of which cancels the scheduled release. */
+  private long generation;
+
+  ProposalBatcher(EventLoop loop) {
+    this.loop = loop;
+    nextReleaseNanos = loop.getNanoTime();
+  }
+
+  void addProposal(Proposer proposer, long term, byte[] command) {
+    waitingProposals.add(new Proposal(proposer, term, command));
+    scheduleRelease();
+  }
+
+  /** Reports that {@code proposer} has committed its whole log, or no longer leads. */
+  void onReplicated(Proposer proposer) {
+    if (replicatingProposers.remove(proposer) && replicatingProposers.isEmpty()) {
+      long commitNanos = loop.getNanoTime() - lastReleaseNanos;
+      setInterval(Math.min((long) (commitNanos * INTERVAL_PER_COMMIT_TIME), MAX_INTERVAL_NANOS));
+      scheduleRelease();
+    }
+  }
+
+  private void scheduleRelease() {
+    if (waitingProposals.isEmpty() || isReleaseScheduled) {
+      return;
+    }
+    isReleaseScheduled = true;
+    long scheduledGeneration = generation;
+    Runnable release =
+        () -> {
+          if (generation == scheduledGeneration) {
+            releaseProposals();
+          }
+        };
+    long delayNanos = nextReleaseNanos - loop.getNanoTime();
+    if (delayNanos > 0) {
+      loop.schedule(delayNanos, release);
+    } else {
+      loop.execute(release); // After the proposals that are already queued on the loop.
+    }
+  }
+
+  /** Appends the waiting proposals now. */
+  void releaseProposals() {
+    lastReleaseNanos = loop.getNanoTime();
+    setInterval(MAX_INTERVAL_NANOS);
+    replicatingProposers.clear();
+    for (Proposal proposal : waitingProposals) {
+      if (proposal.proposer().appendCommand(proposal.term(), proposal.command())) {
+        replicatingProposers.add(proposal.proposer());
+      }
+    }
+    waitingProposals.clear();
+    if (replicatingProposers.isEmpty()) {
+      setInterval(0);
+    }
+  }
+
+  private void setInterval(long intervalNanos) {
+    nextReleaseNanos = lastReleaseNanos + intervalNanos;
+    isReleaseScheduled = false;
+    generation++;
+  }
+}

@@ -1,0 +1,89 @@
+package dev.dockslip.engine.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.protocol.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ProposalBatcherTest {
+  private final FakeClock clock = new FakeClock();
+  private final List<String> appends = new ArrayList<>();
+  private final ProposalBatcher.Proposer first = (_, command) -> recordAppend(command);
+  private final ProposalBatcher.Proposer second = (_, command) -> recordAppend(command);
+  private final ProposalBatcher batcher =
+      new ProposalBatcher(
+          new EventLoop() {
+            @Override
+            public void execute(Runnable task) {
+              clock.schedule(0, task);
+            }
+
+            @Override
+            public void schedule(long delayNanos, Runnable task) {
+              clock.schedule(delayNanos, task);
+            }
+
+            @Override
+            public long getNanoTime() {
+              return clock.getNanoTime();
+            }
+          });
+
+  @Test
+  void idleNodeAddsNoDelay() {
+    propose(first, "a");
+    clock.runFor(2);
+    batcher.onReplicated(first);
+    clock.runFor(1);
+    propose(second, "b");
+
+    assertThat(appends).containsExactly("a at 0 ms", "b at 3 ms");
+  }
+
+  @Test
+  void proposalsOfAllPartitionsLeaveTogetherAfterTheLastBatchHasCommitted() {
+    propose(first, "a");
+    propose(second, "b");
+    clock.runFor(2);
+    propose(first, "c");
+    batcher.onReplicated(first);
+    clock.runFor(1);
+    propose(first, "d");
+    batcher.onReplicated(first);
+    clock.runFor(4);
+    batcher.onReplicated(second);
+    clock.runFor(20);
+
+    assertThat(appends).containsExactly("a at 0 ms", "b at 3 ms", "c at 3 ms", "d at 9 ms");
+  }
+
+  @Test
+  void partitionWithoutQuorumDelaysOthersByTheMaximumInterval() {
+    propose(first, "a");
+    propose(second, "b");
+    clock.runFor(20);
+
+    assertThat(appends).containsExactly("a at 0 ms", "b at 10 ms");
+  }
+
+  @Test
+  void proposalOfAnEndedTermDelaysNothing() {
+    propose((_, _) -> false, "a");
+    propose(second, "b");
+
+    assertThat(appends).containsExactly("b at 0 ms");
+  }
+
+  private void propose(ProposalBatcher.Proposer proposer, String command) {
+    batcher.addProposal(proposer, 1, command.getBytes(UTF_8));
+    clock.runFor(0);
+  }
+
+  private boolean recordAppend(byte[] command) {
+    long millis = clock.getNanoTime() / FakeClock.MILLISECOND;
+    return appends.add(new String(command, UTF_8) + " at " + millis + " ms");
+  }
+}

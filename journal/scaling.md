@@ -1,0 +1,75 @@
+# Scaling to 60 nodes
+
+## Problem
+
+Sixty two-core nodes carried 617,000 events/s, only 7% more than 21 nodes. That was one generator with
+a closed loop, so the first step was a load that could show the nodes' limit. All figures here are from
+virtual machines (AMD EPYC, family 26) with TLS, a round trip of 2 to 3 ms, and network tunnels that run
+on the nodes' own cores.
+
+## Several generators
+
+Each generator has the keys of some partitions, and its own output and mock service. It can therefore
+verify its keys and time its emits alone, with no shared clock and no shared call log. Sharing one
+subscription was rejected for those two reasons. The generators meet through a key in the cluster under
+test, which needed no second listener or credentials. Rates are open loop: closed loops per generator
+shift load away from slow nodes, and reported 2,090,000/s on a cluster whose backlog grew at 1,800,000.
+
+## The profile
+
+Three nodes at 30,000 events/s each, before any change. The handler had 8% of the JVM's samples. System
+calls had 47%, and the kernel's context switch alone 27%; the tunnel and other kernel work took another
+third of the machine. At 2,500 events/s a node was still 67% busy. Every round of every partition
+became an entry at once, with two frames, three fsyncs and two acknowledgements of its own, and the
+threads that do that I/O sleep so often that the OS prefers them to the workers. "Batches grow with
+load" was true only once the workers starved.
+
+## What was tried
+
+The first comparison gave each variant its own three machines, and was useless: hosts differ more than
+the variants. After that, one build switched between the variants every 15 s of the wall clock, on the
+same warm nodes. Cells are the nodes' CPU, and call-free p50/p99 in ms, from 9 s on each of three
+clusters.
+
+| variant | 2,500 events/s per node | 25,000 events/s per node |
+| --- | --- | --- |
+| Before | 65% 7/18, 65% 7/20, 61% 10/31 | 77% 12/137, 88% 37/741, 83% 19/306 |
+| A: one batch of proposals in flight per node | 60% 8/16, 59% 7/19, 60% 15/44 | 79% 19/93, 81% 27/205, 77% 21/280 |
+| B: A, and followers apply once per tick | 58% 7/16, 57% 6/13, 57% 13/36 | 73% 16/56, 78% 25/80, 74% 20/98 |
+| C: B, and consumers fetch every 10 ms | 57% 7/16, 53% 7/17, 57% 12/37 | 70% 15/36, 76% 21/68, 74% 16/104 |
+| C with a batch every 5 ms | 37% 9/21, 38% 9/24, 49% 15/36 | 67% 19/41, 74% 23/72, 62% 18/49 |
+| C with a batch every 10 ms, and fetches every 20 | 29% 15/25, 27% 15/24, 34% 16/33 | 55% 22/45, 65% 29/304, 54% 19/42 |
+| C, and the event loop runs once per ms | 36% 15/26, 32% 14/25, 38% 17/33 | 63% 27/84, 64% 27/53, 59% 23/293 |
+| No batches; the rest of C, and the loop runs every 2 ms | 26% 21/34, 25% 21/33, 32% 24/38 | 60% 29/50, 65% 32/59, 59% 28/53 |
+
+Pacing the whole loop saves as much as pacing proposals, but an event passes the loop six times and is
+proposed once. Paced fetches save about 2 points and delay every emit, so they were dropped. A fixed
+interval would tax fast networks, so the interval is a multiple of the last batch's commit time, up to
+10 ms. Applying once per tick had shown no gain on one machine; here a wake-up costs far more.
+
+The same method on 60 nodes, with one 9 s sample per cell, so the p99 is mostly the hosts' noise:
+
+| interval ÷ commit time | followers per tick | producer's linger | 150,000/s | 1,400,000/s |
+| --- | --- | --- | --- | --- |
+| none | no | none | 60% 10.0/40 | 79% 26.5/238 |
+| none | yes | none | 58% 9.6/50 | 78% 25.3/165 |
+| none | yes | 3 ms | 67% 8.8/40 | 83% 22.8/296 |
+| 1 | yes | none | 55% 10.8/47 | 71% 23.3/116 |
+| 1 | yes | 3 ms | 59% 9.3/46 | 78% 24.0/567 |
+| 1 | yes | 6 ms | 55% 9.7/25 | 72% 18.4/136 |
+| 1.5 | yes | none | 48% 12.4/54 | 65% 22.3/76 |
+| 1.5 | yes | 3 ms | 54% 9.6/30 | 69% 18.1/119 |
+
+Without a linger, a small batch waits for the answer to the previous one, and then often misses the
+node's next batch. We chose 1.5 with a linger of 5 ms. Also tried, on separate machines and so without
+a usable result: one partition per node, and one worker thread.
+
+## Journals in moves
+
+A snapshot holds rows, and a key's journal is the log before it. Giving the new replica a Raft log that
+starts before its snapshot would break the rule that a log reaches its commit index, unless the entries
+were first held in memory. They go into a second, fully released log in the same store instead, so Raft
+is unchanged and retention needs no new code. They are sent before the rows, which costs a move up to
+17 s per replica at the default retention. Sending them afterwards would restore redundancy sooner, but
+nothing would then stop the last old replica from leaving first. Snapshots that are not part of a move
+carry no journal, because there a replica's vote matters more.
