@@ -20,6 +20,7 @@ import java.util.regex.Pattern;
  */
 public record PropertiesFile(
     SortedMap<String, String> settings, SortedMap<String, Integer> lineNumbers) {
+  private static final String NO_BREAK_SPACE = "\u00A0";
   private static final Pattern COMMENT_LINE = Pattern.compile("^\\s*[#!]");
   private static final Pattern TRAILING_COMMENT = Pattern.compile("\\s#");
 
@@ -79,12 +80,19 @@ public record PropertiesFile(
     Properties parsed = new Properties();
     parsed.load(new StringReader(text));
     for (String name : parsed.stringPropertyNames()) {
+      String value = parsed.getProperty(name).strip();
+      if (name.contains(NO_BREAK_SPACE)
+          || value.startsWith(NO_BREAK_SPACE)
+          || value.endsWith(NO_BREAK_SPACE)) {
+        throw new IllegalArgumentException(
+            "a no-break space (U+00A0) is next to the name or value");
+      }
       Integer earlierLineNumber = lineNumbers.put(name, lineNumber);
       if (earlierLineNumber != null) {
         throw new IllegalArgumentException(
             "setting " + name + " appears twice, first on line " + earlierLineNumber);
       }
-      settings.put(name, parsed.getProperty(name).strip());
+      settings.put(name, value);
     }
   }
 }

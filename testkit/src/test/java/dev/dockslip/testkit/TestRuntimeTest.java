@@ -147,6 +147,19 @@ class TestRuntimeTest {
   }
 
   @Test
+  void readsAJournalWhoseRecordsAreFarApartInTheLog() {
+    TestRuntime runtime = startRuntime((context, event) -> context.state(VALUE).set(event));
+    // Reads cover the log in windows, the first of 512 entries.
+    for (int index = 0; index < 1_200; index++) {
+      runtime.submit(KEYS, index % 599 == 0 ? "sparse" : "other", "event");
+    }
+
+    assertThat(runtime.getJournal(KEYS, "sparse"))
+        .extracting(JournalRecord::invocationId)
+        .containsExactly(1L, 600L, 1_199L);
+  }
+
+  @Test
   void sendsARefusedCallToTheDeadLetters() {
     TestRuntime runtime =
         startRuntime(

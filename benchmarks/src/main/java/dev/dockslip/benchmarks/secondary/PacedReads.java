@@ -75,6 +75,7 @@ final class PacedReads implements SecondaryLoad {
         (name, micros) -> {
           figures.put(name + "_count", micros.getTotalCount());
           figures.put(name + "_p50_ms", getMillis(micros, 50));
+          figures.put(name + "_p90_ms", getMillis(micros, 90));
           figures.put(name + "_p99_ms", getMillis(micros, 99));
           figures.put(name + "_max_ms", getMillis(micros, 100));
         });

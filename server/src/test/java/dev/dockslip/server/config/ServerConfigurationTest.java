@@ -169,6 +169,7 @@ class ServerConfigurationTest {
       application.jar = app.jar # new | line 4: a comment needs a line of its own
       application.jar = "app.jar"     | line 4: setting application.jar = "app.jar": expected a value without quotes
       application.jar = C:\\users      | line 4: Malformed
+      application.jar =\u00A0app.jar  | line 4: a no-break space
       member.1.zone = Z\uFFFDrich      | line 4: the text is not UTF-8
       """)
   void errorNamesLine(String line, String expectedMessage) {
