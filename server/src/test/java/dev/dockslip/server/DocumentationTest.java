@@ -34,7 +34,9 @@ class DocumentationTest {
       class Example {
         interface Ping { String shipmentId(); Ping event(); long position(); }
         interface Hold { String id(); }
+        interface ShipmentV1 {}
         interface Shipment {
+          static Shipment fromV1(ShipmentV1 old) { return null; }
           Shipment NEW = null;
           String holdId();
           Shipment withPing(Ping ping);
@@ -60,10 +62,11 @@ class DocumentationTest {
       """;
 
   @ParameterizedTest
-  @ValueSource(strings = {"README.md", "docs/clients.md"})
+  @ValueSource(strings = {"README.md", "docs/clients.md", "docs/handlers.md", "docs/security.md"})
   void examplesCompile(String page, @TempDir Path directory) throws IOException {
     for (String example : readJavaBlocks(page)) {
-      String member = example.startsWith("public ") ? example : "void run() {\n" + example + "}";
+      String member =
+          example.matches("(?s)(public|static) .*") ? example : "void run() {\n" + example + "}";
       Path source =
           Files.writeString(directory.resolve("Example.java"), SCAFFOLD.replace("%s", member));
       StringWriter messages = new StringWriter();
