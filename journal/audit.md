@@ -14,6 +14,7 @@ defaults. Probing the JSON codec with what a billing system would send found the
 | A refused refund dead-lettered the invocation and discarded its state, so the due timer debited the payer again | An uncaught refusal after a successful call pauses the key |
 | `"amountCents": 12.5` became 12; `null` and `""` became 0; `7` became true; `1` became the second enum constant | They are undecodable |
 | State lost private fields without getters, and the offsets of times | It is written from its fields, with zones |
+| A `LinkedHashMap` in state came back sorted, so evicting its oldest entry removed another | It keeps its order |
 | A helper such as `isEmpty()` on a state record paused the key at its next read | Derived properties are not stored |
 | The manual warned that `Set.of` in a request pauses a key after a failover | Sets are sorted |
 | A service that answers 204 had no declaration: with `Void`, the call was retried for a day or paused its key | `Service.of(name, requestType)`; `Void` is refused with that advice |

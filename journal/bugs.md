@@ -64,6 +64,7 @@ The last row has no failing test. Each of the others failed one first ([method](
 | A payer was debited twice, under two ids | An uncaught refusal of a later call dead-lettered the invocation, whose state would have recorded the debit | The key pauses |
 | An amount of 12.5 was processed as 12, and null as 0 | Jackson's coercions | They are off |
 | State silently lost private fields and time zones, and a derived property made it undecodable | State was written from getters, like a message | It is written from fields |
+| A `LinkedHashMap` in state lost its order at each write | Every map was sorted, to make the bytes stable | Only maps without an order are |
 | A service that follows the Idempotency-Key draft would refuse every call | The id was sent without the quotes that the draft requires | It is quoted; `CallIdHeader` serves other conventions |
 | A slow name server would stall a node's Raft groups and connections | Netty resolves an unresolved address on the event loop, with the JDK's blocking call | Names are resolved on other threads |
 | The runbook's remedy for a full backlog freed nothing if the subscription was the output's only one, and the emits of repaired dead letters stayed forever | An output without a subscription keeps everything, and no command could release it | `dockslip output discard`; the manual is corrected |

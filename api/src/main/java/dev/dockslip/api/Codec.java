@@ -33,7 +33,8 @@ public interface Codec<T> {
    * write. To drop a field on purpose, name it in {@code @JsonIgnoreProperties}.
    *
    * <p>It stores a record's components, or all of a class's fields that are not transient, and no
-   * derived property. Maps are stored sorted by key.
+   * derived property. A {@code LinkedHashMap} keeps its order; an unordered map is stored sorted by
+   * key.
    */
   static <T> Codec<T> strictJson(Class<T> type) {
     return new JsonCodec<>(type, /* isStrict= */ true);

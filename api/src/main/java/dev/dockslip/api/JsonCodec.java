@@ -17,14 +17,19 @@ import tools.jackson.databind.cfg.CoercionInputShape;
 import tools.jackson.databind.cfg.DateTimeFeature;
 import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.type.LogicalType;
 import tools.jackson.module.blackbird.BlackbirdModule;
 
 /** JSON through Jackson, configured to fail where its defaults would change a value. */
 final class JsonCodec<T> implements Codec<T> {
-  /** Sets are sorted like maps, so that a request has the same bytes in every process. */
+  /** Sorts maps and sets, so that a request has the same bytes in every process. */
   private static final JsonMapper MESSAGE_MAPPER =
-      createBuilder().enable(SerializationFeature.ORDER_SET_ELEMENTS).build();
+      createBuilder()
+          .enable(
+              SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS,
+              SerializationFeature.ORDER_SET_ELEMENTS)
+          .build();
 
   /** Writes an object's fields, and nothing that could not be read back into one. */
   private static final JsonMapper STATE_MAPPER =
@@ -36,6 +41,7 @@ final class JsonCodec<T> implements Codec<T> {
               MapperFeature.REQUIRE_SETTERS_FOR_GETTERS,
               MapperFeature.ALLOW_FINAL_FIELDS_AS_MUTATORS)
           .enable(DateTimeFeature.WRITE_DATES_WITH_ZONE_ID)
+          .addModule(new SimpleModule().setSerializerModifier(new StableMapOrder()))
           .build();
 
   private final Class<T> type;
@@ -58,7 +64,6 @@ final class JsonCodec<T> implements Codec<T> {
             JsonFactory.builder().recyclerPool(JsonRecyclerPools.threadLocalPool()).build())
         .addModule(new BlackbirdModule())
         .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
-        .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
         .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
         .enable(EnumFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
         .withCoercionConfig(

@@ -4,12 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.time.DayOfWeek;
 import java.time.OffsetDateTime;
 import java.time.ZonedDateTime;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,6 +28,13 @@ class JsonCodecTest {
   }
 
   record Tags(Set<String> names) {}
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
+  sealed interface Shape {}
+
+  record Box() implements Shape {}
+
+  record Recent(Map<String, Map<Integer, Shape>> scans) {}
 
   static final class Basket {
     private final List<String> items = new ArrayList<>();
@@ -68,6 +78,20 @@ class JsonCodecTest {
     Codec<Basket> codec = Codec.strictJson(Basket.class);
 
     assertThat(codec.decode(codec.encode(basket))).usingRecursiveComparison().isEqualTo(basket);
+  }
+
+  @Test
+  void stateKeepsAnInsertionOrderAndSortsOtherMaps() {
+    Map<String, Map<Integer, Shape>> scans = new LinkedHashMap<>();
+    scans.put("oldest", Map.of(3, new Box(), 1, new Box(), 2, new Box()));
+    scans.put("newest", Map.of());
+    Codec<Recent> codec = Codec.strictJson(Recent.class);
+
+    Recent decoded = codec.decode(codec.encode(new Recent(scans)));
+
+    assertThat(decoded.scans()).isEqualTo(scans);
+    assertThat(decoded.scans().keySet()).containsExactly("oldest", "newest");
+    assertThat(decoded.scans().get("oldest").keySet()).containsExactly(1, 2, 3);
   }
 
   @Test
