@@ -82,9 +82,7 @@ final class BatchRequest implements BodyHandler {
         .exceptionally(
             failure -> {
               Problem problem = Problem.fromFailure(failure);
-              throw mayBeApplied
-                  ? problem.addMember("outcome", Outcome.Status.UNKNOWN)
-                  : describeRefusal(problem);
+              throw mayBeApplied ? describeUnknownOutcome(problem) : describeRefusal(problem);
             });
   }
 
@@ -215,6 +213,13 @@ final class BatchRequest implements BodyHandler {
             failedCount,
             lastPosition,
             results));
+  }
+
+  /** Status 503 promises that nothing was applied. */
+  private static Problem describeUnknownOutcome(Problem problem) {
+    return problem.getType() == ProblemType.UNAVAILABLE
+        ? new Problem(ProblemType.TIMEOUT, requireNonNull(problem.getMessage()))
+        : problem.addMember("outcome", Outcome.Status.UNKNOWN);
   }
 
   /** Describes a failure after which no event of this request can be applied. */
