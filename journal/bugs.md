@@ -34,6 +34,7 @@ Bugs of the product, by the method that found them, and then a review of the cha
 | After almost every planned handover, the old leader replayed its log from the checkpoint | reading the code, for `rolling-restart` | Proposals between the worker and Raft were dropped, which invalidated its rows | The transfer waits for them ([handover](handover.md)) |
 | Obsolete files stayed after compaction | a store test, 23 of 25 runs | RocksDB does not search for them when an overlapping ingestion ends | Each checkpoint triggers the search |
 | Pipelined HTTP events of a key ran out of order, although all answered 200 | `BenchCommandTest` on saturated cores | The benchmark relied on an order that concurrent events do not have, probably across a change of leader ([HTTP](http-api.md)) | The manual says so, and the test waits for each key's response. The server is unchanged |
+| A pipelined batch got status 503, which means "not applied", although its outcome was unknown | `interfaces`, seed 9021 | After a fenced attempt, its retry joined a batch that was then refused, and kept that refusal's status | It gets 504 |
 
 ## Reading the code
 
@@ -86,3 +87,9 @@ The reviewer wrote none of the changes. The two corrections are the reviewer's o
 | The recorder uses ZGC | As strict. The nodes keep G1 and the limits are unchanged. A receipt is recorded sooner, which tightens `TIMER_NEVER_EARLY` |
 | A fault lasts until its backlog is gone | **Too lax.** It suspended `TIMER_DEADLINE` and part of `TIMER_ORDER` for up to 90 s, so a slow recovery excused its own late timers. A fault again ends 5 s after its removal. During the catch-up, only the receipt's delay is excused, and the invocation's time must meet the deadline |
 | Resident memory is limited to the heap plus 1 GiB | As strict for native memory. The limit rose from 4 to 5 GiB with the default heap, which is pre-touched. The figure therefore says nothing about heap use, of which the scenario checks only that the nodes survive |
+| `DataLossFaults` counts a wiped node as damaged while its placement is outdated | As strict. The next wipe would have destroyed a majority, which the fault model excludes, and no checker changed. Seeds 7,700,000 to 7,700,399 inject the same 369 faults with and without the change. Such a node can report that it is ready, which the runbook now says |
+| The two tests of leader balancing run for 75 and 80 s instead of 60 and 30 | As strict for today's behaviour. The balancer now needs an imbalance of a minute, on purpose and as documented, and nothing requires it to be faster. The assertions are unchanged, the slack shrank, and three new tests forbid needless moves |
+| `BenchCommandTest` passed `--no-pipelining` | **Too lax.** The test had found that `bin/bench --interface http` could reorder a key, and the option hid that default from it. The option is gone: an event names its predecessor, and a further test adds refusals and a kill |
+| `random` stops its extra load before it waits for the backlog | As strict. The load still covers the node's fault and recovery. Catching up under continued overload is not promised |
+| `rebalance` waits 1 s between the drain and the kill | As strict. A stall starts at the last acknowledgement, so the kill's failover had counted for the drain. The intervals and limits are unchanged |
+| Timers wait up to 10 s after an outage, and `CallTest` sets the former 1 s | The test is as strict. The default was **wrong**: a timer that was due 1 s after the recovery fired 9 s late on an idle, healthy cluster. The checker stayed, and the wait now exceeds 4 s only while a backlog arrives. `TimerTest`'s slow resend follows that limit |

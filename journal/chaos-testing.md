@@ -18,7 +18,7 @@ These options were compared by reasoning, not by measurement.
 | How to reach a zombie | A client whose network reaches one node keeps requests in that node's sockets | An ordinary client moves to the new leader, and the zombie wakes to nothing |
 | Clocks and disks | One preloaded C library with a mapped control file | Injection through the embedding API adds switches and misses RocksDB. libfaketime covers only clocks, and loop devices need root |
 | Network cuts | Proxies that hold bytes per direction, and deliver them late | Closing connections tells both sides at once, which a real cut does not |
-| Storing the history | Records in lists; 13 million inputs were checked in memory | Packed arrays or files need codecs, and make doctored histories harder to write |
+| Storing the history | In memory, as lists of records; the three largest are [packed](#the-cost-of-recording-and-checking) | Files make doctored histories harder to write |
 
 Two stalled disks test fsync without a power cut: any acknowledgement in that time preceded a
 majority's fsync.
@@ -36,6 +36,40 @@ OpenAPI document.
 | How to check a second subscription | Compare each key's receipts with the Java consumer's, which the other checkers have examined | Running all checkers on each subscription triples the time, and adds only the delivery times |
 | How to test "not applied" | Abandon some requests after a failure | A client that always retries never finds out |
 | How to test deduplication without a lost answer | Repeat old requests, also with other bodies and keys that must never be applied | Waiting for a kill to hit the few milliseconds between commit and answer |
+
+Bugs were put into the product by hand, two or three per short run, to see the checks fail end to end:
+
+| injected bug | reported by |
+| --- | --- |
+| The predecessor of an event is not checked | `INPUT_ORDER` |
+| Idempotency keys are not remembered | `INPUT_AT_MOST_ONCE`, `INTERFACE_CONTRACT` and six others |
+| The sink stores no cursor | `SAME_EMITS` |
+| A journal page has no next page | `COMMITTED_JOURNAL` |
+| A superseded cursor is not fenced | `INTERFACE_CONTRACT` |
+
+Two more, reading aborted Kafka records and not storing a batch's last position, shared their runs'
+reports with other causes, so only `PromiseTest` and `HttpContractTest` show those checks failing.
+
+The scenario found one wrong status ([bugs](bugs.md)), and no lost, repeated or reordered effect. Mistakes
+in the test:
+
+- It did not expect the outcome `unknown` with a 409 for a batch that follows a failed one. That answer
+  is true, and the manual now mentions it.
+- `rebalance` counted requests that HTTP senders address to a removed node on purpose as client errors.
+- At 1,000 events/s, the short version took 118 s on two cores, and timed out on two that other work
+  saturated. CI runs it at 200 events/s and with fewer faults, in 55 s.
+
+On cores that other work saturated (load average 70 to 130), three full runs reported `TIMER_ORDER`, and
+two `TIMER_DEADLINE`. Each printed example lies within a series of elections that no injected fault
+explains. The checker does not excuse those, so judge these two promises only on cores of their own.
+
+## The cost of recording and checking
+
+The check of 6.9 million inputs took 59 s, mostly on one to three threads that waited for memory. It now
+runs on all cores. During a run, the recorder's collector copied every observation, which stalled the
+clients whose latency is measured, so inputs, outcomes and receipts are now packed into byte arrays.
+With both changes, 2.1 million inputs took 10.5 s. Both figures are single runs on 16 cores that other
+work shared, and the changes were not timed separately.
 
 ## What `timer-storm` counts as live latency
 

@@ -26,6 +26,10 @@ public record Event(
     return new Event(inputId, key, operation, operand, 0, null);
   }
 
+  public Event withKey(int newKey) {
+    return new Event(inputId, newKey, operation, operand, timeMs, service);
+  }
+
   /** Returns whether the handler replies to this event with the key's new {@link Ledger}. */
   public boolean expectsReply() {
     return inputId % REPLY_INTERVAL == 0 && operation != Operation.FAIL;

@@ -1,10 +1,10 @@
 package dev.dockslip.verification.chaos.load;
 
 import dev.dockslip.verification.chaos.application.Event;
-import dev.dockslip.verification.chaos.application.Operation;
 import dev.dockslip.verification.chaos.history.History.Source;
 import dev.dockslip.verification.chaos.history.HistoryRecorder;
 import dev.dockslip.verification.chaos.history.RunClock;
+import java.util.function.IntUnaryOperator;
 import java.util.random.RandomGenerator;
 
 /** Creates and records the events of one HTTP or Kafka sender. Not thread-safe. */
@@ -32,25 +32,22 @@ public final class EventSequence {
 
   /** Returns an event that must follow the earlier ones of its key. */
   public Event createEvent() {
-    return recordEvent(source);
+    return recordEvent(source, IntUnaryOperator.identity());
+  }
+
+  /** Like {@link #createEvent()}, for {@code key}. */
+  public Event createEvent(int key) {
+    return recordEvent(source, _ -> key);
   }
 
   /** Returns an event that must never be applied. */
   public Event createForbiddenEvent() {
-    Event event = recordEvent(FORBIDDEN_SOURCE);
-    recorder.recordForbiddenInput(event);
-    return event;
+    return recordForbiddenEvent(IntUnaryOperator.identity());
   }
 
   /** Like {@link #createForbiddenEvent()}, for {@code key}. */
   public Event createForbiddenEvent(int key) {
-    Event event =
-        recorder.recordInput(
-            inputId -> Event.of(inputId, key, Operation.COUNT, 0),
-            FORBIDDEN_SOURCE,
-            RunClock.getTimeUs());
-    recorder.recordForbiddenInput(event);
-    return event;
+    return recordForbiddenEvent(_ -> key);
   }
 
   /** Declares that later events need not follow the earlier ones, which may never be applied. */
@@ -58,9 +55,20 @@ public final class EventSequence {
     source = new Source(source.name(), source.instance() + 1);
   }
 
-  private Event recordEvent(Source eventSource) {
+  private Event recordForbiddenEvent(IntUnaryOperator keyMapper) {
+    Event event = recordEvent(FORBIDDEN_SOURCE, keyMapper);
+    recorder.recordForbiddenInput(event);
+    return event;
+  }
+
+  private Event recordEvent(Source eventSource, IntUnaryOperator keyMapper) {
     int sequence = eventCount++;
     return recorder.recordInput(
-        inputId -> mix.createEvent(inputId, sequence, random), eventSource, RunClock.getTimeUs());
+        inputId -> {
+          Event event = mix.createEvent(inputId, sequence, random);
+          return event.withKey(keyMapper.applyAsInt(event.key()));
+        },
+        eventSource,
+        RunClock.getTimeUs());
   }
 }

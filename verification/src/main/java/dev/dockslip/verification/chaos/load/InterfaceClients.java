@@ -23,8 +23,9 @@ import java.util.SplittableRandom;
  * add about a quarter to the live load.
  */
 public final class InterfaceClients implements AutoCloseable {
-  public static final String SINGLE_EVENT_LOAD = "http-events";
-  public static final String BATCH_LOAD = "http-batches";
+  public static final String HTTP_LOAD_PREFIX = "http-";
+  public static final String SINGLE_EVENT_LOAD = HTTP_LOAD_PREFIX + "events";
+  public static final String BATCH_LOAD = HTTP_LOAD_PREFIX + "batches";
   public static final String KAFKA_LOAD = "kafka";
 
   private static final int SINGLE_EVENT_SENDER_COUNT = 16;

@@ -9,6 +9,7 @@ import dev.dockslip.verification.chaos.history.History.Delivery;
 import dev.dockslip.verification.chaos.history.History.Input;
 import dev.dockslip.verification.chaos.history.HistoryIndex;
 import dev.dockslip.verification.chaos.history.Interval;
+import dev.dockslip.verification.chaos.load.InterfaceClients;
 import dev.dockslip.verification.chaos.load.Workload;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -180,10 +181,21 @@ public final class Statistics {
         : Math.ceilDiv(sortedUs[(int) (sortedUs.length * 0.99)], 1000);
   }
 
-  /** Counts the inputs that ended as unknown or not applied in {@code interval}. */
+  /**
+   * Counts the inputs that ended as unknown or not applied in {@code interval}. HTTP senders do not
+   * count, because they address stopped nodes on purpose.
+   */
   public long countErrors(Interval interval) {
     return history.acknowledgements().parallelStream()
         .filter(outcome -> !outcome.isDurable() && interval.contains(outcome.timeUs()))
+        .filter(
+            outcome ->
+                !history
+                    .inputs()
+                    .get(outcome.inputId())
+                    .source()
+                    .name()
+                    .startsWith(InterfaceClients.HTTP_LOAD_PREFIX))
         .count();
   }
 

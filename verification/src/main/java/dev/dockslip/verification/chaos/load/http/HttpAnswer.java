@@ -17,6 +17,10 @@ record HttpAnswer(int status, JsonNode body) {
 
   private static final String PROBLEM_PREFIX = "urn:dockslip:problem:";
 
+  static HttpAnswer parseResponse(int status, byte[] body) {
+    return new HttpAnswer(status, JsonMapper.shared().readTree(body));
+  }
+
   /** Returns whether the documented reaction is to repeat the request. */
   boolean isTransient() {
     return status == NONE.status || status == 429 || status == 503 || status == 504;
@@ -41,17 +45,22 @@ record HttpAnswer(int status, JsonNode body) {
   /**
    * Returns the outcome of a single event, or of a batch that did not succeed.
    *
+   * @param mayLackPredecessor whether the request follows one that is not known to be durable
    * @throws IllegalStateException if the status and the outcome contradict each other
    */
-  Outcome parseOutcome() {
+  Outcome parseOutcome(boolean mayLackPredecessor) {
     Outcome outcome = parseOutcome(body);
+    boolean isConflict =
+        hasProblem("fenced")
+            || (mayLackPredecessor
+                && (hasProblem("position-gap") || hasProblem("predecessor-missing")));
     boolean isDocumented =
         switch (outcome.status()) {
           case PROCESSED -> status == 200;
           case ACCEPTED -> status == 202;
           case FAILED -> status == 422;
-          case NOT_APPLIED -> status == 429 || status == 503 || hasProblem("fenced");
-          case UNKNOWN -> (isTransient() && status != 503) || hasProblem("fenced");
+          case NOT_APPLIED -> status == 429 || status == 503 || isConflict;
+          case UNKNOWN -> (isTransient() && status != 503) || isConflict;
         };
     if (!isDocumented) {
       throw new IllegalStateException("the status does not fit the outcome in " + this);

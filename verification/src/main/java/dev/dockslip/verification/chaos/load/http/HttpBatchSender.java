@@ -13,15 +13,18 @@ import dev.dockslip.verification.chaos.load.EventSequence;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Sends NDJSON batches whose positions skip values. A retry may be split, and a batch may start at
- * positions that are already used, with the same events or others. Not thread-safe.
+ * Sends NDJSON batches whose positions skip values. They are pipelined, a retry is split anew, and
+ * a batch may start at positions that are already used, with the same events or others. Not
+ * thread-safe.
  */
 public final class HttpBatchSender {
   private static final int POSITION_STEP = 2;
   private static final int MAX_EVENT_COUNT = 2000;
+  private static final int MAX_PIPELINED_BATCH_COUNT = 3;
   private static final int MAX_OVERLAP_COUNT = 20;
   private static final double OVERLAP_PROBABILITY = 0.2;
 
@@ -41,6 +44,9 @@ public final class HttpBatchSender {
 
   private int durableCount;
   private long previousStartUs = RunClock.getTimeUs();
+
+  /** The events from {@code firstIndex} to {@code endIndex}, exclusive. */
+  private record Batch(int firstIndex, int endIndex) {}
 
   public HttpBatchSender(
       HttpCluster http, EventSequence sequence, HistoryRecorder recorder, RandomGenerator random) {
@@ -63,57 +69,84 @@ public final class HttpBatchSender {
     for (int count = 0; count < eventCount; count++) {
       events.add(sequence.createEvent());
     }
-    int endIndex = events.size();
-    while (durableCount < events.size()) {
-      if (sendBatch(endIndex)) {
-        durableCount = endIndex;
-        endIndex = events.size();
-      } else if (random.nextDouble() < ABANDON_PROBABILITY) {
+    while (!sendBatches(splitEvents())) {
+      Thread.sleep(HttpCluster.RETRY_DELAY);
+      if (random.nextDouble() < ABANDON_PROBABILITY) {
         sequence.abandonEvents();
         events.clear();
         durableCount = 0;
-      } else {
-        Thread.sleep(HttpCluster.RETRY_DELAY);
-        endIndex = random.nextInt(durableCount, events.size()) + 1;
+        return;
       }
     }
   }
 
-  /** Returns whether the events before {@code endIndex} are durable. */
-  private boolean sendBatch(int endIndex) throws InterruptedException {
+  private List<Batch> splitEvents() {
     int overlapCount =
         random.nextDouble() < OVERLAP_PROBABILITY
             ? Math.min(durableCount, random.nextInt(MAX_OVERLAP_COUNT) + 1)
             : 0;
+    int[] endIndexes =
+        IntStream.concat(
+                IntStream.of(events.size()),
+                random.ints(
+                    random.nextInt(MAX_PIPELINED_BATCH_COUNT), durableCount + 1, events.size() + 1))
+            .sorted()
+            .distinct()
+            .toArray();
+    List<Batch> batches = new ArrayList<>();
     int firstIndex = durableCount - overlapCount;
+    for (int endIndex : endIndexes) {
+      batches.add(new Batch(firstIndex, endIndex));
+      firstIndex = endIndex;
+    }
+    return batches;
+  }
+
+  /** Returns whether all events are durable. */
+  private boolean sendBatches(List<Batch> batches) {
+    List<HttpAnswer> answers =
+        http.pipelineCalls(batches.stream().map(this::createCall).toList(), random);
+    for (int batchIndex = 0; batchIndex < batches.size(); batchIndex++) {
+      Batch batch = batches.get(batchIndex);
+      HttpAnswer answer = answers.get(batchIndex);
+      boolean followsFailure = batch.firstIndex() > durableCount;
+      for (int index = Math.max(durableCount, batch.firstIndex());
+          index < batch.endIndex();
+          index++) {
+        recorder.recordOutcome(
+            events.get(index),
+            answer.status() == 200
+                ? findOutcome(answer.body(), index - batch.firstIndex() + 1)
+                : answer.parseOutcome(followsFailure));
+      }
+      if (answer.status() == 200 && !followsFailure) {
+        durableCount = batch.endIndex();
+      }
+    }
+    return durableCount == events.size();
+  }
+
+  private HttpCall createCall(Batch batch) {
     StringBuilder lines = new StringBuilder();
-    for (int index = firstIndex; index < endIndex; index++) {
+    for (int index = batch.firstIndex(); index < batch.endIndex(); index++) {
       boolean isReplaced = index < durableCount && random.nextBoolean();
       lines.append(
           formatLine(index, isReplaced ? sequence.createForbiddenEvent() : events.get(index)));
     }
-    HttpAnswer answer =
-        http.sendRequest(
-            "/v1/events?producer=%s&previous_position=%d"
-                .formatted(sequence.getProducerName(), firstIndex * POSITION_STEP),
-            HttpCluster.createPost("application/x-ndjson", lines.toString()),
-            random);
-    for (int index = durableCount; index < endIndex; index++) {
-      recorder.recordOutcome(events.get(index), findOutcome(answer, index - firstIndex + 1));
-    }
-    return answer.status() == 200;
+    return HttpCall.createPost(
+        "/v1/events?producer=%s&previous_position=%d"
+            .formatted(sequence.getProducerName(), batch.firstIndex() * POSITION_STEP),
+        "application/x-ndjson",
+        lines.toString());
   }
 
-  private static Outcome findOutcome(HttpAnswer answer, int lineNumber) {
-    if (answer.status() != 200) {
-      return answer.parseOutcome();
-    }
-    for (JsonNode result : answer.body().required("results")) {
+  private static Outcome findOutcome(JsonNode success, int lineNumber) {
+    for (JsonNode result : success.required("results")) {
       if (result.required("line").asInt() == lineNumber) {
         return HttpAnswer.parseOutcome(result);
       }
     }
-    return lineNumber <= answer.body().required("duplicate_count").asInt() ? ACCEPTED : PROCESSED;
+    return lineNumber <= success.required("duplicate_count").asInt() ? ACCEPTED : PROCESSED;
   }
 
   private static String formatLine(int index, Event event) {

@@ -11,11 +11,10 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Sends each request to a random node, whether or not that node runs. Thread-safe. */
 public final class HttpCluster implements AutoCloseable {
-  static final String JSON = "application/json";
+
   static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
   /** Ends while a request waits in a paused node, which then runs it after its successors. */
@@ -41,23 +40,31 @@ public final class HttpCluster implements AutoCloseable {
     return "/v1/keys/" + ChaosApplication.LEDGERS.name() + "/" + key;
   }
 
-  static HttpRequest.Builder createPost(String contentType, String body) {
-    return HttpRequest.newBuilder()
-        .header("Content-Type", contentType)
-        .POST(BodyPublishers.ofString(body));
-  }
-
-  HttpAnswer sendRequest(String path, HttpRequest.Builder request, RandomGenerator random)
-      throws InterruptedException {
-    request
-        .uri(urls.get(random.nextInt(urls.size())).resolve(path))
-        .timeout(random.nextDouble() < LONG_TIMEOUT_PROBABILITY ? LONG_TIMEOUT : SHORT_TIMEOUT);
+  HttpAnswer sendCall(HttpCall call, RandomGenerator random) throws InterruptedException {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(chooseUrl(random).resolve(call.path()))
+            .method(call.method(), BodyPublishers.ofString(call.body()))
+            .timeout(chooseTimeout(random));
+    call.headers().forEach(request::header);
     try {
       HttpResponse<byte[]> response = client.send(request.build(), BodyHandlers.ofByteArray());
-      return new HttpAnswer(response.statusCode(), JsonMapper.shared().readTree(response.body()));
+      return HttpAnswer.parseResponse(response.statusCode(), response.body());
     } catch (IOException _) {
       return HttpAnswer.NONE;
     }
+  }
+
+  /** Sends {@code calls} on a new connection, without waiting for an answer in between. */
+  List<HttpAnswer> pipelineCalls(List<HttpCall> calls, RandomGenerator random) {
+    return HttpPipeline.sendCalls(chooseUrl(random), calls, chooseTimeout(random));
+  }
+
+  private URI chooseUrl(RandomGenerator random) {
+    return urls.get(random.nextInt(urls.size()));
+  }
+
+  private static Duration chooseTimeout(RandomGenerator random) {
+    return random.nextDouble() < LONG_TIMEOUT_PROBABILITY ? LONG_TIMEOUT : SHORT_TIMEOUT;
   }
 
   @Override

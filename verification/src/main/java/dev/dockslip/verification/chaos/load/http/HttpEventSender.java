@@ -9,16 +9,22 @@ import dev.dockslip.verification.chaos.application.Event;
 import dev.dockslip.verification.chaos.history.HistoryRecorder;
 import dev.dockslip.verification.chaos.load.EventSequence;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * Sends single events with idempotency keys, each after the previous one is durable. It also
- * repeats earlier requests, with the same body or another one. Not thread-safe.
+ * repeats earlier requests, with the same body or another one, and pipelines chains of events that
+ * name their predecessors. Not thread-safe.
  */
 public final class HttpEventSender {
   private static final double REPEAT_PROBABILITY = 0.1;
   private static final double REUSE_PROBABILITY = 0.05;
+  private static final double CHAIN_PROBABILITY = 0.05;
+  private static final int CHAIN_LENGTH = 5;
 
   /** An abandoned event shows whether the outcome {@code not_applied} is true. */
   private static final double ABANDON_PROBABILITY = 0.25;
@@ -43,15 +49,50 @@ public final class HttpEventSender {
 
   /** Throws {@link IllegalStateException} if an answer contradicts the documentation. */
   public void sendNextEvent() throws InterruptedException {
-    double draw = random.nextDouble();
-    if (durableEvents.isEmpty() || draw >= REPEAT_PROBABILITY + REUSE_PROBABILITY) {
-      sendNewEvent();
+    if (random.nextDouble() < CHAIN_PROBABILITY) {
+      sendChain();
+    } else if (!durableEvents.isEmpty() && random.nextDouble() < REPEAT_PROBABILITY) {
+      repeatEvent(chooseDurableEvent());
+    } else if (!durableEvents.isEmpty() && random.nextDouble() < REUSE_PROBABILITY) {
+      reuseIdempotencyKey(chooseDurableEvent().event());
     } else {
-      DurableEvent earlier = durableEvents.get(random.nextInt(durableEvents.size()));
-      if (draw < REPEAT_PROBABILITY) {
-        repeatEvent(earlier);
-      } else {
-        reuseIdempotencyKey(earlier.event());
+      sendNewEvent();
+    }
+  }
+
+  private DurableEvent chooseDurableEvent() {
+    return durableEvents.get(random.nextInt(durableEvents.size()));
+  }
+
+  /** Half of the pipelines are shuffled, as if their requests had taken different paths. */
+  private void sendChain() throws InterruptedException {
+    List<Event> chain = new ArrayList<>(List.of(sequence.createEvent()));
+    while (chain.size() < CHAIN_LENGTH) {
+      chain.add(sequence.createEvent(chain.getFirst().key()));
+    }
+    BitSet durableIndexes = new BitSet();
+    for (int firstIndex = 0;
+        firstIndex < CHAIN_LENGTH;
+        firstIndex = durableIndexes.nextClearBit(0)) {
+      List<Integer> indexes =
+          new ArrayList<>(IntStream.range(firstIndex, CHAIN_LENGTH).boxed().toList());
+      if (random.nextBoolean()) {
+        Collections.shuffle(indexes, random);
+      }
+      List<HttpAnswer> answers =
+          http.pipelineCalls(
+              indexes.stream().map(index -> createChainedCall(chain, index)).toList(), random);
+      for (int answerIndex = 0; answerIndex < answers.size(); answerIndex++) {
+        int index = indexes.get(answerIndex);
+        Outcome outcome =
+            answers.get(answerIndex).parseOutcome(/* mayLackPredecessor= */ index > firstIndex);
+        recorder.recordOutcome(chain.get(index), outcome);
+        if (outcome.isDurable()) {
+          durableIndexes.set(index);
+        }
+      }
+      if (!durableIndexes.get(firstIndex)) {
+        Thread.sleep(HttpCluster.RETRY_DELAY);
       }
     }
   }
@@ -78,7 +119,9 @@ public final class HttpEventSender {
   }
 
   private void reuseIdempotencyKey(Event earlier) throws InterruptedException {
-    HttpAnswer answer = postEvent(sequence.createForbiddenEvent(earlier.key()), earlier.inputId());
+    HttpAnswer answer =
+        http.sendCall(
+            createCall(sequence.createForbiddenEvent(earlier.key()), earlier.inputId()), random);
     if (!answer.isTransient() && !answer.hasProblem("idempotency-key-reused")) {
       throw new IllegalStateException(
           "another body with the idempotency key of " + earlier + " got " + answer);
@@ -86,19 +129,27 @@ public final class HttpEventSender {
   }
 
   private Outcome submitEvent(Event event) throws InterruptedException {
-    Outcome outcome = postEvent(event, event.inputId()).parseOutcome();
+    Outcome outcome =
+        http.sendCall(createCall(event, event.inputId()), random)
+            .parseOutcome(/* mayLackPredecessor= */ false);
     recorder.recordOutcome(event, outcome);
     return outcome;
   }
 
-  private HttpAnswer postEvent(Event event, int idempotencyKey) throws InterruptedException {
+  private HttpCall createChainedCall(List<Event> chain, int index) {
+    HttpCall call = createCall(chain.get(index), chain.get(index).inputId());
+    return index == 0
+        ? call
+        : call.withHeader(
+            "Previous-Idempotency-Key", Integer.toString(chain.get(index - 1).inputId()));
+  }
+
+  private HttpCall createCall(Event event, int idempotencyKey) {
     int waitMs = WAIT_TIMES_MS.get(random.nextInt(WAIT_TIMES_MS.size()));
-    return http.sendRequest(
-        HttpCluster.getKeyPath(event.key()) + "/events?wait_ms=" + waitMs,
-        HttpCluster.createPost(
-                HttpCluster.JSON,
-                new String(ChaosApplication.LEDGERS.eventCodec().encode(event), UTF_8))
-            .header("Idempotency-Key", Integer.toString(idempotencyKey)),
-        random);
+    return HttpCall.createPost(
+            HttpCluster.getKeyPath(event.key()) + "/events?wait_ms=" + waitMs,
+            HttpCall.JSON,
+            new String(ChaosApplication.LEDGERS.eventCodec().encode(event), UTF_8))
+        .withHeader("Idempotency-Key", Integer.toString(idempotencyKey));
   }
 }

@@ -8,7 +8,6 @@ import dev.dockslip.verification.chaos.history.HistoryRecorder;
 import dev.dockslip.verification.chaos.history.InterfaceHistory.JournalPage;
 import dev.dockslip.verification.chaos.history.Interval;
 import dev.dockslip.verification.chaos.history.RunClock;
-import java.net.http.HttpRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -31,8 +30,7 @@ public final class HttpKeyReader {
   public void readState() throws InterruptedException {
     int key = recorder.getLastAcknowledgedKey();
     long startUs = RunClock.getTimeUs();
-    HttpAnswer answer =
-        http.sendRequest(HttpCluster.getKeyPath(key), HttpRequest.newBuilder(), random);
+    HttpAnswer answer = http.sendCall(HttpCall.createGet(HttpCluster.getKeyPath(key)), random);
     if (answer.checkSuccess()) {
       JsonNode value = answer.body().required("values").get(ChaosApplication.LEDGER.name());
       recordRead(
@@ -49,9 +47,9 @@ public final class HttpKeyReader {
     int key = recorder.getLastAcknowledgedKey();
     long startUs = RunClock.getTimeUs();
     HttpAnswer answer =
-        http.sendRequest(
-            HttpCluster.getKeyPath(key) + "/journal?limit=" + JOURNAL_RECORD_COUNT,
-            HttpRequest.newBuilder(),
+        http.sendCall(
+            HttpCall.createGet(
+                HttpCluster.getKeyPath(key) + "/journal?limit=" + JOURNAL_RECORD_COUNT),
             random);
     if (!answer.checkSuccess()) {
       return;

@@ -93,11 +93,11 @@ public final class HttpSubscriber {
   private static HttpAnswer postCursor(
       HttpCluster http, String name, String action, @Nullable String cursor, RandomGenerator random)
       throws InterruptedException {
-    return http.sendRequest(
-        "/v1/outputs/%s/subscriptions/%s/%s"
-            .formatted(ChaosApplication.RECEIPTS.name(), name, action),
-        HttpCluster.createPost(
-            HttpCluster.JSON,
+    return http.sendCall(
+        HttpCall.createPost(
+            "/v1/outputs/%s/subscriptions/%s/%s"
+                .formatted(ChaosApplication.RECEIPTS.name(), name, action),
+            HttpCall.JSON,
             JsonMapper.shared()
                 .writeValueAsString(cursor == null ? Map.of() : Map.of("cursor", cursor))),
         random);
