@@ -35,7 +35,8 @@ record ConnectorConfiguration(
 
   private static ConnectorConfiguration parse(SettingsReader reader) {
     reader.readOptional("format-version", SettingsReader.createIntegerParser(1, FORMAT_VERSION));
-    Map<String, String> kafkaProperties = reader.readPrefixed("kafka.");
+    Map<String, String> kafkaProperties =
+        reader.readPrefixed("kafka.", KafkaClients::checkProperty);
     List<SourceSettings> sources =
         findConnectorNames(reader, "source.").map(name -> readSource(reader, name)).toList();
     List<SinkSettings> sinks =

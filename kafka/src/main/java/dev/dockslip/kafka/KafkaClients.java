@@ -48,9 +48,9 @@ public final class KafkaClients {
 
   private final Map<String, String> properties;
 
-  /** Throws {@link ConfigurationException} if a property is unknown, invalid or reserved. */
+  /** {@code properties} must have passed {@link #checkProperty}. */
   public KafkaClients(Map<String, String> properties) {
-    properties.forEach(KafkaClients::checkProperty);
+
     if (properties.getOrDefault(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, "").isEmpty()) {
       throw new ConfigurationException("setting kafka.bootstrap.servers is missing");
     }
@@ -86,7 +86,8 @@ public final class KafkaClients {
     return merged;
   }
 
-  private static void checkProperty(String name, String value) {
+  /** Throws {@link ConfigurationException} if the property is unknown, invalid or reserved. */
+  static void checkProperty(String name, String value) {
     if (CONSUMER_REQUIREMENTS.containsKey(name)
         || PRODUCER_REQUIREMENTS.containsKey(name)
         || name.equals(ProducerConfig.TRANSACTIONAL_ID_CONFIG)

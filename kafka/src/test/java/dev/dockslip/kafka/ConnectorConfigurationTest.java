@@ -55,7 +55,7 @@ class ConnectorConfigurationTest {
           kafka.isolation.level = read_uncommitted            | kafka.isolation.level is reserved
           kafka.acks = 1                                      | kafka.acks is reserved
           kafka.group.id = billing                            | kafka.group.id is reserved
-          kafka.linger = 5                                    | unknown setting kafka.linger
+          kafka.linger = 5                                    | line 8: unknown setting kafka.linger
           kafka.linger.ms = soon                              | Invalid value soon
           kafka.compression.type = zip                        | Invalid value zip
           format-version = 2                                  | format-version = 2

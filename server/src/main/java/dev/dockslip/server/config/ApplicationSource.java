@@ -101,7 +101,7 @@ public record ApplicationSource(
       return provider.createApplication(properties);
     } catch (RuntimeException exception) {
       throw new ConfigurationException(
-          "%s failed with the settings application.property.%s: %s"
+          "%s failed with the properties %s, which come from --property or application.property.NAME: %s"
               .formatted(provider.getClass().getName(), properties.keySet(), exception),
           exception);
     }

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -130,6 +131,21 @@ public final class SettingsReader {
       values.put(name.substring(prefix.length()), requireNonNull(unreadSettings.remove(name)));
     }
     return Collections.unmodifiableMap(values);
+  }
+
+  /** Like {@link #readPrefixed(String)}. {@code validator} rejects a setting by throwing. */
+  public Map<String, String> readPrefixed(String prefix, BiConsumer<String, String> validator) {
+    Map<String, String> values = readPrefixed(prefix);
+    values.forEach(
+        (name, value) -> {
+          try {
+            validator.accept(name, value);
+          } catch (ConfigurationException exception) {
+            throw new ConfigurationException(
+                describeLine(prefix + name) + exception.getMessage(), exception);
+          }
+        });
+    return values;
   }
 
   public List<String> findNames(String prefix) {
