@@ -49,6 +49,11 @@ A producer asks a new leader for the outcome of every accepted input, and the le
 RocksDB, in the same queue as other producers' inputs. With 200,000 inputs waiting for a service, a
 handover stalled for 686 ms. Four queries of 2,048 inputs were in flight; they now have 256 each.
 
+## Messages between keys
+
+A client learns of a step-down from a notification. Another partition's outbox did not, and waited
+for its response timeout of 500 ms. The old leader now refuses each outbox's latest batch.
+
 ## Moves
 
 A leader whose replica moves away handed over to the first node of the target, which was often a

@@ -15,11 +15,14 @@ import dev.dockslip.engine.replication.ForcedRecovery;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.FrameCodec;
+import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.storage.state.RowReader;
 import dev.dockslip.storage.state.RowVisitor;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +36,10 @@ final class Leadership implements LeaderHost, RowReader {
   private final AtomicLong unsentResponseBytes = new AtomicLong();
   private final Journal journal;
   private final Leader leader;
+
+  /** The sender of each outbox's latest batch, by its request id, which names the outbox. */
+  private final Map<Long, Caller> outboxCallers = new TreeMap<>();
+
   private volatile boolean isLeading = true;
 
   Leadership(long term, PartitionEngine engine, Partition partition, NodeServices services) {
@@ -54,6 +61,22 @@ final class Leadership implements LeaderHost, RowReader {
 
   Leader getLeader() {
     return leader;
+  }
+
+  void handleRequest(Caller caller, Request.ToPartition request, long arrivalNanos, int byteCount) {
+    if (caller.session().isPeer()) {
+      outboxCallers.put(caller.requestId(), caller);
+    }
+    leader.handleRequest(caller, request, arrivalNanos, byteCount);
+  }
+
+  /**
+   * Tells the outboxes that an unanswered batch is lost. Unlike clients, they get no notification.
+   */
+  void redirectOutboxes() {
+    for (Caller caller : outboxCallers.values()) {
+      engine.runOnLoop(() -> partition.refuseAsFollower(caller));
+    }
   }
 
   void close() {

@@ -88,7 +88,7 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
           if (leadership == null) {
             runOnLoop(() -> partition.refuseAsFollower(caller));
           } else {
-            leadership.getLeader().handleRequest(caller, request, arrivalNanos, byteCount);
+            leadership.handleRequest(caller, request, arrivalNanos, byteCount);
             leaderQueuedBytes = leadership.getLeader().getQueuedInputBytes();
           }
           mailboxRequestBytes.addAndGet(-byteCount);
@@ -199,6 +199,7 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
     if (leadership != null) {
       // Raft takes this only during a planned transfer, but the writes must count as speculative.
       leadership.getLeader().proposeEntry();
+      leadership.redirectOutboxes();
       leadership.close();
       leadership = null;
       leaderQueuedBytes = 0;
