@@ -263,7 +263,9 @@ final class Bench {
       case JAVA_SINGLE -> new IdempotentSubmitter(clientConfiguration);
       case HTTP -> new SingleEventSubmitter(httpUrls);
       case KAFKA -> requireNonNull(kafka).createSubmitter();
-      case NDJSON -> new BatchSubmitter(httpUrls, senderIndex, options.batchesInFlight);
+      case NDJSON ->
+          new BatchSubmitter(
+              httpUrls, senderIndex, options.producersPerSender, options.batchesInFlight);
     };
   }
 

@@ -134,14 +134,14 @@ final class BenchOptions {
       names = "--producers-per-sender",
       paramLabel = "N",
       description =
-          "Named producers that share each sender's Java client (default: ${DEFAULT-VALUE}).")
+          "Named producers of each sender, with --interface java or ndjson (default: ${DEFAULT-VALUE}).")
   int producersPerSender = 1;
 
   @Option(
       names = "--batches-in-flight",
       paramLabel = "N",
       description =
-          "Pipelined requests of each sender with --interface ndjson (default: ${DEFAULT-VALUE}).")
+          "Pipelined requests of each producer with --interface ndjson (default: ${DEFAULT-VALUE}).")
   int batchesInFlight = 32;
 
   @Option(
