@@ -7,8 +7,10 @@ import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.Outcome;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
+import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -18,6 +20,10 @@ import java.util.Optional;
  */
 public final class Rendezvous {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+  /** The histograms of a long run exceed the size limit of an event. */
+  private static final int PART_BYTES = 256 << 10;
+
   private static final Duration TIMEOUT = Duration.ofMinutes(10);
 
   private final DockslipClient client;
@@ -43,39 +49,54 @@ public final class Rendezvous {
     announceContent(name, codec.encode(value));
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     List<T> values = new ArrayList<>();
-    while (values.size() < shard.count()) {
-      Optional<byte[]> content = readContent(name, values.size());
-      if (content.isPresent()) {
-        values.add(codec.decode(content.get()));
-      } else if (System.nanoTime() - deadlineNanos < 0) {
-        Thread.sleep(POLL_INTERVAL);
-      } else {
-        throw new IllegalStateException(
-            "generator %d has not reached '%s' within %d s"
-                .formatted(values.size(), name, TIMEOUT.toSeconds()));
+    for (int generatorIndex = 0; generatorIndex < shard.count(); generatorIndex++) {
+      ByteArrayOutputStream content = new ByteArrayOutputStream();
+      for (int partIndex = 0; content.size() == partIndex * PART_BYTES; partIndex++) {
+        content.writeBytes(awaitPart(name, generatorIndex, partIndex, deadlineNanos));
       }
+      values.add(codec.decode(content.toByteArray()));
     }
     return values;
   }
 
+  /** Sends {@code content} in parts, of which only the last is shorter than {@link #PART_BYTES}. */
   private void announceContent(String name, byte[] content) {
     try (Producer producer = client.openProducer(ProducerSettings.anonymous())) {
-      var announcement = new WorkloadApplication.Announcement(shard.index(), content);
-      Outcome outcome = producer.submit(WorkloadApplication.RENDEZVOUS, name, announcement).join();
-      if (outcome.status() != Outcome.Status.PROCESSED) {
-        throw new IllegalStateException("the announcement of '" + name + "' ended as " + outcome);
+      for (int start = 0; start <= content.length; start += PART_BYTES) {
+        var announcement =
+            new WorkloadApplication.Announcement(
+                formatPartName(shard.index(), start / PART_BYTES),
+                Arrays.copyOfRange(content, start, Math.min(content.length, start + PART_BYTES)));
+        Outcome outcome =
+            producer.submit(WorkloadApplication.RENDEZVOUS, name, announcement).join();
+        if (outcome.status() != Outcome.Status.PROCESSED) {
+          throw new IllegalStateException("the announcement of '" + name + "' ended as " + outcome);
+        }
       }
     }
   }
 
-  private Optional<byte[]> readContent(String name, int generatorIndex) {
-    return client
-        .getStateReader()
-        .readMapEntry(
-            WorkloadApplication.RENDEZVOUS,
-            name,
-            WorkloadApplication.ANNOUNCEMENTS,
-            Integer.toString(generatorIndex))
-        .join();
+  private byte[] awaitPart(String name, int generatorIndex, int partIndex, long deadlineNanos)
+      throws InterruptedException {
+    String partName = formatPartName(generatorIndex, partIndex);
+    while (System.nanoTime() - deadlineNanos < 0) {
+      Optional<byte[]> part =
+          client
+              .getStateReader()
+              .readMapEntry(
+                  WorkloadApplication.RENDEZVOUS, name, WorkloadApplication.ANNOUNCEMENTS, partName)
+              .join();
+      if (part.isPresent()) {
+        return part.get();
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+    throw new IllegalStateException(
+        "generator %d has not reached '%s' within %d s"
+            .formatted(generatorIndex, name, TIMEOUT.toSeconds()));
+  }
+
+  private static String formatPartName(int generatorIndex, int partIndex) {
+    return generatorIndex + "/" + partIndex;
   }
 }

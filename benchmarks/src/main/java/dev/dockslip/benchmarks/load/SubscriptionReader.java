@@ -37,6 +37,7 @@ public final class SubscriptionReader implements EmitReader {
 
   @Override
   public void close() {
+    consumer.close();
     client.close();
     threads.close();
   }

@@ -9,6 +9,6 @@ final class RendezvousHandler implements KeyedHandler<WorkloadApplication.Announ
   public void onEvent(Context context, WorkloadApplication.Announcement announcement) {
     context
         .state(WorkloadApplication.ANNOUNCEMENTS)
-        .put(Integer.toString(announcement.generatorIndex()), announcement.content());
+        .put(announcement.partName(), announcement.content());
   }
 }

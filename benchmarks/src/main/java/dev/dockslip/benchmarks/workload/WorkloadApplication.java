@@ -107,9 +107,9 @@ public final class WorkloadApplication implements ApplicationProvider {
   @SnakeCaseJson
   public record Relay(int generatorIndex, Progress progress) {}
 
-  /** What one generator tells the others. */
+  /** One part of what a generator tells the others. */
   @SuppressWarnings("ArrayRecordComponent") // Announcements are never compared.
-  public record Announcement(int generatorIndex, byte[] content) {}
+  public record Announcement(String partName, byte[] content) {}
 
   /** The request of the call that an event makes. */
   @SnakeCaseJson
