@@ -37,7 +37,7 @@ OpenAPI document.
 | How to test "not applied" | Abandon some requests after a failure | A client that always retries never finds out |
 | How to test deduplication without a lost answer | Repeat old requests, also with other bodies and keys that must never be applied | Waiting for a kill to hit the few milliseconds between commit and answer |
 
-Bugs were put into the product by hand, two or three per short run, to see the checks fail end to end:
+Bugs were put into the product by hand, one to three per short run, to see the checks fail end to end:
 
 | injected bug | reported by |
 | --- | --- |
@@ -46,9 +46,8 @@ Bugs were put into the product by hand, two or three per short run, to see the c
 | The sink stores no cursor | `SAME_EMITS` |
 | A journal page has no next page | `COMMITTED_JOURNAL` |
 | A superseded cursor is not fenced | `INTERFACE_CONTRACT` |
-
-Two more, reading aborted Kafka records and not storing a batch's last position, shared their runs'
-reports with other causes, so only `PromiseTest` and `HttpContractTest` show those checks failing.
+| The source reads aborted records | `INPUT_AT_MOST_ONCE` |
+| A batch does not store its last position | `INTERFACE_CONTRACT` |
 
 The scenario found one wrong status ([bugs](bugs.md)), and no lost, repeated or reordered effect. Mistakes
 in the test:
@@ -59,8 +58,8 @@ in the test:
 - At 1,000 events/s, the short version took 118 s on two cores, and timed out on two that other work
   saturated. CI runs it at 200 events/s and with fewer faults, in 55 s.
 
-On cores that other work saturated (load average 70 to 130), three full runs reported `TIMER_ORDER`, and
-two `TIMER_DEADLINE`. Each printed example lies within a series of elections that no injected fault
+On cores that other work saturated (load average 70 to 130), four full runs reported `TIMER_ORDER`, and
+three `TIMER_DEADLINE`. Each printed example lies within a series of elections that no injected fault
 explains. The checker does not excuse those, so judge these two promises only on cores of their own.
 
 ## The cost of recording and checking
