@@ -58,17 +58,19 @@ in the test:
 - At 1,000 events/s, the short version took 118 s on two cores, and timed out on two that other work
   saturated. CI runs it at 200 events/s and with fewer faults, in 55 s.
 
-On cores that other work saturated (load average 70 to 130), four full runs reported `TIMER_ORDER`, and
-three `TIMER_DEADLINE`. Each printed example lies within a series of elections that no injected fault
+On cores that other work saturated (load average 50 to 130), five full runs reported `TIMER_ORDER`, and
+four `TIMER_DEADLINE`. Each printed example lies within a series of elections that no injected fault
 explains. The checker does not excuse those, so judge these two promises only on cores of their own.
+On 16 such cores, one of those seeds passed at 20,000 events/s, with 2.6 million inputs.
 
 ## The cost of recording and checking
 
 The check of 6.9 million inputs took 59 s, mostly on one to three threads that waited for memory. It now
 runs on all cores. During a run, the recorder's collector copied every observation, which stalled the
 clients whose latency is measured, so inputs, outcomes and receipts are now packed into byte arrays.
-With both changes, 2.1 million inputs took 10.5 s. Both figures are single runs on 16 cores that other
-work shared, and the changes were not timed separately.
+With both changes, twelve runs of 2.5 to 12.4 million inputs took 2.7 to 3.8 s per million, against 8.6
+before. The earlier figure is one run on cores that other work shared, and the changes were not timed
+separately.
 
 ## What `timer-storm` counts as live latency
 
