@@ -25,13 +25,15 @@ The client retries overload for a producer, but not here: an HTTP client gets 42
 
 A node now keeps the producer, and a batch that follows the previous one exactly joins it, even before that one is answered. Keeping it only between batches was not enough (p50 86 to 70 ms, single runs on a busy machine): the wait for the previous batch remained. This is only a cache: if another node has fenced the producer meanwhile, the batch is submitted again through a new one. The resume position is still stored before the response, because the next batch may go elsewhere.
 
+Overlapping batches took p50 to 34 ms, but p99 stayed at 156 and 230 ms in two runs of 60 s. Per-thread CPU time showed why: about every 35 s, all partitions of all nodes wrote their checkpoints at once, on 4 to 4.5 of the 8 cores. A batch waits for every partition, so it shows such a stall more than single events do. With checkpoints taken in turn, three runs had a p99 of 108, 147 and 85 ms. We guessed that more producers would isolate the keys that queue behind calls; one run with twelve met a stall of the whole cluster (478 ms), and showed nothing.
+
 ## Subscriptions
 
 A consumer's state is one opaque cursor with an epoch and sequence per partition. Sessions on a node would have needed affinity and expiry.
 
 ## Measurements
 
-Reference set-up, `skewed`, 1,000,000 keys; every run verified. The machine's other 16 cores and its disk were saturated by builds and tests, with a load average of 70 to 150, so these are single, noisy runs. The 10 s runs had 5 s of warm-up, and the 20 s runs 10 s.
+These are of the first design, on an EPYC of family 25. Reference set-up, `skewed`, 1,000,000 keys; every run verified. The machine's other 16 cores and its disk were saturated by builds and tests, with a load average of 70 to 150, so these are single, noisy runs. The 10 s runs had 5 s of warm-up, and the 20 s runs 10 s.
 
 | interface | offered | duration | events/s | commit p50 / p99, ms | CPU µs/event |
 | --- | --- | --- | --- | --- | --- |

@@ -9,10 +9,10 @@ last 100 records in 50 ms under load, at no cost to the write path.
 | --- | --- | --- |
 | A row per record, ordered by key | one more ordered insert per event on every replica, and its own retention | not built |
 | Follow the chain on the partition's thread | up to 100 decompressions inside a round | not built |
-| Follow the chain outside the partition | about 0.4 to 0.5 ms per entry under load | chosen |
+| Follow the chain outside the partition | about 0.3 ms per entry under load | chosen |
 
-The leader only supplies the head of the chain, after a commit. `LogScanner` then alternates between
-the event loop, which asks the log for an entry, and a background thread, which decodes it. Records
+The leader only supplies the head of the chain, after a commit. `LogScanner` then reads and decodes
+the entries on a background thread. Records
 gained one field, the reply, which is omitted when there is none. Emits and messages come from the
 entry's stream blocks, asynchronous calls from their rows, and state differences from comparing a
 record's main row with its predecessor's.
@@ -22,16 +22,25 @@ the first record of the key can find an *older* record, when a membership entry 
 entries of the same key. No two entries have the same estimate, and each record's main row repeats
 it, so the reader matches on that.
 
-**Measured**, in one run at 300,000 events/s (docs/journal.md has the table): a hub's read takes 7 ms
-at the median, and a key with 100 separate entries 39 to 51 ms. The goal is thus met for busy keys
-and narrowly missed for colder ones. The probe's first round, on cold code, had a median of 222 ms
-and a maximum of 2 s. That run also had a commit p99 of 5.9 s, with a load average of 150 on the
-machine; there was no run without the probe to separate the causes. A run on the saturated cores
-reached only 50,000 events/s, with medians of 32 and 113 ms.
+**The first version changed threads four times per entry**, twice through the event loop. At 150,000
+events/s on a busy EPYC (family 26), the coldest keys took 98 ms at the median, while 100 direct reads
+of the same files from a separate process took 19 ms. The loop now copies a range of the log's index
+into a `LogWindow` and holds its segments, and one thread follows the chain.
 
-The reads of one page are serial, with four changes of thread each. Decoding on the log's own reader
-thread would save two of them. Skip pointers would allow parallel reads, but enlarge every record.
-Neither has been tried.
+| key rank | p50 before, ms | p50 after, ms |
+| --- | --- | --- |
+| up to 10 | 14 | 7 |
+| up to 100 | 48 | 22 |
+| up to 1,000 | 70 | 33 |
+| up to 10,000 | 98 | 36 |
+
+That left maxima of 500 ms. They coincided with stalls of commits, and with checkpoints that took all
+background threads at once; with checkpoints taken in turn, the maximum was 216 ms.
+
+The median meets the goal, and the p99 of a cold key does not: it is 100 serial reads of a disk whose
+latency triples under other writes. Skip pointers would allow parallel reads, but they enlarge every
+record and main row, and need a pool of threads for I/O. They have not been tried. Neither has starting
+the scan before the commit that makes the read linearizable, which would save that commit's latency.
 
 **Deletion ends the journal.** A deleted key has no row, and so no head. A tombstone would keep the
 history readable, but deleted keys would then occupy space until something expired them.
