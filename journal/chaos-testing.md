@@ -58,10 +58,10 @@ in the test:
 - At 1,000 events/s, the short version took 118 s on two cores, and timed out on two that other work
   saturated. CI runs it at 200 events/s and with fewer faults, in 55 s.
 
-On cores that other work saturated (load average 50 to 130), five full runs reported `TIMER_ORDER`, and
-four `TIMER_DEADLINE`. Each printed example lies within a series of elections that no injected fault
+On cores that other work saturated (load average 50 to 130), six full runs reported `TIMER_ORDER`, and
+five `TIMER_DEADLINE`. Each printed example lies within a series of elections that no injected fault
 explains. The checker does not excuse those, so judge these two promises only on cores of their own.
-On 16 such cores, one of those seeds passed at 20,000 events/s, with 2.6 million inputs.
+On 16 such cores, two of those seeds passed: `interfaces` at 20,000 events/s and `zombie` at 30,000.
 
 ## The cost of recording and checking
 
