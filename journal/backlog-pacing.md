@@ -32,3 +32,11 @@ In a later run, the drain's first half second, before the rate had fallen, still
 for up to 221 ms. An open circuit therefore resets the rate to the floor.
 
 The cost is the longer drain on a busy node, and new calls to that service wait behind it.
+
+## What remains
+
+With batched proposals and the recorder's packed history, `service-outage` on 8 cores passed one of
+three new seeds ([results](../docs/testing.md#results)). The slowest live input of a second reached
+225 to 309 ms in the two failed runs, in the second in which each node opens 1,024 connections to the hanging service, and
+again 10 s later, when those attempts time out together. The mock services share one server, so that
+may delay the live load's calls. We have not traced it, nor tried to open connections gradually.
