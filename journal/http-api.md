@@ -25,7 +25,7 @@ The client retries overload for a producer, but not here: an HTTP client gets 42
 
 A node now keeps the producer, and a batch that follows the previous one exactly joins it, even before that one is answered. Keeping it only between batches was not enough (p50 86 to 70 ms, single runs on a busy machine): the wait for the previous batch remained. This is only a cache: if another node has fenced the producer meanwhile, the batch is submitted again through a new one. The resume position is still stored before the response, because the next batch may go elsewhere.
 
-Overlapping batches took p50 to 34 ms, but p99 stayed at 156 and 230 ms in two runs of 60 s. Per-thread CPU time showed why: about every 35 s, all partitions of all nodes wrote their checkpoints at once, on 4 to 4.5 of the 8 cores. A batch waits for every partition, so it shows such a stall more than single events do. With checkpoints taken in turn, three runs had a p99 of 108, 147 and 85 ms. We guessed that more producers would isolate the keys that queue behind calls; one run with twelve met a stall of the whole cluster (478 ms), and showed nothing.
+Overlapping batches took p50 to 34 ms, but p99 stayed at 156 and 230 ms in two runs of 60 s. Per-thread CPU time showed why: about every 35 s, all partitions of all nodes wrote their checkpoints at once, on 4 to 4.5 of the 8 cores. A batch waits for every partition, so it shows such a stall more than single events do. With checkpoints taken in turn, five runs on the busy machine had a p99 of 108, 147, 85, 347 and 100 ms. We guessed that more producers would isolate the keys that queue behind calls; one run with twelve met a stall of the whole cluster (478 ms), and showed nothing.
 
 ## Subscriptions
 

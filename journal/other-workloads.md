@@ -20,7 +20,7 @@ Single runs at saturation on the reference set-up, on a busy EPYC (family 26). T
 | --- | --- | --- | --- |
 | 100,000 map entries | 66,676 | 33% in the tree of ordered rows, on a follower | 87,936 |
 | Unbatched submits | 112,996 | 20% in look-ups of idempotency keys that miss, 8% in garbage collection | 178,782 |
-| State ten times the caches | 94,712 | 31% in RocksDB reads, of which 12 points in filters; 30% in compaction | |
+| State ten times the caches | 94,712 | 31% in RocksDB reads, of which 12 points in filters; 30% in compaction | 90,118, with filters outside the block cache |
 | 10,000 producers | 309,047 | 10% in the tree of ordered rows | |
 | `send` | 286,435 | the two handlers | |
 
