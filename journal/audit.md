@@ -78,3 +78,11 @@ Metaphors in names (donor, welcome, evacuation, room, quiet) were replaced by te
 Some class names occur twice, such as `Leader` (Raft's role, and a partition's term), `Producer`
 (the client's, and its row in the engine) and `RunQueue`. They were left, since each pair lies in
 different packages.
+
+## The stored data directory
+
+The fixture of `DataFormatTest` is written by three nodes whose clock is set to 2020, so its timers
+are overdue for every reader. Writer and test both scan the state stores, to show that one set of keys
+is checkpointed and the other is not: a node that cannot read its store would otherwise rebuild it
+from the short log, and pass. An archive that was written before the partition's header gained a
+field failed the test, as it should.

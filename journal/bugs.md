@@ -58,7 +58,9 @@ The last row has no failing test. Each of the others failed one first ([method](
 
 ## Audit
 
-[The audit](audit.md) has the method.
+[The audit](audit.md) has the method. The double debit, the coercions and the lost fields and zones were
+observed. The others were found by reading, and their tests were written with the fix. The cursor
+topic's test has one broker, so it checks only that the requested replication factor reaches Kafka.
 
 | symptom | root cause | fix |
 | --- | --- | --- |
@@ -71,7 +73,7 @@ The last row has no failing test. Each of the others failed one first ([method](
 | The runbook's remedy for a full backlog freed nothing if the subscription was the output's only one, and the emits of repaired dead letters stayed forever | An output without a subscription keeps everything, and no command could release it | `dockslip output discard`; the manual is corrected |
 | A Kafka sink's cursor could be lost while its records survived, which repeats emits | The cursor topic had the broker's default of one replica | It has as many as the sink's topic |
 | The idempotency keys `"\141"` and `"a"` were duplicates, and an unclosed quote was part of the key | A quoted header was unescaped as a Java literal | Anything but an RFC 8941 string gets 400 |
-| A power loss after `dockslip init` could lose the authority's key (no failing test) | Its files were synced, but not their directories | Both are |
+| A power loss after `dockslip init` could lose the authority's key (no test) | Its files were synced, but not their directories | Both are |
 | An event in Latin-1 was processed with replaced characters | `Codec.utf8()` used the lenient methods of `String` | It fails, so the event becomes a dead letter |
 | A cluster that was wiped and founded again from the same files repeated its call ids | They derived from the configured cluster id alone | They also derive from the time of the partition's first invocation |
 
