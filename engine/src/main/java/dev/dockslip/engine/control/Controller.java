@@ -44,7 +44,7 @@ final class Controller {
 
   Controller(ClusterSettings settings, Placement placement) {
     this.settings = settings;
-    moves = new MoveScheduler(reports, placement.version());
+    moves = new MoveScheduler(reports, placement.version(), settings.rebalanceDelay().toNanos() * 2 / 3);
   }
 
   /** Returns the interval at which each node reports. */
@@ -101,7 +101,7 @@ final class Controller {
         placement, draft, Math.min(minTimeNanos, nowNanos - settings.deadNodeTimeout().toNanos()));
     if (!draft.hasChanges()) {
       updatePlan(placement);
-      moves.scheduleMoves(placement, draft, minTimeNanos);
+      moves.scheduleMoves(placement, draft, nowNanos, minTimeNanos);
     }
     if (!draft.hasChanges()
         && nowNanos - lastLeaderBalanceNanos

@@ -1,5 +1,6 @@
 package dev.dockslip.engine.control;
 
+import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.protocol.Placement;
@@ -19,29 +20,46 @@ final class MoveScheduler {
   /** The limit of the moves that one node receives, and of those that it sends as a leader. */
   static final int MAX_MOVES_PER_NODE = 2;
 
+  /**
+   * A new node runs its handlers in the interpreter at first. So many of its moves are therefore
+   * spaced out, unless they repair or drain. See journal/scaling.md.
+   */
+  static final int RAMP_MOVE_COUNT = 5;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(MoveScheduler.class);
+
+  private record Ramp(int moveCount, long lastStartNanos) {}
 
   private final ReportTable reports;
   private final long initialVersion;
+  private final long rampIntervalNanos;
+
+  /** For each node, the moves to it that this scheduler has started. */
+  private final Map<Integer, Ramp> ramps = new HashMap<>();
 
   /** For each group, the placement version that last deleted replicas of it. */
   private final Map<Integer, Long> deletionVersions = new HashMap<>();
 
   private Map<Integer, List<Integer>> plan = new LinkedHashMap<>();
 
-  MoveScheduler(ReportTable reports, long initialVersion) {
+  MoveScheduler(ReportTable reports, long initialVersion, long rampIntervalNanos) {
+ this.rampIntervalNanos = rampIntervalNanos;
     this.reports = reports;
     this.initialVersion = initialVersion;
   }
 
+  /** Replaces the plan. The busiest partitions move last, to nodes that are warm by then. */
   void setPlan(Map<Integer, List<Integer>> newPlan) {
-    plan = newPlan;
+    plan = new LinkedHashMap<>();
+    newPlan.keySet().stream()
+        .sorted(Comparator.comparingDouble(reports::getRunsPerSecond))
+        .forEach(group -> plan.put(group, requireNonNull(newPlan.get(group))));
   }
 
   /**
    * Edits {@code draft}, which must be committed. Reports before {@code minTimeNanos} are ignored.
    */
-  void scheduleMoves(Placement placement, PlacementDraft draft, long minTimeNanos) {
+  void scheduleMoves(Placement placement, PlacementDraft draft, long nowNanos, long minTimeNanos) {
     List<Integer> senderIds = new ArrayList<>();
     List<Integer> receiverIds = new ArrayList<>();
     for (Placement.Partition group : placement.listGroups()) {
@@ -79,13 +97,15 @@ final class MoveScheduler {
           group.isMoving()
               ? hasIneligibleTarget(placement, group) && !draft.hasChanged(group)
               : hasCapacity(senderIds, report.leaderId())
-                  && newIds.stream().allMatch(nodeId -> hasCapacity(receiverIds, nodeId));
+                  && newIds.stream().allMatch(nodeId -> hasCapacity(receiverIds, nodeId))
+ && (hasIneligibleTarget(placement, group) || newIds.stream().noneMatch(nodeId -> isRampPaused(nodeId, nowNanos)));
       if (canStart) {
         LOGGER.info(
             "Moving partition {} from nodes {} to nodes {}", group.id(), group.getTarget(), target);
         draft.putGroup(group.startMove(target));
         senderIds.add(report.leaderId());
         receiverIds.addAll(newIds);
+ newIds.forEach(nodeId -> ramps.merge(nodeId, new Ramp(1, nowNanos), (last, _) -> new Ramp(last.moveCount() + 1, nowNanos)));
         moves.remove();
       }
     }
@@ -99,6 +119,11 @@ final class MoveScheduler {
     ReportTable.NodeReport report = reports.findNodeReport(nodeId, minTimeNanos);
     return report != null
         && report.placementVersion() >= deletionVersions.getOrDefault(group, initialVersion);
+  }
+
+  private boolean isRampPaused(int nodeId, long nowNanos) {
+    Ramp ramp = ramps.get(nodeId);
+    return ramp != null && ramp.moveCount() < RAMP_MOVE_COUNT && nowNanos - ramp.lastStartNanos() < rampIntervalNanos;
   }
 
   private static boolean hasCapacity(List<Integer> busyIds, int nodeId) {

@@ -55,6 +55,22 @@ final class ControllerTest {
   }
 
   @Test
+  void newNodesReceiveTheirFirstPartitionsOneAtATimeAndTheBusiestLast() {
+    startCluster(12);
+    runsPerSecond = partition -> 1_000 - partition;
+    IntStream.rangeClosed(13, 15).forEach(runningIds::add);
+
+    runFor(Duration.ofSeconds(20));
+    List<Placement.Partition> first = placement.listGroups(13);
+    runFor(Duration.ofSeconds(10));
+    assertThat(placement.listGroups(13)).hasSize(2);
+    runFor(Duration.ofSeconds(45));
+
+    assertThat(first).hasSize(1);
+    assertThat(placement.listGroups(13)).hasSize(9).allMatch(group -> group.id() <= first.getFirst().id());
+  }
+
+  @Test
   void restartWithinTheTimeoutChangesNothing() {
     startCluster(6);
 
