@@ -44,7 +44,9 @@ final class Controller {
 
   Controller(ClusterSettings settings, Placement placement) {
     this.settings = settings;
-    moves = new MoveScheduler(reports, placement.version(), settings.rebalanceDelay().toNanos() * 2 / 3);
+    moves =
+        new MoveScheduler(
+            reports, placement.version(), settings.rebalanceDelay().toNanos() * 2 / 3);
   }
 
   /** Returns the interval at which each node reports. */

@@ -1,11 +1,11 @@
 package dev.dockslip.engine.control;
 
-import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.protocol.Placement;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,7 +43,7 @@ final class MoveScheduler {
   private Map<Integer, List<Integer>> plan = new LinkedHashMap<>();
 
   MoveScheduler(ReportTable reports, long initialVersion, long rampIntervalNanos) {
- this.rampIntervalNanos = rampIntervalNanos;
+    this.rampIntervalNanos = rampIntervalNanos;
     this.reports = reports;
     this.initialVersion = initialVersion;
   }
@@ -98,14 +98,20 @@ final class MoveScheduler {
               ? hasIneligibleTarget(placement, group) && !draft.hasChanged(group)
               : hasCapacity(senderIds, report.leaderId())
                   && newIds.stream().allMatch(nodeId -> hasCapacity(receiverIds, nodeId))
- && (hasIneligibleTarget(placement, group) || newIds.stream().noneMatch(nodeId -> isRampPaused(nodeId, nowNanos)));
+                  && (hasIneligibleTarget(placement, group)
+                      || newIds.stream().noneMatch(nodeId -> isRampPaused(nodeId, nowNanos)));
       if (canStart) {
         LOGGER.info(
             "Moving partition {} from nodes {} to nodes {}", group.id(), group.getTarget(), target);
         draft.putGroup(group.startMove(target));
         senderIds.add(report.leaderId());
         receiverIds.addAll(newIds);
- newIds.forEach(nodeId -> ramps.merge(nodeId, new Ramp(1, nowNanos), (last, _) -> new Ramp(last.moveCount() + 1, nowNanos)));
+        newIds.forEach(
+            nodeId ->
+                ramps.merge(
+                    nodeId,
+                    new Ramp(1, nowNanos),
+                    (last, _) -> new Ramp(last.moveCount() + 1, nowNanos)));
         moves.remove();
       }
     }
@@ -123,7 +129,9 @@ final class MoveScheduler {
 
   private boolean isRampPaused(int nodeId, long nowNanos) {
     Ramp ramp = ramps.get(nodeId);
-    return ramp != null && ramp.moveCount() < RAMP_MOVE_COUNT && nowNanos - ramp.lastStartNanos() < rampIntervalNanos;
+    return ramp != null
+        && ramp.moveCount() < RAMP_MOVE_COUNT
+        && nowNanos - ramp.lastStartNanos() < rampIntervalNanos;
   }
 
   private static boolean hasCapacity(List<Integer> busyIds, int nodeId) {

@@ -67,7 +67,9 @@ final class ControllerTest {
     runFor(Duration.ofSeconds(45));
 
     assertThat(first).hasSize(1);
-    assertThat(placement.listGroups(13)).hasSize(9).allMatch(group -> group.id() <= first.getFirst().id());
+    assertThat(placement.listGroups(13))
+        .hasSize(9)
+        .allMatch(group -> group.id() <= first.getFirst().id());
   }
 
   @Test
