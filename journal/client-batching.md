@@ -28,7 +28,7 @@ machine was shared, at a load average of 34 to 65, so the tails say little.
 | | eager | 101 to 137 | 1.14 to 1.22 | 8.3 to 10.7 | 15 to 24 |
 | | adaptive | 225 to 262 | 1.16 to 1.20 | 7.8 to 9.3 | 13 to 23 |
 
-Adaptive was chosen. Under light load it sends a third of eager's requests, with about half the client
+Adaptive was chosen; [scaling](scaling.md) later limited its wait to 5 ms. Under light load it sends a third of eager's requests, with about half the client
 CPU, and it pays for that with half a round trip. Under heavy load it pipelines,
 which single cannot: one batch of 512 KiB per round trip caps a partition. Where round trips are long
 and load is light, eager would be the better rule. A comparison on a real cluster was started and

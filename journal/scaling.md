@@ -64,6 +64,47 @@ Without a linger, a small batch waits for the answer to the previous one, and th
 node's next batch. We chose 1.5 with a linger of 5 ms. Also tried, on separate machines and so without
 a usable result: one partition per node, and one worker thread.
 
+On one machine (the reference set-up, while other work saturated the remaining cores), three alternating
+pairs of 9 s runs show the price of all three changes together:
+
+| | before | after |
+| --- | --- | --- |
+| Saturation, thousands of events/s | 575, 529, 465 | 543, 516, 477 |
+| Commit p50 at 150,000/s, ms | 3.5, 4.9, 5.7 | 7.2, 6.2, 6.4 |
+| Call-free p99 at 150,000/s, ms | 14, 68, 29 | 19, 20, 18 |
+| CPU per event at 150,000/s, µs | 31.3, 32.7, 33.8 | 28.4, 30.1, 31.2 |
+| Commit p50 at 1,000/s, ms | 1.6, 1.4, 1.7 | 1.5, 1.5, 1.4 |
+
+## The bottleneck now
+
+Near saturation on 60 nodes, workers have 62% of the JVM's samples, handlers 25% and system calls 15%.
+The limit is the slowest machine: the median node is about 72% busy when the first backlog grows, and
+the nodes that saturate are those that wait for their host. Balancing leaders by saturation instead of
+by handler runs is the next step, and was not built. Giving away one of four partitions should relieve
+such a node by about a sixth.
+
+The call-free p99 at 150,000/s was 27 ms on warm nodes. On the same machines an earlier run, with one
+node dead, gave 30 ms; before the linger it was 32 ms. Runs differ by more than these changes.
+
+## Growth
+
+The first run from 60 to 75 nodes had a p99 of 1,318 ms in its worst 10 s. The new nodes were 87 to 95%
+busy: each led three partitions within eight seconds of its first move, with cold handlers, while it
+replayed the next partitions' logs. Spacing the first five moves by 10 s, and moving the busiest
+partitions last, gave 155 ms; the moves take 52 s instead of about 25. The two were not measured apart.
+Two causes remain in the logs. A move's old leader hands over to the first new replica that is in sync,
+and that one again to the preferred leader. The leader balancer also acts on the half-filled nodes, and
+changed 18 preferred leaders in those 52 s. Both runs moved logs that were never truncated.
+
+## The fault run
+
+The history checker holds every input in one process, so it runs at 10,000 events/s beside the
+benchmark's 150,000, whose keys are verified by checksum. The first attempt ended with a `PROGRESS`
+violation that was the harness's: the benchmark had crashed while exchanging histograms that exceeded the
+size of an event, and the checker waited for its 11 unacknowledged emits. The checker was not changed.
+Failover took at most 654 ms in that run. In the second, a node that had returned with an empty disk was
+followed by stalls of up to 2.7 s; we suspect its cold handlers, and did not confirm that.
+
 ## Journals in moves
 
 A snapshot holds rows, and a key's journal is the log before it. Giving the new replica a Raft log that
