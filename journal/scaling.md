@@ -103,7 +103,8 @@ benchmark's 150,000, whose keys are verified by checksum. The first attempt ende
 violation that was the harness's: the benchmark had crashed while exchanging histograms that exceeded the
 size of an event, and the checker waited for its 11 unacknowledged emits. The checker was not changed.
 Failover took at most 654 ms in that run. In the second, a node that had returned with an empty disk was
-followed by stalls of up to 2.7 s; we suspect its cold handlers, and did not confirm that.
+followed by stalls of up to 2.7 s in the partition of the busiest hub, whose preferred leader it is. We
+suspect its cold handlers, and did not confirm that.
 
 ## Journals in moves
 
