@@ -84,9 +84,7 @@ class ClusterMembershipTest extends SimulatedScenario {
         drainNode(nodeId);
       }
       restartAllNodes(Duration.ofSeconds(1));
-      // Entries are packed into segments differently, so the oldest few may expire on arrival.
-      assertThat(readInvocationIds("recent"))
-          .startsWith(retainedIds.subList(0, retainedIds.size() - 2).toArray(Long[]::new));
+      assertThat(readInvocationIds("recent")).isEqualTo(retainedIds);
       for (int nodeId = firstId; nodeId < firstId + 3; nodeId++) {
         setMemberState(nodeId, MemberState.ACTIVE);
       }
