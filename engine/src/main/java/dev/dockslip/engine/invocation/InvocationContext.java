@@ -62,8 +62,13 @@ public final class InvocationContext implements Context {
     calls = new CallReplay(invocation, application.version(), ids, guard);
   }
 
-  /** Runs the handler once. Nothing that it throws escapes. */
-  public RunResult runHandler() {
+  /**
+   * Runs the handler once. Nothing that it throws escapes.
+   *
+   * @param decodedEvent what the key type's codec made of the trigger's payload, or null to decode
+   *     it now
+   */
+  public RunResult runHandler(@Nullable Object decodedEvent) {
     RunResult result;
     try {
       Application.KeyTypeBinding<?> binding = application.keyTypes().get(keyId.getKeyType());
@@ -71,7 +76,7 @@ public final class InvocationContext implements Context {
         throw guard.abortWithPause(
             "the application has no key type '" + keyId.getKeyType() + "'", null);
       }
-      dispatchTrigger(binding);
+      dispatchTrigger(binding, decodedEvent);
       guard.checkActive();
       calls.checkFullyReplayed();
       checkEffectSize();
@@ -88,11 +93,17 @@ public final class InvocationContext implements Context {
     return guard.finish(result);
   }
 
-  private <E> void dispatchTrigger(Application.KeyTypeBinding<E> binding) {
+  @SuppressWarnings("unchecked") // decodedEvent comes from the codec of binding.
+  private <E> void dispatchTrigger(
+      Application.KeyTypeBinding<E> binding, @Nullable Object decodedEvent) {
     KeyedHandler<E> handler = binding.handler();
     switch (invocation.trigger()) {
       case Trigger.Event event ->
-          handler.onEvent(this, decodeEvent(binding.keyType(), event.payload()));
+          handler.onEvent(
+              this,
+              decodedEvent != null
+                  ? (E) decodedEvent
+                  : decodeEvent(binding.keyType(), event.payload()));
       case Trigger.Timer timer -> {
         if (!invocation.redriven()) {
           data.removeTimer(timer.name());

@@ -35,6 +35,9 @@ public final class Execution implements HandlerRun {
   Source source;
   boolean isDetached;
 
+  /** The trigger's event, if it has been decoded in advance. */
+  @Nullable Object decodedEvent;
+
   /** When a detached run times out. Set once the leader has seen it started. */
   @Nullable Long deadlineNanos;
 
@@ -75,7 +78,8 @@ public final class Execution implements HandlerRun {
   public void execute() {
     isStarted = true;
     if (!isAbandoned) {
-      result = new InvocationContext(environment, keyId, invocation, row.data).runHandler();
+      result =
+          new InvocationContext(environment, keyId, invocation, row.data).runHandler(decodedEvent);
     }
   }
 

@@ -39,6 +39,7 @@ final class InputAdmission {
 
   private List<Input> inputs = List.of();
   private int inputIndex;
+  private @Nullable DecodedEvents decodedEvents;
 
   /** The keys of the next inputs, whose rows have been prefetched. */
   private final ArrayDeque<KeyId> nextKeys = new ArrayDeque<>();
@@ -99,10 +100,15 @@ final class InputAdmission {
       return null;
     }
     producer.lastPosition = input.position();
-    return starter.startEvent(
-        keyId,
-        new Trigger.Event(producer.id, input.position(), input.payload(), input.traceContext()),
-        head.arrivalTime());
+    Execution run =
+        starter.startEvent(
+            keyId,
+            new Trigger.Event(producer.id, input.position(), input.payload(), input.traceContext()),
+            head.arrivalTime());
+    if (run != null && decodedEvents != null) {
+      run.decodedEvent = decodedEvents.takeEvent(inputIndex - 1);
+    }
+    return run;
   }
 
   /** Makes the open log entry hold the position of a batch that continues in the next one. */
@@ -159,6 +165,10 @@ final class InputAdmission {
         producer = producers.beginBatch(batch, head.caller().session());
         inputs = batch.inputs();
         inputIndex = 0;
+        if (inputs.size() >= DecodedEvents.MIN_BATCH_SIZE) {
+          decodedEvents = new DecodedEvents(inputs, context.invocations().application());
+          context.host().offerOptionalTask(decodedEvents::decodeRemaining);
+        }
       } else {
         finishRequest(
             producers.openProducer((Request.OpenProducer) head.request(), head.caller().session()));
@@ -183,6 +193,7 @@ final class InputAdmission {
     finishRequest(new Response.Produced(producer.takeBatchResults()));
     producer = null;
     inputs = List.of();
+    decodedEvents = null;
   }
 
   private void recordLatencyAfterCommit(QueuedRequest request) {

@@ -51,6 +51,9 @@ public interface LeaderHost extends CallOwner {
 
   long getNanoTime();
 
+  /** Runs {@code task} on a spare thread, or drops it. */
+  default void offerOptionalTask(Runnable task) {}
+
   /** Returns this partition's share of the memory for the leaders' read caches. */
   long getMaxCleanBytes();
 

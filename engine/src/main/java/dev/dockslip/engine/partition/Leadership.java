@@ -178,6 +178,11 @@ final class Leadership implements LeaderHost, RowReader {
   }
 
   @Override
+  public void offerOptionalTask(Runnable task) {
+    services.environment().workerScheduler().offerOptionalTask(task);
+  }
+
+  @Override
   public List<Integer> getLowDiskNodeIds() {
     return partition.getLowDiskNodeIds();
   }

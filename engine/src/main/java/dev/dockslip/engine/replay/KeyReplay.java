@@ -92,7 +92,7 @@ public final class KeyReplay {
     }
     long unknownReadCount = rows.getUnknownReadCount();
     RunResult result =
-        new InvocationContext(environment, keyId, record.invocation(), data).runHandler();
+        new InvocationContext(environment, keyId, record.invocation(), data).runHandler(null);
     if (rows.getUnknownReadCount() > unknownReadCount) {
       unknownStateCount++;
       return null;

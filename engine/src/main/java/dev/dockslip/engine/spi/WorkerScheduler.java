@@ -20,6 +20,12 @@ public interface WorkerScheduler {
   Runnable register(PartitionWorker worker);
 
   /**
+   * Runs {@code task} on a spare thread, or drops it. The task calls application code, which may
+   * never return. The default has no spare thread.
+   */
+  default void offerOptionalTask(Runnable task) {}
+
+  /**
    * Returns the id of the calling thread, as {@link PartitionWorker#isReadingState} takes it. The
    * default suits a scheduler that has one thread.
    */

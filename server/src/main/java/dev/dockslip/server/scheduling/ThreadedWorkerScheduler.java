@@ -4,9 +4,11 @@ import dev.dockslip.engine.spi.HandlerRun;
 import dev.dockslip.engine.spi.PartitionWorker;
 import dev.dockslip.engine.spi.WorkerScheduler;
 import java.time.Duration;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -34,6 +36,18 @@ public final class ThreadedWorkerScheduler implements WorkerScheduler {
   private final Consumer<Throwable> fatalErrorHandler;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("worker-", 0).daemon().factory());
+
+  /** One thread of its own, so a task that never returns stops nothing but later optional tasks. */
+  private final ExecutorService optionalTasks =
+      new ThreadPoolExecutor(
+          1,
+          1,
+          0,
+          TimeUnit.SECONDS,
+          new ArrayBlockingQueue<>(1),
+          Thread.ofPlatform().name("decoder").daemon().factory(),
+          new ThreadPoolExecutor.DiscardOldestPolicy());
+
   private final RunQueue<Partition> runQueue = new RunQueue<>();
   private final SlowRunPredictor predictor = new SlowRunPredictor();
   private final Watchdog watchdog = new Watchdog(predictor, MAX_HANDLER_THREAD_COUNT);
@@ -67,6 +81,11 @@ public final class ThreadedWorkerScheduler implements WorkerScheduler {
     return new Partition(worker)::wake;
   }
 
+  @Override
+  public void offerOptionalTask(Runnable task) {
+    optionalTasks.execute(task);
+  }
+
   /**
    * Interrupts all handlers and stops all threads.
    *
@@ -74,6 +93,7 @@ public final class ThreadedWorkerScheduler implements WorkerScheduler {
    */
   public boolean stop(Duration timeout) throws InterruptedException {
     runQueue.close();
+    optionalTasks.shutdownNow();
     threads.shutdownNow();
     return threads.awaitTermination(timeout.toNanos(), TimeUnit.NANOSECONDS);
   }
