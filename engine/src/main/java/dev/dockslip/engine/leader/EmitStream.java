@@ -39,10 +39,14 @@ final class EmitStream {
   private final ByteWriter openBlock = new ByteWriter();
   private final Map<String, Cursor> cursors = new TreeMap<>();
 
-  /** For each subscriber that has not fetched since a forced recovery, the last surviving emit. */
+  /**
+   * For each subscriber that has not fetched since its first claim or a forced recovery, the last
+   * emit that it can have received from this history.
+   */
   private final Map<String, Long> resumeLimits = new TreeMap<>();
 
   private Runnable commitListener = () -> {};
+  private int uncommittedResumptionCount;
   private int openEmitCount;
   private long lastSequence;
   private long committedSequence;
@@ -85,20 +89,31 @@ final class EmitStream {
   }
 
   /**
-   * Refuses a cursor that points at an emit which a forced recovery has lost. New emits reuse those
-   * sequences, so the subscriber would skip them.
+   * Refuses a cursor from another history: one that a forced recovery has lost, or that of an
+   * earlier cluster. This stream reuses its sequences, so the subscriber would skip emits.
    */
-  void checkResumable(String subscriber, long afterSequence) {
+  void checkResumable(String subscriber, long sequence) {
     Long limit = resumeLimits.get(subscriber);
-    if (limit != null && afterSequence > limit) {
+    if (limit != null && sequence > limit) {
       throw new RequestException(
           ErrorCode.CONFLICT,
-          "cursor %d of subscription '%s' is too new: a forced recovery lost the emits of output '%s' after sequence %d; set the stored cursor to that sequence"
-              .formatted(afterSequence, subscriber, name, limit));
+          "cursor %d of subscription '%s' is too new: it has received no emit of output '%s' after sequence %d, so the cursor is from another cluster or subscription, or a forced recovery lost those emits; set the stored cursor to that sequence"
+              .formatted(sequence, subscriber, name, limit));
     }
+  }
+
+  /** Lifts the limit of a subscriber whose cursor has passed {@link #checkResumable}. */
+  void confirmResumption(String subscriber) {
     if (resumeLimits.remove(subscriber) != null) {
       changeListener.accept(this);
+      uncommittedResumptionCount++;
+      journal.afterCommit(() -> uncommittedResumptionCount--);
     }
+  }
+
+  /** Returns whether the next leader might still refuse the cursor of emits that are sent now. */
+  boolean hasUncommittedResumption() {
+    return uncommittedResumptionCount > 0;
   }
 
   /** Sets what runs when more emits have committed. */
@@ -134,6 +149,9 @@ final class EmitStream {
     Cursor previous = cursors.get(subscriber);
     Cursor cursor =
         new Cursor(++lastEpoch, previous == null ? trimmedSequence : previous.sequence());
+    if (previous == null || previous.epoch() == 0) {
+      resumeLimits.putIfAbsent(subscriber, cursor.sequence());
+    }
     cursors.put(subscriber, cursor);
     changeListener.accept(this);
     return cursor;

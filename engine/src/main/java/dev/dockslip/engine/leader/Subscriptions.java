@@ -57,7 +57,7 @@ final class Subscriptions {
 
   void fetchEmits(Caller caller, Request.Fetch request) {
     EmitStream output = getClaimedOutput(request, request.epoch(), request.afterSequence());
-    output.checkResumable(request.subscription(), request.afterSequence());
+
     if (request.afterSequence() < output.getTrimmedSequence()) {
       throw new RequestException(
           ErrorCode.CONFLICT,
@@ -69,6 +69,7 @@ final class Subscriptions {
                   request.output(),
                   output.getTrimmedSequence()));
     }
+    output.confirmResumption(request.subscription());
     endWaitingFetch(request);
     WaitingFetch fetch =
         new WaitingFetch(caller, request, computeDeadline(request.maxWaitMillis()));
@@ -135,7 +136,11 @@ final class Subscriptions {
     byte[] emits =
         output.readEmits(
             request.afterSequence(), Math.clamp(request.maxBytes(), 1, MAX_FETCH_BYTES));
-    context.host().respond(fetch.caller(), new Response.Emits(emits));
+    if (output.hasUncommittedResumption()) {
+      context.respondAfterCommit(fetch.caller(), new Response.Emits(emits));
+    } else {
+      context.host().respond(fetch.caller(), new Response.Emits(emits));
+    }
     return true;
   }
 
@@ -187,6 +192,7 @@ final class Subscriptions {
                   output.getCommittedSequence(),
                   context.partition()));
     }
+    output.checkResumable(request.subscription(), sequence);
     return output;
   }
 

@@ -169,6 +169,29 @@ class InvalidRequestTest extends SimulatedScenario {
   }
 
   @Test
+  void cursorOfAnEarlierClusterIsRefusedAndLosesNoEmit() {
+    startsConsumer = false;
+    startCluster();
+    processEvent("key", "first");
+    processEvent("key", "second");
+    RawConnection connection = connectToLeader();
+
+    for (int claimCount = 0; claimCount < 2; claimCount++) {
+      long epoch =
+          connection
+              .exchangeRequest(new Request.Claim(0, "log", SUBSCRIPTION), Response.Claimed.class)
+              .epoch();
+      connection.assertRefused(
+          new Request.Fetch(0, "log", SUBSCRIPTION, epoch, 1, 1, 0), CONFLICT, "another cluster");
+      connection.assertRefused(
+          new Request.Acknowledge(0, "log", SUBSCRIPTION, epoch, 1), CONFLICT, "another cluster");
+    }
+
+    startConsumer();
+    assertEmits("key", "first", "second");
+  }
+
+  @Test
   void everyRequestWithExtremeFieldsIsAnsweredAndAffectsNoOtherKey() {
     startCluster();
     processEvent("bystander", "before");
