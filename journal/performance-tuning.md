@@ -74,17 +74,20 @@ workers per node, and a shorter delay before tier 3. Not tried: the JDK's ahead-
 Six partitions instead of twelve gave 7% more at saturation (median of nine pairs; six were wins).
 Twelve stay, so that a cluster can grow.
 
+## Later changes
+
+Each has its own entry: [ordered rows](ordered-rows.md), [checkpoint scheduling](checkpoint-scheduling.md),
+[one key's throughput](hot-key-throughput.md), [the timer storm](timer-storm.md) and
+[batching across partitions](scaling.md).
+
 ## What is left
 
-1. **Ordered rows are a `TreeMap` on the heap.** A burst of new timer hints, map entries, inbox items
-   or idempotency keys caused young pauses of 100 to 200 ms. Earlier tenuring and a young generation
-   that may shrink were added without a measurement of their own. Moving these rows into slabs, as
-   the point rows are, is the real fix.
-2. **A cold read costs 20 µs or more** in RocksDB, and a timer storm is made of them. Reading a page
-   of hints with one `multiGet` in key order is untried.
-3. **A hot key is one thread**, two thirds of it in Jackson. Events could be decoded in parallel.
-   Reusing the decoded state was rejected: a handler may change an object after storing it, and a
-   replay would then differ from the first run.
+1. **A cold read costs 10 to 20 µs** in RocksDB. With state ten times the caches, reads and compaction
+   take 60% of the CPU and the rate is 90,000 events/s. Moving the indexes out of the block cache did
+   not change that figure (94,712 before and 90,118 after, single runs on a busy machine).
+2. **Checkpoints and compaction** take 21% of a node with 4 million keys. Half of a checkpoint is one
+   JNI call per row.
+3. **The reduced inlining limits** cost a hot key 17%.
 4. **A key that calls has a ceiling.** The busiest shipment gets 0.45% of `skewed`, and 1% of its
    events stop it for 20 ms plus two commits. Near 1 million events/s its inbox grows without bound,
    whatever the runtime does.
