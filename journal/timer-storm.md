@@ -21,7 +21,9 @@ although its ping had been sent in time.
 
 The longer period exposed two flaws. The outage was measured from the last log entry, so an idle
 partition took hours of idleness for an outage; it is now also bounded by how long the replica has
-seen no leader. And a change of leader ended the period; the partition's header now stores it.
+seen no leader. And a change of leader ended the period; the partition's header now stores it. At first it stored
+only the current end, so a new leader could not extend it. In a run where one node won all elections and
+then handed partitions over, those fired their timers amid the backlog, and live p99 was 840 ms.
 
 A fixed 10 s also left no margin in the scenario: its 10,000 texts need 10 s at the service's rate
 limit. We spent two runs on CPU before we noticed that bound.

@@ -40,6 +40,9 @@ public final class PartitionHeader {
   /** The end of the latest grace period, or 0. */
   public long graceEndTime;
 
+  /** The time up to which a backlog may extend that period. */
+  public long maxGraceEndTime;
+
   /** The invocations per second, as last sampled outside a grace period. */
   public long invocationRate;
 
@@ -80,6 +83,7 @@ public final class PartitionHeader {
       header.firstHintTime = reader.readVarint();
       header.outageStartTime = reader.readVarint();
       header.graceEndTime = reader.readVarint();
+      header.maxGraceEndTime = reader.readVarint();
       header.invocationRate = reader.readVarint();
       header.firstIdempotencyDay = reader.readVarint();
       header.recoveryCount = reader.readVarintAsInt();
@@ -102,6 +106,7 @@ public final class PartitionHeader {
             .writeVarint(firstHintTime)
             .writeVarint(outageStartTime)
             .writeVarint(graceEndTime)
+            .writeVarint(maxGraceEndTime)
             .writeVarint(invocationRate)
             .writeVarint(firstIdempotencyDay)
             .writeVarint(recoveryCount)

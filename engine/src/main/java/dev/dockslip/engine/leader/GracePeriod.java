@@ -23,7 +23,7 @@ final class GracePeriod {
   private static final long MIN_BACKLOG_RATE = 1000;
 
   private final PartitionHeader header;
-  private final long latestEndTime;
+
   private long sampleTime;
   private long sampleInvocationId;
 
@@ -31,12 +31,16 @@ final class GracePeriod {
   GracePeriod(PartitionHeader header, long lastEntryTime, long outageMillis, Duration maxDuration) {
     this.header = header;
     long maxMillis = Math.min(outageMillis, maxDuration.toMillis());
-    latestEndTime = header.time + maxMillis;
+    if (includes(lastEntryTime)) {
+      // This leader needs a sample of its own before it can tell whether the backlog has ended.
+      extendTo(header.time + EXTENSION_MILLIS);
+    } else {
+      header.outageStartTime = lastEntryTime;
+      header.maxGraceEndTime = 0;
+    }
     if (maxMillis > 0) {
-      if (lastEntryTime >= header.graceEndTime) {
-        header.outageStartTime = lastEntryTime;
-      }
-      extendTo(header.time + MAX_UNCONDITIONAL_MILLIS);
+      header.maxGraceEndTime = Math.max(header.maxGraceEndTime, header.time + maxMillis);
+      extendTo(header.time + Math.min(maxMillis, MAX_UNCONDITIONAL_MILLIS));
     }
     startSample();
   }
@@ -62,7 +66,7 @@ final class GracePeriod {
   }
 
   private void extendTo(long endTime) {
-    header.graceEndTime = Math.max(header.graceEndTime, Math.min(endTime, latestEndTime));
+    header.graceEndTime = Math.max(header.graceEndTime, Math.min(endTime, header.maxGraceEndTime));
   }
 
   private void startSample() {

@@ -11,6 +11,7 @@ class GracePeriodTest {
   private static final long NORMAL_RATE = 4_000;
 
   private final PartitionHeader header = new PartitionHeader();
+  private long handoverIntervalMillis = Long.MAX_VALUE;
 
   @Test
   void lastsAsLongAsAShortOutage() {
@@ -32,6 +33,13 @@ class GracePeriodTest {
     assertThat(measureDurationMillis(60_000, 5 * NORMAL_RATE, 60_000)).isEqualTo(10_000);
   }
 
+  @Test
+  void continuesUnderNewLeadersUpToTheSameLimit() {
+    handoverIntervalMillis = 2_300;
+
+    assertThat(measureDurationMillis(60_000, 5 * NORMAL_RATE, 60_000)).isEqualTo(10_000);
+  }
+
   private long measureDurationMillis(long outageMillis, long resendRate, long resendMillis) {
     header.time = OUTAGE_START_TIME - 1000;
     GracePeriod earlier = new GracePeriod(header, header.time, 0, Duration.ofSeconds(10));
@@ -44,6 +52,9 @@ class GracePeriodTest {
         new GracePeriod(header, OUTAGE_START_TIME, outageMillis, Duration.ofSeconds(10));
     while (period.includes(header.time)) {
       advance(period, header.time - recoveryTime < resendMillis ? resendRate : NORMAL_RATE);
+      if ((header.time - recoveryTime) % handoverIntervalMillis == 0) {
+        period = new GracePeriod(header, header.time - 50, 50, Duration.ofSeconds(10));
+      }
     }
     return header.time - recoveryTime;
   }
