@@ -23,7 +23,10 @@ The longer period exposed two flaws. The outage was measured from the last log e
 partition took hours of idleness for an outage; it is now also bounded by how long the replica has
 seen no leader. And a change of leader ended the period; the partition's header now stores it. At first it stored
 only the current end, so a new leader could not extend it. In a run where one node won all elections and
-then handed partitions over, those fired their timers amid the backlog, and live p99 was 840 ms.
+then handed partitions over, those fired their timers amid the backlog, and live p99 was 840 ms. In
+another, with a slow catch-up, some partitions ended the period early and live p99 was 4.5 s. We guess
+that two consecutive samples were low there, so an extension now spans four. Preloading now also waits
+for the end of the backlog, whose CPU it had been taking.
 
 A fixed 10 s also left no margin in the scenario: its 10,000 texts need 10 s at the service's rate
 limit. We spent two runs on CPU before we noticed that bound.

@@ -147,8 +147,9 @@ class FixtureWriter {
             .getLastSequence();
     ManualConsumer<String> consumer =
         client.getManualConsumer(NOTES, Fixture.SUBSCRIPTION + "-" + prefix);
-    long epoch = awaitResult(consumer.claimPartition(partition)).epoch();
-    awaitResult(consumer.acknowledgeEmits(partition, new Cursor(epoch, sequence)));
+    Cursor cursor = awaitResult(consumer.claimPartition(partition));
+    awaitResult(consumer.fetchEmits(partition, cursor, 1, Duration.ZERO));
+    awaitResult(consumer.acknowledgeEmits(partition, new Cursor(cursor.epoch(), sequence)));
     submitEvent(producer, key, "emit");
     submitEvent(producer, key, "emit");
   }

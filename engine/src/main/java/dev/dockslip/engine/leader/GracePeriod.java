@@ -14,7 +14,9 @@ final class GracePeriod {
   private static final long MAX_UNCONDITIONAL_MILLIS = 4000;
 
   private static final long SAMPLE_MILLIS = 500;
-  private static final long EXTENSION_MILLIS = 2 * SAMPLE_MILLIS;
+
+  /** Spans several samples, because a producer serves its partitions unevenly. */
+  private static final long EXTENSION_MILLIS = 4 * SAMPLE_MILLIS;
 
   /** A backlog shows as a rate of this many times the one before the outage. */
   private static final double MIN_BACKLOG_RATE_FACTOR = 1.5;
@@ -26,6 +28,7 @@ final class GracePeriod {
 
   private long sampleTime;
   private long sampleInvocationId;
+  private boolean isReceivingBacklog = true;
 
   /** Starts a period at the header's time, or continues one that the outage has interrupted. */
   GracePeriod(PartitionHeader header, long lastEntryTime, long outageMillis, Duration maxDuration) {
@@ -49,6 +52,11 @@ final class GracePeriod {
     return time < header.graceEndTime;
   }
 
+  /** Returns whether the period continues although the last sample showed no backlog. */
+  boolean isIdle() {
+    return includes(header.time) && !isReceivingBacklog;
+  }
+
   /** Samples the invocation rate. Called whenever the header's time has advanced. */
   void update() {
     long elapsedMillis = header.time - sampleTime;
@@ -56,10 +64,11 @@ final class GracePeriod {
       return;
     }
     long rate = (header.lastInvocationId - sampleInvocationId) * 1000 / elapsedMillis;
+    isReceivingBacklog =
+        rate >= Math.max(MIN_BACKLOG_RATE, MIN_BACKLOG_RATE_FACTOR * header.invocationRate);
     if (!includes(header.time)) {
       header.invocationRate = rate;
-    } else if (rate
-        >= Math.max(MIN_BACKLOG_RATE, MIN_BACKLOG_RATE_FACTOR * header.invocationRate)) {
+    } else if (isReceivingBacklog) {
       extendTo(header.time + EXTENSION_MILLIS);
     }
     startSample();

@@ -56,8 +56,8 @@ final class LeaderClock {
     return nanoTime;
   }
 
-  boolean isInGracePeriod() {
-    return gracePeriod.includes(header.time);
+  GracePeriod getGracePeriod() {
+    return gracePeriod;
   }
 
   /** Returns what the timer clock showed at monotonic time {@code atNanos}. */

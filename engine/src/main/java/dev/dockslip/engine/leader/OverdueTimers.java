@@ -31,7 +31,7 @@ final class OverdueTimers {
   }
 
   boolean canPreload() {
-    return context.clock().isInGracePeriod()
+    return context.clock().getGracePeriod().isIdle()
         && !isCacheFull
         && preloadCursor.hasHintUpTo(Long.MAX_VALUE);
   }

@@ -25,7 +25,7 @@ class GracePeriodTest {
 
   @Test
   void endsSoonAfterTheBacklog() {
-    assertThat(measureDurationMillis(60_000, 5 * NORMAL_RATE, 6_000)).isEqualTo(7_000);
+    assertThat(measureDurationMillis(60_000, 5 * NORMAL_RATE, 6_000)).isEqualTo(8_000);
   }
 
   @Test
