@@ -17,6 +17,7 @@ Bugs of the product, by the method that found them, and then a review of the cha
 | A node stopped with a `NullPointerException` during a move | `NoFatalError`, seeds 1032008 and 1088414 | A learner that led to unblock an election looked up its own replicator, to decide on its promotion | A leader that is no voter takes no step of a move |
 | A client that watched previews failed with "link has no connection" | `NoFatalError`, seeds 1030238, 1031353 and 1035569 | A node's handshake reported its own removal, which stopped the link before the watches were renewed on it | Only a link that is still ready is announced |
 | A leader's log grew for up to two minutes after a move | `BoundedLog`, seed 1011821 | A follower was moved away between its snapshot and its catch-up. Closing its sender ended only a transfer, so the sender still retained the log | The senders of removed replicas are dropped |
+| A partition stayed leaderless for good after a move | `Progress`, seeds 3040776 and 3080499 | A new replica reported the end of its recovery before that was durable. It was promoted, restarted as recovering, and its vote was needed | It reports recovery until the write is durable |
 
 ## Real processes and the real store
 

@@ -22,6 +22,7 @@ final class RaftContext {
   long preferredLeaderDelay = Timeouts.PREFERRED_LEADER_DELAY;
   private HardState hardState;
   private long hardStatePosition;
+  private long recoveryEndPosition;
   private long durablePosition;
   private Health hostHealth = Health.HEALTHY;
   private boolean isBlockingElection;
@@ -53,9 +54,13 @@ final class RaftContext {
 
   void saveHardState(HardState newState) {
     if (!newState.equals(hardState)) {
+      boolean endsRecovery = hardState.recovering() && !newState.recovering();
       hardState = newState;
       storage.saveHardState(newState);
       hardStatePosition = storage.getWrittenPosition();
+      if (endsRecovery) {
+        recoveryEndPosition = hardStatePosition;
+      }
     }
   }
 
@@ -63,8 +68,14 @@ final class RaftContext {
     return hardStatePosition <= durablePosition;
   }
 
+  /**
+   * A recovery counts until its end is durable. Otherwise a leader could promote a replica that is
+   * unable to vote after a restart.
+   */
   Health getHealth() {
-    return hardState.recovering() ? Health.RECOVERING : hostHealth;
+    return hardState.recovering() || recoveryEndPosition > durablePosition
+        ? Health.RECOVERING
+        : hostHealth;
   }
 
   void setHostHealth(Health health) {

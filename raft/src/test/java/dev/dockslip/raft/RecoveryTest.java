@@ -58,6 +58,30 @@ final class RecoveryTest extends GroupScenario {
   }
 
   @Test
+  void replicaReportsRecoveryUntilItsEndIsDurable() {
+    startGroup(3, 3);
+    SimulatedNode wiped = getFollowers().getFirst();
+    wiped.wipe();
+    wiped.start();
+    group.runUntil("the wiped replica recovers", 1_000, () -> !wiped.raft.isRecovering());
+    wiped.isDiskStalled = true;
+    List<Health> reportedHealths = new ArrayList<>();
+    group.sendObserver =
+        (_, message) -> {
+          if (message instanceof Message.AppendAccepted accepted) {
+            reportedHealths.add(accepted.health());
+          }
+        };
+    group.runFor(200);
+
+    wiped.crash();
+    wiped.start();
+
+    assertThat(wiped.isRecovering()).isTrue();
+    assertThat(reportedHealths).containsOnly(Health.RECOVERING);
+  }
+
+  @Test
   void recoveredReplicaDoesNotVoteInTermThatItMayHaveVotedIn() {
     startGroup(3, 3);
     SimulatedNode wiped = getFollowers().getFirst();
