@@ -62,8 +62,10 @@ final class OutputCommands {
       // subscription.
       while (peekSequence(client, partition, 0) < lastSequence) {
         checkUnsubscribed(client, partition);
-        long epoch = consumer.claimPartition(partition).join().epoch();
-        consumer.acknowledgeEmits(partition, new Cursor(epoch, lastSequence)).join();
+        Cursor cursor = consumer.claimPartition(partition).join();
+        // A new subscription may not acknowledge before it has fetched.
+        consumer.fetchEmits(partition, cursor, 1, Duration.ZERO).join();
+        consumer.acknowledgeEmits(partition, new Cursor(cursor.epoch(), lastSequence)).join();
       }
       return lastSequence - firstSequence;
     }
