@@ -62,8 +62,10 @@ final class RecoveryTest extends GroupScenario {
     startGroup(3, 3);
     SimulatedNode wiped = getFollowers().getFirst();
     wiped.wipe();
+    wiped.fsyncMillis = 50;
     wiped.start();
-    group.runUntil("the wiped replica recovers", 1_000, () -> !wiped.raft.isRecovering());
+    group.runUntil(
+        "the wiped replica recovers", 1_000, () -> !wiped.storage.getHardState().recovering());
     wiped.isDiskStalled = true;
     List<Health> reportedHealths = new ArrayList<>();
     group.sendObserver =
@@ -72,12 +74,10 @@ final class RecoveryTest extends GroupScenario {
             reportedHealths.add(accepted.health());
           }
         };
+    getFollowers().getLast().crash();
     group.runFor(200);
 
-    wiped.crash();
-    wiped.start();
-
-    assertThat(wiped.isRecovering()).isTrue();
+    assertThat(wiped.storage.copyDurableContents().hardState.recovering()).isTrue();
     assertThat(reportedHealths).containsOnly(Health.RECOVERING);
   }
 
