@@ -50,3 +50,12 @@ The machine's load varied between 33 and 68 in these runs, so they do not separa
   the overdue keys into its cache.
 - **Pacing** reuses the calls' pacer (`backlog-pacing.md`), with a floor that still meets the deadline.
   Timers that come due under a healthy leader are not paced: their 5 s promise comes first.
+
+## Open
+
+`disk --seed 2202` reported 27 `TIMER_ORDER` violations, 11 s after the elections that ended an outage.
+Live inputs were then still 6 s late, and the timeline shows the held timers being released in that
+second. So the extension appears to work as designed, but it counts every input as timely, including one
+that was submitted after the recovery and after the due time. Either the checker must take a backlog as
+unhealthy, or the extension must cover only the timers that were due before the recovery. The second is
+stricter, and needs the arrival time to depend on the key's first timer.
