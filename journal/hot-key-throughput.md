@@ -29,7 +29,8 @@ events/s and saturated at about 143,000. The profile of that one thread is flat,
 **The spare thread** is optional work. A run never waits for it, and decodes its own event if that is
 not ready, so a codec that fails or hangs is still reported for the one key. It has a thread of its own,
 since a hung codec must not occupy one that checkpoints need. We expected 15% and measured 26%, with a
-wide range before the change.
+wide range before the change. A later set of three runs, with that change, gave only 165, 137 and 127,
+so the gain is less certain than this table suggests. No run has sustained 150,000 events/s.
 
 **Inlining.** We had written that the reduced limits (`performance-tuning.md`) cost a few percent once
 the JVM is warm. That was measured for milder limits than the ones we chose; for this one thread they cost
