@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.transport.Connection;
 import dev.dockslip.protocol.transport.ConnectionListener;
-import dev.dockslip.protocol.transport.EventLoop;
 import dev.dockslip.protocol.transport.Network;
 import dev.dockslip.storage.state.InMemoryStateStore;
 import java.util.ArrayList;
@@ -98,7 +97,7 @@ abstract class ClusterScenario {
   }
 
   /** A node's disks, and its current process. */
-  final class TestNode implements EventLoop, Network, HostListener {
+  final class TestNode implements Network, HostListener {
     final int id;
     final List<RecordingListener> listeners = new ArrayList<>();
     final List<FakeConnection> dialedConnections = new ArrayList<>();
@@ -128,7 +127,7 @@ abstract class ClusterScenario {
               placement,
               List.of(),
               new ReplicationHost.Environment(
-                  this,
+                  clock,
                   this,
                   () -> EPOCH_OFFSET_NANOS + clock.getNanoTime() + wallClockErrorNanos,
                   random,
@@ -171,21 +170,6 @@ abstract class ClusterScenario {
       crash();
       logStore = new FakeLogStore(clock);
       stateStore = new InMemoryStateStore();
-    }
-
-    @Override
-    public void execute(Runnable task) {
-      clock.schedule(0, task);
-    }
-
-    @Override
-    public void schedule(long delayNanos, Runnable task) {
-      clock.schedule(delayNanos, task);
-    }
-
-    @Override
-    public long getNanoTime() {
-      return clock.getNanoTime();
     }
 
     @Override

@@ -2,12 +2,13 @@ package dev.dockslip.engine.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.protocol.transport.EventLoop;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
 
 /** The simulated time and task queue that all nodes of a test share. */
-final class FakeClock {
+final class FakeClock implements EventLoop {
   static final long MILLISECOND = 1_000_000;
 
   private record Task(long time, long sequence, Runnable action) {}
@@ -17,11 +18,18 @@ final class FakeClock {
   private long now;
   private long taskCount;
 
-  long getNanoTime() {
+  @Override
+  public long getNanoTime() {
     return now;
   }
 
-  void schedule(long delayNanos, Runnable action) {
+  @Override
+  public void execute(Runnable action) {
+    schedule(0, action);
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable action) {
     tasks.add(new Task(now + delayNanos, taskCount++, action));
   }
 

@@ -3,7 +3,6 @@ package dev.dockslip.engine.replication;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dockslip.protocol.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,24 +12,7 @@ class ProposalBatcherTest {
   private final List<String> appends = new ArrayList<>();
   private final ProposalBatcher.Proposer first = (_, command) -> recordAppend(command);
   private final ProposalBatcher.Proposer second = (_, command) -> recordAppend(command);
-  private final ProposalBatcher batcher =
-      new ProposalBatcher(
-          new EventLoop() {
-            @Override
-            public void execute(Runnable task) {
-              clock.schedule(0, task);
-            }
-
-            @Override
-            public void schedule(long delayNanos, Runnable task) {
-              clock.schedule(delayNanos, task);
-            }
-
-            @Override
-            public long getNanoTime() {
-              return clock.getNanoTime();
-            }
-          });
+  private final ProposalBatcher batcher = new ProposalBatcher(clock);
 
   @Test
   void idleNodeAddsNoDelay() {
