@@ -17,9 +17,17 @@ although its ping had been sent in time.
 | Until the input queue is empty | It is also empty before producers have reconnected, and whenever a producer's buffer is full for another partition. Users could not predict it |
 | A longer fixed period after every election | Timers would be late after each failover |
 | As long as the outage lasted, up to 8 or 10 s | Built first. Review showed that it breaks the 5 s deadline on a cluster that is healthy again and has no backlog |
-| **The same up to 4 s, and up to 10 s while the input rate is 1.5 times that before the outage** | Chosen. The rate shows a backlog through every interface, and needs nothing from clients |
+| The same up to 4 s, and up to 10 s while the input rate is 1.5 times that before the outage | Built second, and wrong. In `disk --seed 2202`, 27 inputs that were submitted to the recovered cluster overtook timers that were also due after the recovery (`TIMER_ORDER`) |
+| Extend it only for the timers that were due during the outage | Not built. Each inbox item would have to store that range, and a held timer would still delay its key's later timers past their deadline |
+| **As long as the outage, up to 4 s. The rate only delays the start of a large drain** | Chosen |
 
-The longer period exposed two flaws. The outage was measured from the last log entry, so an idle
+We had let an estimate decide a key's order. Now it only schedules work: an input that arrives after
+the 4 s first fires its key's overdue timers. The price is small. Producers resend their oldest inputs
+first, so the ones that miss the period were sent in the outage's last seconds, and matter only to a
+timer that was due in those same seconds. The extension had only moved that boundary from 4 to 10 s.
+A drain counts as large from 32,000 keys per partition; a smaller one ends within 2 s.
+
+The second version exposed two flaws. The outage was measured from the last log entry, so an idle
 partition took hours of idleness for an outage; it is now also bounded by how long the replica has
 seen no leader. And a change of leader ended the period; the partition's header now stores it. At first it stored
 only the current end, so a new leader could not extend it. In a run where one node won all elections and
@@ -50,12 +58,3 @@ The machine's load varied between 33 and 68 in these runs, so they do not separa
   the overdue keys into its cache.
 - **Pacing** reuses the calls' pacer (`backlog-pacing.md`), with a floor that still meets the deadline.
   Timers that come due under a healthy leader are not paced: their 5 s promise comes first.
-
-## Open
-
-`disk --seed 2202` reported 27 `TIMER_ORDER` violations, 11 s after the elections that ended an outage.
-Live inputs were then still 6 s late, and the timeline shows the held timers being released in that
-second. So the extension appears to work as designed, but it counts every input as timely, including one
-that was submitted after the recovery and after the due time. Either the checker must take a backlog as
-unhealthy, or the extension must cover only the timers that were due before the recovery. The second is
-stricter, and needs the arrival time to depend on the key's first timer.

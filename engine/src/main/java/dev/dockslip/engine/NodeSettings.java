@@ -22,7 +22,7 @@ public record NodeSettings(
     Duration handlerTimeout) {
   public static final NodeSettings DEFAULT =
       new NodeSettings(
-          1152L << 20, 4L << 20, 1L << 30, Duration.ofSeconds(10), Duration.ofSeconds(30));
+          1152L << 20, 4L << 20, 1L << 30, Duration.ofSeconds(4), Duration.ofSeconds(30));
 
   public NodeSettings {
     if (maxDirtyBytes < 1 || maxQueuedInputBytes < 1 || maxBacklogBytes < 1) {

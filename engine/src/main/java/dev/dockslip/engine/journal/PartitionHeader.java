@@ -40,10 +40,10 @@ public final class PartitionHeader {
   /** The end of the latest grace period, or 0. */
   public long graceEndTime;
 
-  /** The time up to which a backlog may extend that period. */
-  public long maxGraceEndTime;
+  /** The time up to which a high input rate counts as the resend after an outage. */
+  public long resendDeadline;
 
-  /** The invocations per second, as last sampled outside a grace period. */
+  /** The invocations per second, as last sampled after that deadline. */
   public long invocationRate;
 
   /** The first day since the epoch that may have {@link Table#IDEMPOTENCY_KEY} rows, or 0. */
@@ -83,7 +83,7 @@ public final class PartitionHeader {
       header.firstHintTime = reader.readVarint();
       header.outageStartTime = reader.readVarint();
       header.graceEndTime = reader.readVarint();
-      header.maxGraceEndTime = reader.readVarint();
+      header.resendDeadline = reader.readVarint();
       header.invocationRate = reader.readVarint();
       header.firstIdempotencyDay = reader.readVarint();
       header.recoveryCount = reader.readVarintAsInt();
@@ -106,7 +106,7 @@ public final class PartitionHeader {
             .writeVarint(firstHintTime)
             .writeVarint(outageStartTime)
             .writeVarint(graceEndTime)
-            .writeVarint(maxGraceEndTime)
+            .writeVarint(resendDeadline)
             .writeVarint(invocationRate)
             .writeVarint(firstIdempotencyDay)
             .writeVarint(recoveryCount)

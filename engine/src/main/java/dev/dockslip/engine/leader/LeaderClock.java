@@ -8,8 +8,10 @@ import java.util.concurrent.TimeUnit;
 /**
  * A leader's time, in epoch milliseconds, read once per round from the majority's clock bounds.
  *
- * <p>Timers and the arrival of inputs are compared on the <em>timer clock</em>. During a {@link
- * GracePeriod} it stands still, at the time at which the outage began.
+ * <p>Timers and the arrival of inputs are compared on the <em>timer clock</em>. After an outage it
+ * stands still, at the time at which the outage began, for a <em>grace period</em> as long as the
+ * outage, up to a limit. Resent inputs so precede the timers that they would have cancelled. The
+ * header stores the period, so that it outlasts a change of leader.
  */
 final class LeaderClock {
   /** Allows for the time that a follower needs to notice that its leader is gone. */
@@ -17,7 +19,7 @@ final class LeaderClock {
 
   private final LeaderHost host;
   private final PartitionHeader header;
-  private final GracePeriod gracePeriod;
+  private final ResendDetector resendDetector;
   private long nanoTime;
   private long uncertainty;
 
@@ -34,12 +36,19 @@ final class LeaderClock {
                 header.time - lastEntryTime,
                 TimeUnit.NANOSECONDS.toMillis(host.getLeaderlessNanos())
                     + MAX_UNNOTICED_OUTAGE_MILLIS);
-    gracePeriod = new GracePeriod(header, lastEntryTime, outageMillis, maxGracePeriod);
+    if (!isInGracePeriod(lastEntryTime)) {
+      header.outageStartTime = lastEntryTime;
+    }
+    long graceMillis = Math.min(outageMillis, maxGracePeriod.toMillis());
+    if (graceMillis > 0) {
+      header.graceEndTime = Math.max(header.graceEndTime, header.time + graceMillis);
+    }
+    resendDetector = new ResendDetector(header, outageMillis);
   }
 
   void update() {
     readTime();
-    gracePeriod.update();
+    resendDetector.update();
   }
 
   /** Returns a lower bound on the time that never decreases. */
@@ -56,8 +65,12 @@ final class LeaderClock {
     return nanoTime;
   }
 
-  GracePeriod getGracePeriod() {
-    return gracePeriod;
+  ResendDetector getResendDetector() {
+    return resendDetector;
+  }
+
+  boolean isInGracePeriod(long time) {
+    return time < header.graceEndTime;
   }
 
   /** Returns what the timer clock showed at monotonic time {@code atNanos}. */
@@ -65,7 +78,7 @@ final class LeaderClock {
     long earliest = host.getClockBounds().getEarliestMillis(atNanos);
     // The bounds change between readings, and a timer must not see a time before its due time.
     header.time = Math.max(header.time, earliest);
-    return gracePeriod.includes(earliest) ? Math.min(earliest, header.outageStartTime) : earliest;
+    return isInGracePeriod(earliest) ? Math.min(earliest, header.outageStartTime) : earliest;
   }
 
   private void readTime() {

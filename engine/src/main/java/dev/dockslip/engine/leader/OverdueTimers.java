@@ -5,24 +5,35 @@ import dev.dockslip.engine.metrics.BacklogPacer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Works off the timers that were overdue when this leader started. While they wait for the grace
- * period, their keys are read into memory, which is a third of a firing's cost after a restart.
- * They then fire at a pace that leaves CPU for live input. See journal/timer-storm.md.
+ * Works off the timers that were overdue when this leader started. They wait for the grace period,
+ * and a storm of them also for the producers' resend. Meanwhile their keys are read into memory,
+ * which is a third of a firing's cost after a restart. They then fire at a pace that leaves CPU for
+ * live input. See journal/timer-storm.md.
  */
 final class OverdueTimers {
   /** The firings per second that pacing always allows: 2 million in 10 s, on 12 partitions. */
   private static final double MIN_DRAIN_RATE = 17_000;
 
+  /** Fewer timers drain within 2 s, and are not worth delaying their keys' later timers for. */
+  private static final int MIN_STORM_SIZE = 32_000;
+
   private final LeaderContext context;
+  private final TimerIndex timers;
+  private final ResendDetector resendDetector;
   private final InvocationStarter starter;
   private final TimerIndex.Cursor cursor;
   private final TimerIndex.Cursor preloadCursor;
   private final BacklogPacer pacer;
   private boolean isCacheFull;
 
+  /** Counted only when it matters, which spares most elections the scan. */
+  private @Nullable Boolean isStorm;
+
   OverdueTimers(LeaderContext context, TimerIndex timers, InvocationStarter starter) {
     this.context = context;
+    this.timers = timers;
     this.starter = starter;
+    resendDetector = context.clock().getResendDetector();
     cursor = timers.getOverdueCursor();
     preloadCursor = timers.createOverdueLookahead();
     pacer =
@@ -31,7 +42,9 @@ final class OverdueTimers {
   }
 
   boolean canPreload() {
-    return context.clock().getGracePeriod().isIdle()
+    LeaderClock clock = context.clock();
+    return (clock.isInGracePeriod(clock.getTime()) || isStormDeferred())
+        && !resendDetector.wasLastRateHigh()
         && !isCacheFull
         && preloadCursor.hasHintUpTo(Long.MAX_VALUE);
   }
@@ -45,7 +58,7 @@ final class OverdueTimers {
   }
 
   boolean canFire() {
-    return cursor.hasHint() && pacer.hasToken(context.clock().getNanoTime());
+    return cursor.hasHint() && !isStormDeferred() && pacer.hasToken(context.clock().getNanoTime());
   }
 
   @Nullable Execution fireNext() {
@@ -58,5 +71,15 @@ final class OverdueTimers {
 
   void tick(long nowNanos) {
     pacer.tick(nowNanos);
+  }
+
+  private boolean isStormDeferred() {
+    if (!resendDetector.isResendLikely()) {
+      return false;
+    }
+    if (isStorm == null) {
+      isStorm = timers.countOverdueHints(MIN_STORM_SIZE) == MIN_STORM_SIZE;
+    }
+    return isStorm;
   }
 }

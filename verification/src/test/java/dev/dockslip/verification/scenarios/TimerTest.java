@@ -152,6 +152,32 @@ class TimerTest extends SimulatedScenario {
   }
 
   @Test
+  void longResendDoesNotLetInputsOvertakeTimersOfTheRecoveredCluster() {
+    startCluster();
+    processEvent("silent", "ping");
+    restartAllNodes(Duration.ofSeconds(30));
+    Instant dueTime = getTrueTime().plusSeconds(6);
+    eventHandler =
+        (context, event) -> {
+          if (event.equals("set")) {
+            context.timers().set("deadline", dueTime);
+          } else {
+            context.timers().cancel("deadline");
+          }
+        };
+    processEvent("late", "set");
+
+    List<String> resentKeys = createNames("key", 300);
+    while (getTrueTime().isBefore(dueTime.plusMillis(500))) {
+      processEvents(resentKeys, "cancel");
+      runFor(Duration.ofMillis(50));
+    }
+    processEvent("late", "cancel");
+
+    assertThat(latenessByKey).containsOnlyKeys("late", "silent");
+  }
+
+  @Test
   void failoverOfAnIdlePartitionDelaysTimersByLessThanTheirDeadline() {
     startCluster();
     processEvent("idle", "ping");
