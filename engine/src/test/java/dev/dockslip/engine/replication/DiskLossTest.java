@@ -19,6 +19,8 @@ final class DiskLossTest extends ClusterScenario {
     ROLLED_BACK_ACROSS_RESTARTS
   }
 
+  private record Backup(TestNode node, FakeLogStore logStore, InMemoryStateStore stateStore) {}
+
   @ParameterizedTest
   @EnumSource(Damage.class)
   void damagedNodeWaitsWhileOnlyOtherCopyIsDown(Damage damage) {
@@ -87,51 +89,31 @@ final class DiskLossTest extends ClusterScenario {
 
   @Test
   void restoredPeerDoesNotRepeatFinishedRecovery() {
-    startCluster(3, 1);
-    commitCommand(1, 10);
-    clock.runFor(2_500);
-    TestNode restored = getNode(3);
-    FakeLogStore oldLog = restored.logStore.reopen();
-    InMemoryStateStore oldState = restored.stateStore.copy();
-    getNode(2).wipe();
+    Backup backup = backUpPeerAndWipeNode();
     getNode(2).start();
-    awaitCommands(List.of(1));
-    clock.runFor(2_500);
+    restoreAfterRecovery(backup);
 
-    restored.crash();
-    restored.logStore = oldLog.reopenAsCopy();
-    restored.stateStore = oldState;
     getNode(2).crash();
     getNode(2).start();
-    restored.start();
+    backup.node().start();
     clock.runFor(5_000);
     assertThat(nodes).noneMatch(node -> node.host.isRecovering());
   }
 
   @Test
   void restoredPeerDiscardsPositionThatNoRecoveryHasSeen() {
-    startCluster(3, 1);
-    commitCommand(1, 10);
-    clock.runFor(2_500);
-    TestNode restored = getNode(3);
-    FakeLogStore oldLog = restored.logStore.reopen();
-    InMemoryStateStore oldState = restored.stateStore.copy();
-    getNode(2).wipe();
+    Backup backup = backUpPeerAndWipeNode();
     // Peers discard the position of a node that leaves their last shared group.
-    for (TestNode peer : List.of(getNode(1), restored)) {
+    for (TestNode peer : List.of(getNode(1), backup.node())) {
       peer.crash();
       new NodeMetadata(peer.logStore).putPeerPosition(2, DiskPosition.UNKNOWN);
       peer.logStore.syncUpTo(peer.logStore.getWrittenPosition());
       peer.logStore = peer.logStore.reopen();
     }
     nodes.forEach(TestNode::start);
-    awaitCommands(List.of(1));
-    clock.runFor(2_500);
+    restoreAfterRecovery(backup);
 
-    restored.crash();
-    restored.logStore = oldLog.reopenAsCopy();
-    restored.stateStore = oldState;
-    restored.start();
+    backup.node().start();
     clock.runFor(5_000);
     assertThat(nodes).noneMatch(node -> node.host.isRecovering());
   }
@@ -186,5 +168,25 @@ final class DiskLossTest extends ClusterScenario {
     assertThatThrownBy(getNode(1)::start).hasMessageContaining("belongs to node 2");
     assertThatThrownBy(() -> LogTrust.bootstrap(getNode(3).logStore, 3, placement))
         .hasMessageContaining("INTACT");
+  }
+
+  /** Returns a backup of node 3 that holds a position of node 2, whose disk is then wiped. */
+  private Backup backUpPeerAndWipeNode() {
+    startCluster(3, 1);
+    commitCommand(1, 10);
+    clock.runFor(2_500);
+    TestNode peer = getNode(3);
+    Backup backup = new Backup(peer, peer.logStore.reopen(), peer.stateStore.copy());
+    getNode(2).wipe();
+    return backup;
+  }
+
+  /** Waits until the wiped node has recovered, and then stops the peer and restores its disk. */
+  private void restoreAfterRecovery(Backup backup) {
+    awaitCommands(List.of(1));
+    clock.runFor(2_500);
+    backup.node().crash();
+    backup.node().logStore = backup.logStore().reopenAsCopy();
+    backup.node().stateStore = backup.stateStore();
   }
 }
