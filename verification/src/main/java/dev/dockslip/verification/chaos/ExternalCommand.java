@@ -53,7 +53,7 @@ final class ExternalCommand implements Callable<Integer> {
       names = "--services-address",
       required = true,
       paramLabel = "HOST:PORT",
-      description = "Where the mock services listen.")
+      description = "Where the mock services listen. --operator-commands also uses the next port.")
   private String servicesAddress = "";
 
   @Option(
@@ -99,6 +99,7 @@ final class ExternalCommand implements Callable<Integer> {
           run.checkCluster(
               clientConfiguration,
               tunnels.getUrls(),
+              settings.usesOperatorCommands(),
               workload -> {
                 LOGGER.info("The load runs for {} s", durationSeconds);
                 if (timersDueSeconds != null) {

@@ -34,6 +34,11 @@ final class RunOptions {
   private boolean usesAllInterfaces;
 
   @Option(
+      names = "--operator-commands",
+      description = "Add the failing keys and the commands of the operator scenario.")
+  private boolean usesOperatorCommands;
+
+  @Option(
       names = "--directory",
       description =
           "Where the run creates its own directory, which is deleted if it passes (default: ${DEFAULT-VALUE}).")
@@ -57,7 +62,8 @@ final class RunOptions {
         seed,
         Objects.requireNonNullElse(eventsPerSecond, defaultRate),
         isShort,
-        usesAllInterfaces);
+        usesAllInterfaces,
+        usesOperatorCommands);
   }
 
   /**

@@ -20,6 +20,11 @@ public final class ChaosApplication implements ApplicationProvider {
   /** The property with the base URL of the mock services. */
   public static final String SERVICES_URL_PROPERTY = "services.url";
 
+  /** The service of {@link RepairHandler} is a mock of its own, on the port after the others'. */
+  public static final int REPAIR_SERVICE_PORT_OFFSET = 1;
+
+  public static final ServiceName REPAIR_SERVICE_NAME = ServiceName.DOCKS;
+
   public static final String SUBSCRIPTION = "checker";
   public static final KeyType<Event> LEDGERS = KeyType.of("ledger", Event.class);
   public static final ValueState<Ledger> LEDGER = ValueState.of("ledger", Ledger.class);
@@ -43,11 +48,21 @@ public final class ChaosApplication implements ApplicationProvider {
   public Application createApplication(Map<String, String> properties) {
     URI servicesUrl =
         URI.create(requireNonNull(properties.get(SERVICES_URL_PROPERTY), SERVICES_URL_PROPERTY));
+    URI repairServiceUrl =
+        URI.create(
+            "http://%s:%d/%s"
+                .formatted(
+                    servicesUrl.getHost(),
+                    servicesUrl.getPort() + REPAIR_SERVICE_PORT_OFFSET,
+                    REPAIR_SERVICE_NAME.getPathSegment()));
     Application.Builder builder =
         Application.builder()
             .addKeyType(LEDGERS, new LedgerHandler())
             .addOutput(RECEIPTS, SUBSCRIPTION)
-            .addOutput(PREVIEWS);
+            .addOutput(PREVIEWS)
+            .addKeyType(RepairHandler.KEY_TYPE, new RepairHandler())
+            .addOutput(RepairHandler.RECEIPTS, SUBSCRIPTION)
+            .addService(RepairHandler.SERVICE, repairServiceUrl, RepairHandler.SERVICE_POLICY);
     for (ServiceName name : ServiceName.values()) {
       builder.addService(getService(name), servicesUrl.resolve("/" + name.getPathSegment()));
     }

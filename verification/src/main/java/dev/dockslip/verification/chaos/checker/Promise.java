@@ -24,9 +24,14 @@ public enum Promise {
   TIMER_ORDER(TimerCheckers::checkOrder),
   TIMER_DEADLINE(TimerCheckers::checkDeadlines),
   SAME_EMITS(InterfaceCheckers::checkSubscriptions),
-  COMMITTED_JOURNAL(InterfaceCheckers::checkJournals);
+  COMMITTED_JOURNAL(InterfaceCheckers::checkJournals),
+  PAUSED_KEY(RepairIndex.checkEachKey(RepairOrderCheckers::checkPauses)),
+  REPAIR_ORDER(RepairIndex.checkEachKey(RepairOrderCheckers::checkOrder)),
+  DEAD_LETTER_OUTCOME(RepairIndex.checkEachKey(DeadLetterChecker::checkInputs)),
+  RESOLVED_CALL(RepairIndex.checkEachKey(ResolvedCallChecker::checkCalls)),
+  DELETED_KEY(RepairIndex.checkEachKey(DeletedKeyChecker::checkContents));
 
-  @SuppressWarnings("ImmutableEnumChecker") // Checkers are static methods.
+  @SuppressWarnings("ImmutableEnumChecker") // Checkers have no state.
   private final BiConsumer<HistoryIndex, Reporter> checker;
 
   Promise(BiConsumer<HistoryIndex, Reporter> checker) {

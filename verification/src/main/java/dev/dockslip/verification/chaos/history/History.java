@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param finalStates the state of each key that had an input or invocation, after the run
  * @param faults the times during which the cluster was not healthy
  * @param catchUps the times after faults during which the producer or the consumer had a backlog
+ * @param repairs the history of each key that an operator repairs
  * @param clockToleranceUs how far a correct node's clock may differ from the recorder's
  */
 public record History(
@@ -34,6 +35,7 @@ public record History(
     List<Interval> faults,
     List<Interval> catchUps,
     InterfaceHistory interfaces,
+    Map<String, RepairHistory> repairs,
     long clockToleranceUs) {
 
   /** A sequence of inputs whose order is promised: a named producer, or an anonymous instance. */
@@ -80,6 +82,7 @@ public record History(
         new ArrayList<>(),
         new ArrayList<>(),
         InterfaceHistory.createEmpty(),
+        new HashMap<>(),
         clockToleranceUs);
   }
 

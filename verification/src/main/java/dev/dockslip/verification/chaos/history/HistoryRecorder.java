@@ -1,6 +1,8 @@
 package dev.dockslip.verification.chaos.history;
 
+import dev.dockslip.api.DeadLetter;
 import dev.dockslip.api.Service;
+import dev.dockslip.client.Emitted;
 import dev.dockslip.client.Outcome;
 import dev.dockslip.examples.freight.mock.AttemptLog;
 import dev.dockslip.examples.freight.mock.ServiceName;
@@ -11,6 +13,8 @@ import dev.dockslip.verification.chaos.application.Event;
 import dev.dockslip.verification.chaos.application.Invocation;
 import dev.dockslip.verification.chaos.application.Ledger;
 import dev.dockslip.verification.chaos.application.Receipt;
+import dev.dockslip.verification.chaos.application.RepairHandler;
+import dev.dockslip.verification.chaos.application.RepairReceipt;
 import dev.dockslip.verification.chaos.history.History.Acknowledgement;
 import dev.dockslip.verification.chaos.history.History.Delivery;
 import dev.dockslip.verification.chaos.history.History.Input;
@@ -86,9 +90,19 @@ public final class HistoryRecorder {
     }
   }
 
-  public synchronized void recordDeadLetter(int inputId) {
-    history.deadLetters().add(inputId);
-    finishedInputs.set(inputId);
+  public synchronized void recordDeadLetter(DeadLetter letter) {
+    if (letter.keyType().equals(RepairHandler.KEY_TYPE.name())) {
+      int inputId = RepairHandler.KEY_TYPE.eventCodec().decode(letter.payload()).inputId();
+      getRepairHistory(letter.key())
+          .deadLetters()
+          .add(
+              new RepairHistory.DeadLetterEmit(
+                  inputId, letter.invocationId(), letter.callIds(), RunClock.getTimeUs()));
+    } else {
+      int inputId = ChaosApplication.LEDGERS.eventCodec().decode(letter.payload()).inputId();
+      history.deadLetters().add(inputId);
+      finishedInputs.set(inputId);
+    }
   }
 
   public synchronized void recordRead(History.Read read) {
@@ -114,6 +128,17 @@ public final class HistoryRecorder {
 
   public synchronized void recordJournalPage(InterfaceHistory.JournalPage page) {
     history.interfaces().journalPages().add(page);
+  }
+
+  /** Returns the history of a repaired {@code key}, to which its observers append. */
+  public synchronized RepairHistory getRepairHistory(String key) {
+    return history.repairs().computeIfAbsent(key, _ -> RepairHistory.createEmpty());
+  }
+
+  public void recordRepairDelivery(Emitted<RepairReceipt> emit) {
+    getRepairHistory(emit.key())
+        .deliveries()
+        .add(new RepairHistory.Delivery(emit.value(), emit.invocationId(), RunClock.getTimeUs()));
   }
 
   public synchronized void recordFinalState(int key, Ledger ledger) {
@@ -207,6 +232,7 @@ public final class HistoryRecorder {
         List.copyOf(history.faults()),
         List.copyOf(history.catchUps()),
         history.interfaces().createCopy(),
+        Map.copyOf(history.repairs()),
         history.clockToleranceUs());
   }
 

@@ -12,6 +12,7 @@ import dev.dockslip.client.DockslipException;
 import dev.dockslip.client.EmitBatch;
 import dev.dockslip.client.Emitted;
 import dev.dockslip.verification.chaos.application.ChaosApplication;
+import dev.dockslip.verification.chaos.application.RepairHandler;
 import dev.dockslip.verification.chaos.checker.Violations;
 import dev.dockslip.verification.chaos.history.HistoryRecorder;
 import java.util.HashMap;
@@ -83,14 +84,8 @@ public final class RecordingConsumer implements AutoCloseable {
             new Sink<>(
                 ChaosApplication.RECEIPTS,
                 emit -> recorder.recordDelivery(emit.value(), emit.invocationId())),
-            new Sink<>(
-                Output.DEAD_LETTERS,
-                emit ->
-                    recorder.recordDeadLetter(
-                        ChaosApplication.LEDGERS
-                            .eventCodec()
-                            .decode(emit.value().payload())
-                            .inputId())));
+            new Sink<>(Output.DEAD_LETTERS, emit -> recorder.recordDeadLetter(emit.value())),
+            new Sink<>(RepairHandler.RECEIPTS, recorder::recordRepairDelivery));
     client = startInstance();
   }
 

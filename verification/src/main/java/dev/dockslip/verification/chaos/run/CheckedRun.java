@@ -7,13 +7,18 @@ import dev.dockslip.examples.freight.mock.Behavior;
 import dev.dockslip.examples.freight.mock.MockServer;
 import dev.dockslip.examples.freight.mock.ServiceName;
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.verification.chaos.application.ChaosApplication;
 import dev.dockslip.verification.chaos.checker.Promise;
 import dev.dockslip.verification.chaos.checker.Violations;
 import dev.dockslip.verification.chaos.history.HistoryIndex;
 import dev.dockslip.verification.chaos.history.HistoryRecorder;
 import dev.dockslip.verification.chaos.history.Interval;
+import dev.dockslip.verification.chaos.history.RepairHistory;
+import dev.dockslip.verification.chaos.history.RepairHistory.Action;
+import dev.dockslip.verification.chaos.history.RepairHistory.Answer;
 import dev.dockslip.verification.chaos.load.InterfaceClients;
 import dev.dockslip.verification.chaos.load.Workload;
+import dev.dockslip.verification.chaos.load.operator.OperatorClients;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -21,6 +26,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +47,7 @@ public final class CheckedRun implements AutoCloseable {
   private final HistoryRecorder recorder;
   private final Measurements measurements;
   private final Violations violations = new Violations();
+  private final InetSocketAddress servicesAddress;
   private final MockServer services;
 
   /** Starts the mock services on {@code servicesAddress}. */
@@ -48,6 +55,7 @@ public final class CheckedRun implements AutoCloseable {
       RunSettings settings, InetSocketAddress servicesAddress, Duration clockTolerance)
       throws IOException {
     this.settings = settings;
+    this.servicesAddress = servicesAddress;
     recorder = new HistoryRecorder(TimeUnit.MICROSECONDS.convert(clockTolerance));
     measurements = new Measurements(!settings.isShort());
     services =
@@ -84,7 +92,10 @@ public final class CheckedRun implements AutoCloseable {
    * @param httpUrls the nodes' HTTP listeners, or none for a run without HTTP and Kafka clients
    */
   public Report checkCluster(
-      ClientConfiguration clientConfiguration, List<URI> httpUrls, Consumer<Workload> action)
+      ClientConfiguration clientConfiguration,
+      List<URI> httpUrls,
+      boolean hasOperators,
+      Consumer<Workload> action)
       throws IOException, InterruptedException {
     var workloadSettings =
         new Workload.Settings(
@@ -95,6 +106,7 @@ public final class CheckedRun implements AutoCloseable {
     Placement placement;
     try (InterfaceClients interfaceClients =
             httpUrls.isEmpty() ? null : createInterfaceClients(clientConfiguration, httpUrls);
+        OperatorClients operators = hasOperators ? createOperatorClients() : null;
         Workload workload =
             new Workload(
                 clientConfiguration,
@@ -104,12 +116,24 @@ public final class CheckedRun implements AutoCloseable {
                 recorder,
                 progress)) {
       placement = workload.getClient().getPlacement();
+      if (operators != null) {
+        operators.startOperators(workload.openClient(), settings.chooseBySize(256, 32), progress);
+      }
       runStep(() -> action.accept(workload), "the scenario ended early", progress);
+      if (operators != null) {
+        runStep(
+            () -> operators.finishRun(workload.getClient()),
+            "the repairs are incomplete",
+            progress);
+      }
       LOGGER.info("Stopping the load, and waiting for its effects");
       runStep(
           workload::finishRun,
           "the history is incomplete, which other checkers report too",
           progress);
+      if (operators != null) {
+        operators.recordCallAttempts();
+      }
     }
     LOGGER.info("Checking the history");
     recorder.recordCallAttempts(getServiceLogDirectory());
@@ -168,6 +192,36 @@ public final class CheckedRun implements AutoCloseable {
         recorder,
         new SplittableRandom(settings.seed()).split().split(),
         violations.createReporter("INTERFACE_CONTRACT"));
+  }
+
+  private OperatorClients createOperatorClients() throws IOException {
+    for (Action action : Action.values()) {
+      measurements.requirePositive(
+          action.name().toLowerCase(Locale.ROOT) + "_count",
+          statistics -> countCommands(statistics, Answer.SUCCEEDED, action));
+    }
+    measurements.addFigure(
+        "refused_command_count",
+        statistics -> countCommands(statistics, Answer.REFUSED, Action.values()));
+    measurements.addFigure(
+        "unknown_command_count",
+        statistics -> countCommands(statistics, Answer.UNKNOWN, Action.values()));
+    return new OperatorClients(
+        new InetSocketAddress(
+            servicesAddress.getAddress(),
+            servicesAddress.getPort() + ChaosApplication.REPAIR_SERVICE_PORT_OFFSET),
+        settings.directory().resolve("repair-service"),
+        recorder,
+        new SplittableRandom(settings.seed()).split().split().split());
+  }
+
+  private static long countCommands(Statistics statistics, Answer answer, Action... actions) {
+    return Arrays.stream(actions)
+        .mapToLong(
+            action ->
+                RepairHistory.countCommands(
+                    statistics.getHistory().repairs().values(), action, answer))
+        .sum();
   }
 
   private void addStandardFigures() {

@@ -8,9 +8,15 @@ import java.nio.file.Path;
  * @param directory receives the nodes' data and logs, and the services' logs
  * @param isShort whether the run is small enough for two cores, and so requires no speed
  * @param usesAllInterfaces whether HTTP and Kafka clients join the Java clients in every scenario
+ * @param usesOperatorCommands whether operators pause and repair keys in every scenario
  */
 public record RunSettings(
-    Path directory, long seed, int eventsPerSecond, boolean isShort, boolean usesAllInterfaces) {
+    Path directory,
+    long seed,
+    int eventsPerSecond,
+    boolean isShort,
+    boolean usesAllInterfaces,
+    boolean usesOperatorCommands) {
   public static final int FULL_RATE = 50_000;
   public static final int SHORT_RATE = 1000;
 

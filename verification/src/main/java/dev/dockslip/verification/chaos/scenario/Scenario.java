@@ -32,10 +32,11 @@ public enum Scenario {
   REBALANCE,
   ROLLING_RESTART,
   INTERFACES,
+  OPERATOR,
   RANDOM;
 
-  /** The ports of the cluster, and one for the mock services. */
-  public static final int PORT_COUNT = FaultyCluster.PORT_COUNT + 1;
+  /** The ports of the cluster, and two for the mock services. */
+  public static final int PORT_COUNT = FaultyCluster.PORT_COUNT + 2;
 
   /** Returns the name on the command line. */
   @Override
@@ -61,6 +62,7 @@ public enum Scenario {
           this == INTERFACES || settings.usesAllInterfaces()
               ? cluster.getNodes().stream().map(LocalNode::getHttpUrl).toList()
               : List.of(),
+          this == OPERATOR || settings.usesOperatorCommands(),
           workload -> {
             ScenarioContext context = new ScenarioContext(run, cluster, workload);
             context.injectFault("the JVMs warm up", () -> context.sleepScaled(8));
@@ -85,6 +87,7 @@ public enum Scenario {
       case REBALANCE -> new MembershipChanges(context).runRebalanceScenario();
       case ROLLING_RESTART -> new MembershipChanges(context).runRollingRestartScenario();
       case INTERFACES -> new InterfaceFaults(context).runScenario();
+      case OPERATOR -> new OperatorFaults(context).runScenario();
       case RANDOM -> new RandomFaults(context).runScenario();
     }
   }
@@ -113,7 +116,9 @@ public enum Scenario {
         settings.chooseBySize(
             JavaCommand.readNodeOptions(), List.of("-Xmx512m", "-XX:TieredStopAtLevel=1"));
     boolean usesProxies =
-        this == PARTITION || this == RANDOM || (this == INTERFACES && !settings.isShort());
+        this == PARTITION
+            || this == RANDOM
+            || ((this == INTERFACES || this == OPERATOR) && !settings.isShort());
     return new FaultyCluster.Settings(basePort, usesProxies, jvmOptions, nodeSettings);
   }
 }

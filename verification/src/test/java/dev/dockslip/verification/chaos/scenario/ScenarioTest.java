@@ -44,7 +44,8 @@ class ScenarioTest {
               1,
               scenario == Scenario.INTERFACES ? INTERFACES_RATE : RunSettings.SHORT_RATE,
               /* isShort= */ true,
-              /* usesAllInterfaces= */ false);
+              /* usesAllInterfaces= */ false,
+              /* usesOperatorCommands= */ false);
       int basePort = LoopbackPorts.reserveRange(Scenario.PORT_COUNT);
       Future<Report> report = executor.submit(() -> scenario.runScenario(settings, basePort));
       tests.add(dynamicTest(scenario.toString(), () -> checkReport(report.get(), directory)));

@@ -1,0 +1,31 @@
+package dev.dockslip.verification.chaos.scenario;
+
+/** Fails nodes while operators pause and repair keys. */
+final class OperatorFaults {
+  private final ScenarioContext context;
+  private final ProcessFaults processes;
+
+  OperatorFaults(ScenarioContext context) {
+    this.context = context;
+    processes = new ProcessFaults(context);
+  }
+
+  void runScenario() {
+    processes.killNode(context.chooseNode());
+    if (!context.run().getSettings().isShort()) {
+      injectLongFaults();
+    }
+  }
+
+  private void injectLongFaults() {
+    NetworkFaults network = new NetworkFaults(context);
+    // Only a healthy cluster must end its attempts within the idempotency window.
+    context.sleepScaled(20);
+    processes.pauseNode(context.chooseNode(), context::sleepThroughFailover);
+    // A successor commits this leader's last entries, so clients repeat commands that took effect.
+    network.cutNode(context.chooseNode(), NetworkFaults.Cut.INBOUND);
+    network.cutNode(context.chooseNode(), NetworkFaults.Cut.ALL);
+    processes.restartClients();
+    processes.killAllNodes(() -> context.sleepScaled(1));
+  }
+}
