@@ -50,7 +50,7 @@ final class CallResults {
                 KeyLogging.addKey(LOGGER.atWarn(), call.keyId())
                     .log("Paused key {}: {}", call.keyId(), error));
         row.expiredCallCount++;
-        row.error = error;
+        row.recordError(error);
       }
     }
     keys.save(row);

@@ -210,7 +210,7 @@ final class InvocationRecorder {
       return;
     }
     KeyRow row = pinInvocation(run, invocation.withFailureCount(failureCount));
-    row.error = failure.error();
+    row.recordError(failure.error());
     if (recovery == RunResult.Recovery.PAUSE) {
       row.isSuspended = true;
       journal.afterCommit(

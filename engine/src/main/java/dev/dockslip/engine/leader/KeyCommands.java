@@ -4,7 +4,6 @@ import dev.dockslip.engine.invocation.Invocation;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Request;
-import dev.dockslip.protocol.message.Response;
 
 /** Carries out operators' commands on keys. They commit like any other write. */
 final class KeyCommands {
@@ -40,9 +39,7 @@ final class KeyCommands {
 
   private void pauseKey(KeyRow row) {
     row.isSuspended = true;
-    if (row.error.isEmpty()) {
-      row.error = Response.FailedInvocation.OPERATOR_PAUSE;
-    }
+    row.markOperatorPause();
     keys.save(row);
   }
 

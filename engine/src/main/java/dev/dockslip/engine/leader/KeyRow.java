@@ -1,5 +1,7 @@
 package dev.dockslip.engine.leader;
 
+import static dev.dockslip.protocol.message.Response.FailedInvocation.OPERATOR_PAUSE;
+
 import dev.dockslip.engine.invocation.KeyData;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.Table;
@@ -80,6 +82,22 @@ final class KeyRow {
         .writeString(error);
     data.writeTo(writer);
     return writer;
+  }
+
+  /** Prefixes {@link #error} with the text that excludes the key from {@code key retry-all}. */
+  void markOperatorPause() {
+    if (!error.startsWith(OPERATOR_PAUSE)) {
+      error = error.isEmpty() ? OPERATOR_PAUSE : OPERATOR_PAUSE + "; last error: " + error;
+    }
+  }
+
+  /** Replaces {@link #error} by {@code newError}, and keeps the prefix of an operator's pause. */
+  void recordError(String newError) {
+    boolean isPausedByOperator = isSuspended && error.startsWith(OPERATOR_PAUSE);
+    error = newError;
+    if (isPausedByOperator) {
+      markOperatorPause();
+    }
   }
 
   long getInboxSize() {

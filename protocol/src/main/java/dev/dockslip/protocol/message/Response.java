@@ -121,7 +121,7 @@ public sealed interface Response extends Message {
 
   /** A paused key or dead letter. {@code invocationId} is 0 if no invocation is open. */
   record FailedInvocation(String keyType, String key, long invocationId, String error) {
-    /** The {@code error} of a key that was paused on request, and has not failed. */
+    /** The start of the {@code error} of a key that was paused on request. */
     public static final String OPERATOR_PAUSE = "paused by an operator";
   }
 

@@ -64,7 +64,7 @@ final class KeyCommands {
 
     @Override
     boolean isSelected(Response.FailedInvocation failure) {
-      return !failure.error().equals(Response.FailedInvocation.OPERATOR_PAUSE)
+      return !failure.error().startsWith(Response.FailedInvocation.OPERATOR_PAUSE)
           && super.isSelected(failure);
     }
 

@@ -182,7 +182,12 @@ class StreamCommandsTest {
               key, Action.FAIL_UNTIL_FILE_EXISTS.with(cluster.getSignalFile("retry"))));
       cluster.waitUntilPaused(key);
     }
-    runCommand("key", "pause", "script", "held").expectSuccess();
+    var _ =
+        cluster.submitScript(
+            "failed-and-held", Action.FAIL_UNTIL_FILE_EXISTS.with(cluster.getSignalFile("retry")));
+    cluster.waitUntilPaused("failed-and-held");
+    List<String> heldKeys = List.of("held", "failed-and-held");
+    heldKeys.forEach(key -> runCommand("key", "pause", "script", key).expectSuccess());
     cluster.createSignalFile("retry");
 
     assertThat(runCommand("key", "retry-all", "--error-contains", "other").expectSuccess())
@@ -191,7 +196,7 @@ class StreamCommandsTest {
         .isEqualTo(2);
 
     outcomes.forEach(ScriptedCluster::awaitReply);
-    assertThat(cluster.readKey("held").paused()).isTrue();
+    assertThat(heldKeys).allMatch(key -> cluster.readKey(key).paused());
   }
 
   @Test

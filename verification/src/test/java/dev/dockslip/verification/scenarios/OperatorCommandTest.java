@@ -226,6 +226,25 @@ class OperatorCommandTest extends SimulatedScenario {
         .contains("status 410: gone");
   }
 
+  @Test
+  void operatorPauseStaysRecognizableWhenACallExpires() {
+    textPolicy =
+        ServicePolicy.DEFAULT
+            .withTimeout(Duration.ofSeconds(1))
+            .withIdempotencyWindow(Duration.ofSeconds(10));
+    services.responder = _ -> null;
+    eventHandler = (context, event) -> context.callAsync("text", TEXTS, event);
+    startCluster();
+    processEvent("key", "text");
+
+    awaitResult(client.getAdmin().pauseKey("item", "key"));
+    runFor(Duration.ofSeconds(10));
+
+    assertThat(readKey("key").error())
+        .startsWith(Response.FailedInvocation.OPERATOR_PAUSE)
+        .contains("reached its deadline");
+  }
+
   /** Report 12: a change of the state's fields makes it unreadable, and it is reset. */
   @Test
   void stateOfAnotherShapeMigratesOrPausesItsKeyAndNeverResets() {

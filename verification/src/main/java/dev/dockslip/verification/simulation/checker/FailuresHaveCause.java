@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
  */
 final class FailuresHaveCause implements Checker {
   private static final Pattern EXTERNAL_CAUSE =
-      Pattern.compile("paused by an operator|reached its deadline|did not return within");
+      Pattern.compile("paused by an operator$|reached its deadline|did not return within");
 
   @Override
   public void check(CompletedRun run, Consumer<String> violations) {
