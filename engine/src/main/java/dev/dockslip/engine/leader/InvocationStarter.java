@@ -90,6 +90,15 @@ final class InvocationStarter {
     return null;
   }
 
+  /** Replaces the hint at {@code cursor} if its key's timers are due after that cursor's range. */
+  void movePostponedHint(TimerIndex.Cursor cursor) {
+    KeyRow row = keys.load(cursor.getHint().keyId());
+    if (row.hintTime == cursor.getHint().time() && row.data.getFirstDueTime() > cursor.lastTime) {
+      timers.removeHint(row);
+      keys.save(row);
+    }
+  }
+
   private Execution startInvocation(KeyRow row, Trigger trigger, Execution.Source source) {
     PartitionHeader header = context.journal().getHeader();
     LeaderClock clock = context.clock();

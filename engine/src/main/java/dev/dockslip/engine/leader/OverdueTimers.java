@@ -43,8 +43,9 @@ final class OverdueTimers {
 
   boolean canPreload() {
     LeaderClock clock = context.clock();
-    return (clock.isInGracePeriod(clock.getTime()) || isStormDeferred())
-        && !resendDetector.wasLastRateHigh()
+    return (clock.isInGracePeriod(clock.getTime())
+            ? !resendDetector.wasLastRateHigh()
+            : isStormDeferred())
         && !isCacheFull
         && preloadCursor.hasHintUpTo(Long.MAX_VALUE);
   }
@@ -53,6 +54,7 @@ final class OverdueTimers {
   @Nullable Execution preloadNext() {
     KeyId keyId = preloadCursor.getHint().keyId();
     isCacheFull = !context.journal().preloadKey(keyId, context.host().getMaxCleanBytes());
+    starter.movePostponedHint(preloadCursor);
     preloadCursor.advance();
     return null;
   }

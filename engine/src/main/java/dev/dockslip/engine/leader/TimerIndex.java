@@ -110,7 +110,7 @@ final class TimerIndex {
 
   /** Reads the hints of a time range in order, a page at a time. */
   final class Cursor {
-    private final long lastTime;
+    final long lastTime;
     private final ArrayDeque<Hint> page = new ArrayDeque<>();
     private byte[] nextKey;
     private int firingCount;

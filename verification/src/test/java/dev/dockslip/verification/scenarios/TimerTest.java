@@ -178,6 +178,33 @@ class TimerTest extends SimulatedScenario {
   }
 
   @Test
+  void postponedTimerOfTheRecoveredClusterDoesNotWaitForAStorm() {
+    startCluster();
+    processEvents(createNames("overdue", 33_000), "ping");
+    processEvent("postponed", "ping");
+    runFor(Duration.ofSeconds(2));
+    eventHandler =
+        (context, event) -> {
+          if (event.equals("postpone")) {
+            context.timers().set("check-in", Duration.ofSeconds(34));
+          }
+        };
+    processEvents(List.of("postponed", "new"), "postpone");
+    restartAllNodes(Duration.ofSeconds(30));
+
+    List<String> resentKeys = createNames("key", 300);
+    while (!latenessByKey.containsKey("postponed")) {
+      processEvents(resentKeys, "resent");
+      runFor(Duration.ofMillis(50));
+    }
+
+    assertThat(latenessByKey.get("new")).isLessThan(Duration.ofSeconds(5));
+    assertThat(latenessByKey.get("postponed"))
+        .as("new %s", latenessByKey.get("new"))
+        .isLessThan(Duration.ofSeconds(5));
+  }
+
+  @Test
   void failoverOfAnIdlePartitionDelaysTimersByLessThanTheirDeadline() {
     startCluster();
     processEvent("idle", "ping");
