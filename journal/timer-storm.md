@@ -22,10 +22,14 @@ although its ping had been sent in time.
 | **As long as the outage, up to 4 s. The rate only delays the start of a large drain** | Chosen |
 
 We had let an estimate decide a key's order. Now it only schedules work: an input that arrives after
-the 4 s first fires its key's overdue timers. The price is small. Producers resend their oldest inputs
-first, so the ones that miss the period were sent in the outage's last seconds, and matter only to a
-timer that was due in those same seconds. The extension had only moved that boundary from 4 to 10 s.
+the 4 s first fires its key's overdue timers. Producers resend their oldest inputs first, so at a
+catch-up rate of 2.3 times the load the period covers the first 9 s of an outage. A later ping no longer
+cancels a timer that came due during the outage. The extension had only moved that boundary to 23 s.
 A drain counts as large from 32,000 keys per partition; a smaller one ends within 2 s.
+
+Review then found that a postponed timer, whose old hint is overdue, waited for the storm although it
+was due after the recovery: 7.4 s in virtual time. Preloading now moves such hints out of the storm, as
+far as it gets before the drain starts.
 
 The second version exposed two flaws. The outage was measured from the last log entry, so an idle
 partition took hours of idleness for an outage; it is now also bounded by how long the replica has
