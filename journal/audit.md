@@ -58,7 +58,7 @@ or error were checked for a wrong result, a loss or a leak under default setting
 | "Avoid `Set.of` in requests"; "replicate the cursor topic"; "a call is not undone" | Fixed, as above |
 | A killed node leaves `liblz4-java-*.so` in the temporary directory | Bounded: lz4-java 1.14.1 deletes those older than an hour whenever it loads |
 | "Never reuse `cluster.id`", for call ids | A cluster that was wiped and bootstrapped again from the same files repeated its call ids, so a service would answer with the old responses and do nothing. Ids now also derive from the time of their partition's first invocation. Each invocation's own time was rejected, because a crash can move it, so the test kit could not compare ids; so was starting invocation ids at the time, which makes them long in every record and command |
-| "Stored cursors belong to one cluster" | A cursor from an earlier cluster skipped emits once the new output had passed it. A subscription's first fetch is now refused beyond the point where the subscription starts, which covers every interface without changing `Cursor`. It still skips if another consumer of that name has fetched first. Putting a cluster's identity into the epoch was rejected: each cursor store would have to compare it |
+| "Stored cursors belong to one cluster" | A cursor from an earlier cluster skipped emits once the new output had passed it. A cursor now carries [the id of its history](cursor-identity.md) |
 | Not stated anywhere: a key without state keeps its main row until `deleteKey` | Now documented, and left. The row points to the key's journal, and dropping it once the log has passed that entry needs a sweep of all keys |
 | Named producers are kept for good | Left: forgetting one would apply its inputs twice |
 

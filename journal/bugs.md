@@ -77,8 +77,8 @@ topic's test has one broker, so it checks only that the requested replication fa
 | A power loss after `dockslip init` could lose the authority's key (no test) | Its files were synced, but not their directories | Both are |
 | An event in Latin-1 was processed with replaced characters | `Codec.utf8()` used the lenient methods of `String` | It fails, so the event becomes a dead letter |
 | A cluster that was wiped and founded again from the same files repeated its call ids | They derived from the configured cluster id alone | They also derive from the time of the partition's first invocation |
-| A cursor from an earlier cluster skipped emits | Nothing tied a stored cursor to the stream's history | A subscription's first fetch is limited to its start |
-| After a forced recovery, an acknowledgement could release unread emits, and a failover could refuse a valid cursor | Only fetches checked the limit, and emits left before its removal had committed. Neither has a test of that case | Acknowledgements check it, and those emits wait for the commit |
+| A cursor from an earlier cluster skipped emits | Nothing tied a stored cursor to the stream's history | A cursor carries [a history id](cursor-identity.md). The first fix, a limit on a subscription's first fetch, was partial |
+| After a forced recovery, an acknowledgement could release unread emits, and a failover could refuse a valid cursor | Only fetches checked the limit, and emits left before its removal had committed. Neither has a test of that case | Acknowledgements check it, and those emits wait for the commit. History ids have since replaced the limit |
 | Most resent inputs arrived too late to cancel their timers | The grace period ended after 1 s, or with a change of leader | See [timers after an outage](timer-storm.md) |
 
 ## Review of changes to the tests

@@ -28,7 +28,7 @@ A leader with an old placement would undo a finished move. So a target has a gen
 ## Forced recovery
 The survivor appends a membership of itself in a term that is the next multiple of 2^32. Any later leader derives the number of recoveries from its term, so no special entry or replay logic exists. It skips 2^40 invocation ids, starts a new range of consumer epochs and suspends calls. Producer epochs are allocation times, and need nothing.
 
-Emit sequences are gapless and so are reused. A consumer whose cursor is past the survivor's last emit would silently skip new ones, so its first fetch is refused. Outboxes have the same problem with the target's deduplication, and continue as new producers.
+Emit sequences are gapless and so are reused. A consumer whose cursor is past the survivor's last emit would silently skip new ones, so [its cursor is refused](cursor-identity.md). Outboxes have the same problem with the target's deduplication, and continue as new producers.
 
 ## Idle cost
 Links between replication peers are pinged; others connect on the first message, ping only along with messages and close after two idle minutes. A heartbeat response that reports nothing new waits for the next frame to that peer, at most 50 ms of a 250 ms lease. By count, that takes an idle link from 40 frames a second in each direction to 20, besides 10 pongs.

@@ -76,7 +76,8 @@ public final class LogGenerator {
       if (nowNanos >= nextAcknowledgeNanos) {
         nextAcknowledgeNanos = nowNanos + ACKNOWLEDGE_INTERVAL_NANOS;
         long emitCount = metrics.getInvocationCount(InvocationKind.EVENT);
-        sendRequest(new Request.Acknowledge(PARTITION, PROGRESS.name(), SUBSCRIPTION, 1, emitCount));
+        sendRequest(new Request.Acknowledge(PARTITION, PROGRESS.name(), SUBSCRIPTION, 1, emitCount,
+            emitCount == 0 ? 0 : readHistoryId()));
       }
       // A producer settles a position one round trip after the acknowledgement of its outcome.
       long settledPosition = Math.max(0, position - 50_000);
@@ -130,6 +131,11 @@ public final class LogGenerator {
         leader.onEntryCommitted(++committedIndex);
       }
     } while (leader.hasWork());
+  }
+
+  private long readHistoryId() {
+    sendRequest(new Request.PeekEmits(PARTITION, PROGRESS.name(), Long.MAX_VALUE, 0, 0));
+    return ((Response.PeekedEmits) lastResponse).historyId();
   }
 
   private final class Host implements LeaderHost, InvocationEnvironment.PreviewSink, Session {

@@ -5,8 +5,11 @@ package dev.dockslip.client;
  *
  * @param epoch that of the latest consumer instance to claim the partition
  * @param sequence the last emit whose effects are stored
+ * @param historyId distinguishes that emit from those with the same sequence in another cluster,
+ *     output or partition, or after a forced recovery. The cluster refuses a cursor whose id
+ *     differs from its own
  */
-public record Cursor(long epoch, long sequence) {
+public record Cursor(long epoch, long sequence, long historyId) {
   /**
    * Returns the cursor that replaces this stored one when the partition is claimed in {@code
    * newEpoch}.
@@ -19,7 +22,7 @@ public record Cursor(long epoch, long sequence) {
           DockslipException.Reason.FENCED,
           "epoch " + newEpoch + " is superseded by epoch " + epoch);
     }
-    return new Cursor(newEpoch, sequence);
+    return new Cursor(newEpoch, sequence, historyId);
   }
 
   /**
@@ -29,13 +32,13 @@ public record Cursor(long epoch, long sequence) {
    *     and so must not take effect
    */
   public Cursor advance(EmitBatch<?> batch) {
-    if (!equals(batch.getPreviousCursor())) {
+    if (!equals(batch.previousCursor())) {
       throw new DockslipException(
           DockslipException.Reason.FENCED,
           "batch of partition "
               + batch.partition()
               + " follows "
-              + batch.getPreviousCursor()
+              + batch.previousCursor()
               + ", but the stored one is "
               + this);
     }

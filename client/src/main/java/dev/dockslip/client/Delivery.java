@@ -19,20 +19,22 @@ record Delivery<T>(
     return settings.subscription();
   }
 
-  /** Returns the sequence to resume after. Runs on the consumer's executor. */
-  long findResumeSequence(int partition, Cursor offered) throws Exception {
-    return (cursorStore == null ? offered : cursorStore.claimPartition(partition, offered))
-        .sequence();
+  /** Returns the cursor to resume after. Runs on the consumer's executor. */
+  Cursor findResumeCursor(int partition, Cursor offered) throws Exception {
+    Cursor stored = cursorStore == null ? offered : cursorStore.claimPartition(partition, offered);
+    return stored.claim(offered.epoch());
   }
 
   /**
-   * Decodes and handles the emits that follow {@code cursor}, and returns the last one's sequence.
-   * Runs on the consumer's executor.
+   * Decodes and handles the emits that follow {@code cursor}, and returns the next cursor. Runs on
+   * the consumer's executor.
    */
-  long deliverEmits(int partition, Cursor cursor, List<Emit> emits) throws Exception {
+  Cursor deliverEmits(int partition, Cursor cursor, long historyId, List<Emit> emits)
+      throws Exception {
     List<Emitted<T>> decoded =
         Emitted.decodeEmits(partition, cursor.sequence(), emits, output.codec());
-    handler.handleBatch(new EmitBatch<>(partition, cursor.epoch(), cursor.sequence(), decoded));
-    return cursor.sequence() + emits.size();
+    EmitBatch<T> batch = new EmitBatch<>(partition, cursor, historyId, decoded);
+    handler.handleBatch(batch);
+    return batch.getNextCursor();
   }
 }

@@ -188,18 +188,35 @@ public final class DockslipClient implements AutoCloseable {
    */
   public <T> CompletableFuture<EmitPage<T>> peekEmits(
       Output<T> output, int partition, long afterSequence, Duration maxWait) {
+    return peekNextEmits(
+        output, partition, new EmitPage<>(afterSequence, /* historyId= */ 0, List.of()), maxWait);
+  }
+
+  /**
+   * Continues {@link #peekEmits} after {@code previousPage}. Fails with reason {@code CONFLICT} if
+   * that page is from another cluster, or a forced recovery has lost its emits.
+   */
+  public <T> CompletableFuture<EmitPage<T>> peekNextEmits(
+      Output<T> output, int partition, EmitPage<T> previousPage, Duration maxWait) {
+    long afterSequence = previousPage.getLastSequence();
     router.checkPartition(partition);
     Ranges.checkRange("afterSequence", afterSequence, 0L, Long.MAX_VALUE);
     Ranges.checkRange("maxWait", maxWait, Duration.ZERO, MAX_WAIT);
     return router
         .call(
-            new Request.PeekEmits(partition, output.name(), afterSequence, maxWait.toMillis()),
+            new Request.PeekEmits(
+                partition,
+                output.name(),
+                afterSequence,
+                previousPage.historyId(),
+                maxWait.toMillis()),
             Response.PeekedEmits.class,
             router.getRequestTimeout().plus(maxWait))
         .thenApply(
             page ->
                 new EmitPage<>(
                     page.previousSequence(),
+                    page.historyId(),
                     Emitted.decodeEmits(
                         partition,
                         page.previousSequence(),

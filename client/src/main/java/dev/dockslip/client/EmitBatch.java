@@ -3,20 +3,15 @@ package dev.dockslip.client;
 import java.util.List;
 
 /**
- * Consecutive emits of one partition; never empty.
+ * Consecutive emits of one partition. A {@link BatchHandler} never receives an empty batch.
  *
- * @param epoch that of the consumer's claim on the partition
- * @param previousSequence the sequence before that of the first emit
+ * @param previousCursor what the cursor store must hold before this batch takes effect
+ * @param historyId that of a cursor at any of {@code emits}
  */
 public record EmitBatch<T>(
-    int partition, long epoch, long previousSequence, List<Emitted<T>> emits) {
-  /** Returns what the cursor store must hold before this batch takes effect. */
-  public Cursor getPreviousCursor() {
-    return new Cursor(epoch, previousSequence);
-  }
-
+    int partition, Cursor previousCursor, long historyId, List<Emitted<T>> emits) {
   /** Returns the cursor to store with this batch's effects. */
   public Cursor getNextCursor() {
-    return new Cursor(epoch, previousSequence + emits.size());
+    return new Cursor(previousCursor.epoch(), previousCursor.sequence() + emits.size(), historyId);
   }
 }

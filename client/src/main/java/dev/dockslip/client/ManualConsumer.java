@@ -6,7 +6,6 @@ import dev.dockslip.protocol.message.Emit;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -33,14 +32,16 @@ public final class ManualConsumer<T> {
     router.checkPartition(partition);
     return router
         .call(new Request.Claim(partition, output.name(), subscription), Response.Claimed.class)
-        .thenApply(claimed -> new Cursor(claimed.epoch(), claimed.acknowledgedSequence()));
+        .thenApply(
+            claimed ->
+                new Cursor(claimed.epoch(), claimed.acknowledgedSequence(), claimed.historyId()));
   }
 
   /**
    * Reads about {@code maxBytes} of the emits after {@code cursor}. Returns none if there is none
    * within {@code maxWait}, or if another fetch of the partition replaces this one.
    */
-  public CompletableFuture<List<Emitted<T>>> fetchEmits(
+  public CompletableFuture<EmitBatch<T>> fetchEmits(
       int partition, Cursor cursor, int maxBytes, Duration maxWait) {
     router.checkPartition(partition);
     Ranges.checkRange("maxWait", maxWait, Duration.ZERO, DockslipClient.MAX_WAIT);
@@ -51,14 +52,22 @@ public final class ManualConsumer<T> {
             subscription,
             cursor.epoch(),
             cursor.sequence(),
+            cursor.historyId(),
             maxBytes,
             maxWait.toMillis());
     return router
         .call(request, Response.Emits.class, router.getRequestTimeout().plus(maxWait))
         .thenApply(
             emits ->
-                Emitted.decodeEmits(
-                    partition, cursor.sequence(), Emit.readBlock(emits.block()), output.codec()));
+                new EmitBatch<>(
+                    partition,
+                    cursor,
+                    emits.historyId(),
+                    Emitted.decodeEmits(
+                        partition,
+                        cursor.sequence(),
+                        Emit.readBlock(emits.block()),
+                        output.codec())));
   }
 
   /** Lets the cluster delete the emits up to {@code cursor}. */
@@ -66,7 +75,12 @@ public final class ManualConsumer<T> {
     router.checkPartition(partition);
     var request =
         new Request.Acknowledge(
-            partition, output.name(), subscription, cursor.epoch(), cursor.sequence());
+            partition,
+            output.name(),
+            subscription,
+            cursor.epoch(),
+            cursor.sequence(),
+            cursor.historyId());
     return router.call(request, Response.Done.class).thenAccept(done -> {});
   }
 }

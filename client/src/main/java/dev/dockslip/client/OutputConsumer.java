@@ -17,7 +17,7 @@ public final class OutputConsumer implements AutoCloseable {
 
   /**
    * Returns a future that completes when the consumer has ended. It fails if the output does not
-   * exist, a cursor lies outside the emits that the cluster keeps, or the client was closed first.
+   * exist, a cursor is not at an emit that this cluster keeps, or the client was closed first.
    */
   public CompletableFuture<Void> getTermination() {
     return member.getTermination().copy();

@@ -62,9 +62,8 @@ final class PartitionReader {
   private final Owner owner;
   private final Backoff retryBackoff;
   private State state = State.WAITING;
-  private long epoch;
-  private long handledSequence;
-  private long fetchedSequence;
+  private Cursor handledCursor = new Cursor(0, 0, 0);
+  private Cursor fetchedCursor = handledCursor;
   private long acknowledgedSequence;
   private long acknowledgeTimeNanos;
   private boolean taskRunning;
@@ -110,7 +109,7 @@ final class PartitionReader {
   void onTick(long nowNanos) {
     if (state.compareTo(State.STOPPING) <= 0
         && acknowledgeCall == null
-        && handledSequence > acknowledgedSequence
+        && handledCursor.sequence() > acknowledgedSequence
         && nowNanos - acknowledgeTimeNanos >= 0) {
       acknowledgeTimeNanos = nowNanos + ACKNOWLEDGE_INTERVAL_NANOS;
       sendAcknowledgement(PartitionCall.NO_TIMEOUT, () -> {}, this::handleRefusal);
@@ -126,18 +125,17 @@ final class PartitionReader {
         new Request.Claim(partition, delivery.getOutputName(), delivery.getSubscription()),
         Response.Claimed.class,
         claimed -> {
-          epoch = claimed.epoch();
           acknowledgedSequence = claimed.acknowledgedSequence();
-          handledSequence = acknowledgedSequence;
+          handledCursor = new Cursor(claimed.epoch(), acknowledgedSequence, claimed.historyId());
           state = State.RESUMING;
-          findResumeSequence();
+          findResumeCursor();
         });
   }
 
-  private void findResumeSequence() {
+  private void findResumeCursor() {
     if (state == State.RESUMING) {
-      Cursor offered = new Cursor(epoch, handledSequence);
-      runTask(() -> delivery.findResumeSequence(partition, offered));
+      Cursor offered = handledCursor;
+      runTask(() -> delivery.findResumeCursor(partition, offered));
     }
   }
 
@@ -149,8 +147,9 @@ final class PartitionReader {
     if (state == State.READING && !taskRunning && !prefetchedEmits.isEmpty()) {
       List<Emit> emits = prefetchedEmits;
       prefetchedEmits = List.of();
-      Cursor cursor = new Cursor(epoch, handledSequence);
-      runTask(() -> delivery.deliverEmits(partition, cursor, emits));
+      Cursor cursor = handledCursor;
+      long historyId = fetchedCursor.historyId();
+      runTask(() -> delivery.deliverEmits(partition, cursor, historyId, emits));
     }
     if (state == State.READING && readCall == null && prefetchedEmits.isEmpty()) {
       sendRead(
@@ -158,8 +157,9 @@ final class PartitionReader {
               partition,
               delivery.getOutputName(),
               delivery.getSubscription(),
-              epoch,
-              fetchedSequence,
+              fetchedCursor.epoch(),
+              fetchedCursor.sequence(),
+              fetchedCursor.historyId(),
               delivery.settings().maxBatchBytes(),
               FETCH_WAIT_MILLIS),
           Response.Emits.class,
@@ -178,25 +178,27 @@ final class PartitionReader {
               "emits of partition "
                   + partition
                   + " after sequence "
-                  + fetchedSequence
+                  + fetchedCursor.sequence()
                   + " are malformed: "
                   + exception.getMessage()));
       return;
     }
     prefetchedEmits = emits;
-    fetchedSequence += emits.size();
+    fetchedCursor =
+        new Cursor(
+            fetchedCursor.epoch(), fetchedCursor.sequence() + emits.size(), response.historyId());
     advance();
   }
 
-  /** Runs {@code task}, which returns the sequence up to which emits have been handled. */
-  private void runTask(Callable<Long> task) {
+  /** Runs {@code task}, which returns the cursor up to which emits have been handled. */
+  private void runTask(Callable<Cursor> task) {
     taskRunning = true;
     try {
       executor.execute(
           () -> {
             try {
-              long sequence = task.call();
-              loop.execute(() -> handleTaskResult(sequence));
+              Cursor cursor = task.call();
+              loop.execute(() -> handleTaskResult(cursor));
             } catch (Throwable failure) {
               loop.execute(() -> handleTaskFailure(failure));
             }
@@ -206,12 +208,12 @@ final class PartitionReader {
     }
   }
 
-  private void handleTaskResult(long sequence) {
+  private void handleTaskResult(Cursor cursor) {
     taskRunning = false;
-    handledSequence = sequence;
+    handledCursor = cursor;
     if (state == State.RESUMING) {
       state = State.READING;
-      fetchedSequence = sequence;
+      fetchedCursor = cursor;
     } else {
       retryBackoff.reset();
     }
@@ -222,19 +224,40 @@ final class PartitionReader {
     taskRunning = false;
     if (failure instanceof DockslipException exception
         && exception.getReason() == DockslipException.Reason.FENCED) {
-      handleRefusal(exception);
+      if (state == State.RESUMING) {
+        verifyFencing(exception);
+      } else {
+        handleRefusal(exception);
+      }
     } else if (state == State.RESUMING || state == State.READING) {
       LOGGER.warn(
           "Subscription '{}' failed to handle partition {} after sequence {}, and will retry",
           delivery.getSubscription(),
           partition,
-          handledSequence,
+          handledCursor.sequence(),
           failure);
       state = State.RESUMING;
       cancelRead();
-      loop.schedule(retryBackoff.nextDelayNanos(), this::findResumeSequence);
+      loop.schedule(retryBackoff.nextDelayNanos(), this::findResumeCursor);
     }
     advance();
+  }
+
+  /**
+   * Asks the cluster whether this claim is superseded, as the cursor store has reported. If it is
+   * not, this cluster never issued the stored epoch.
+   */
+  private void verifyFencing(DockslipException storeRefusal) {
+    sendRead(
+        createAcknowledgement(),
+        Response.Done.class,
+        done ->
+            owner.onFailure(
+                new DockslipException(
+                    DockslipException.Reason.CONFLICT,
+                    "the stored cursor of partition %d has an epoch that subscription '%s' has not issued (%s): it is from another cluster, output or subscription, or from before a restore; delete the stored cursor to resume from the acknowledged one"
+                        .formatted(
+                            partition, delivery.getSubscription(), storeRefusal.getMessage()))));
   }
 
   private void handleRefusal(DockslipException cause) {
@@ -253,7 +276,7 @@ final class PartitionReader {
   private void releasePartition() {
     state = State.RELEASING;
     cancelAcknowledgement();
-    if (handledSequence > acknowledgedSequence) {
+    if (handledCursor.sequence() > acknowledgedSequence) {
       // If this fails, the next owner resumes from an earlier cursor.
       sendAcknowledgement(
           SubscriptionMember.RELEASE_TIMEOUT, this::finishRelease, cause -> finishRelease());
@@ -280,13 +303,7 @@ final class PartitionReader {
 
   private void sendAcknowledgement(
       Duration timeout, Runnable onSuccess, Consumer<DockslipException> onFailure) {
-    var request =
-        new Request.Acknowledge(
-            partition,
-            delivery.getOutputName(),
-            delivery.getSubscription(),
-            epoch,
-            handledSequence);
+    Request.Acknowledge request = createAcknowledgement();
     Consumer<Response.Done> callback =
         done -> {
           acknowledgeCall = null;
@@ -296,6 +313,16 @@ final class PartitionReader {
     acknowledgeCall =
         new PartitionCall<>(router, request, Response.Done.class, callback, onFailure);
     acknowledgeCall.start(timeout);
+  }
+
+  private Request.Acknowledge createAcknowledgement() {
+    return new Request.Acknowledge(
+        partition,
+        delivery.getOutputName(),
+        delivery.getSubscription(),
+        handledCursor.epoch(),
+        handledCursor.sequence(),
+        handledCursor.historyId());
   }
 
   private void cancelRead() {

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 
 class OutputConsumerTest {
   private static final long EPOCH = 4;
+  private static final long HISTORY_ID = 77;
 
   /** Sorts after every generated member name, which leaves partition 0 to the consumer. */
   private static final String LATER_MEMBER = "z";
@@ -51,8 +52,8 @@ class OutputConsumerTest {
         .containsExactly(
             new Emitted<>(0, 11, "shipment", "key", 1, "a", null),
             new Emitted<>(0, 12, "shipment", "key", 1, "b", null));
-    assertThat(batches.get(1).getPreviousCursor()).isEqualTo(new Cursor(EPOCH, 12));
-    assertThat(batches.get(1).getNextCursor()).isEqualTo(new Cursor(EPOCH, 13));
+    assertThat(batches.get(1).previousCursor()).isEqualTo(new Cursor(EPOCH, 12, HISTORY_ID));
+    assertThat(batches.get(1).getNextCursor()).isEqualTo(new Cursor(EPOCH, 13, HISTORY_ID));
     assertThat(cluster.takeRequest(Request.Acknowledge.class).request().sequence()).isEqualTo(13);
     takeFetch(13);
   }
@@ -79,7 +80,7 @@ class OutputConsumerTest {
 
   @Test
   void resumesFromTheStoreWhenAHandlerThrowsAfterItsCommit() {
-    Map<Integer, Cursor> cursors = new HashMap<>(Map.of(0, new Cursor(EPOCH - 1, 15)));
+    Map<Integer, Cursor> cursors = new HashMap<>(Map.of(0, new Cursor(EPOCH - 1, 15, HISTORY_ID)));
     client.subscribe(
         ScriptedCluster.OUTPUT,
         settings,
@@ -97,7 +98,7 @@ class OutputConsumerTest {
     runHandlerTasks();
 
     takeFetch(17);
-    assertThat(cursors).containsEntry(0, new Cursor(EPOCH, 17));
+    assertThat(cursors).containsEntry(0, new Cursor(EPOCH, 17, HISTORY_ID));
   }
 
   @Test
@@ -105,9 +106,10 @@ class OutputConsumerTest {
     client.subscribe(
         ScriptedCluster.OUTPUT,
         settings,
-        (partition, offered) -> new Cursor(EPOCH + 1, 10).claim(offered.epoch()),
+        (partition, offered) -> new Cursor(EPOCH + 1, 10, HISTORY_ID).claim(offered.epoch()),
         batches::add);
     grantPartition(10);
+    cluster.takeRequest(Request.Acknowledge.class).refuse(ErrorCode.FENCED);
     cluster.advanceMillis(20_000);
 
     assertThat(handlerTasks).isEmpty();
@@ -116,14 +118,34 @@ class OutputConsumerTest {
   }
 
   @Test
+  void failsWhenTheStoreHasAnEpochThatTheClusterHasNotIssued() {
+    OutputConsumer consumer =
+        client.subscribe(
+            ScriptedCluster.OUTPUT,
+            settings,
+            (partition, offered) -> new Cursor(EPOCH + 500, 10, HISTORY_ID).claim(offered.epoch()),
+            batches::add);
+    grantPartition(10);
+    cluster.takeRequest(Request.Acknowledge.class).respond(new Response.Done());
+    cluster.advanceMillis(5100);
+
+    assertThat(cluster.getFailure(consumer.getTermination()))
+        .hasMessageContaining("another cluster");
+    assertThat(batches).isEmpty();
+  }
+
+  @Test
   void refusesABatchThatDoesNotFollowTheStoredCursor() {
     EmitBatch<String> batch =
         new EmitBatch<>(
-            0, EPOCH, 10, List.of(new Emitted<>(0, 11, "shipment", "key", 1, "a", null)));
+            0,
+            new Cursor(EPOCH, 10, HISTORY_ID),
+            HISTORY_ID,
+            List.of(new Emitted<>(0, 11, "shipment", "key", 1, "a", null)));
 
-    assertThatThrownBy(() -> new Cursor(EPOCH + 1, 10).advance(batch))
+    assertThatThrownBy(() -> new Cursor(EPOCH + 1, 10, HISTORY_ID).advance(batch))
         .isInstanceOf(DockslipException.class);
-    assertThatThrownBy(() -> new Cursor(EPOCH, 11).advance(batch))
+    assertThatThrownBy(() -> new Cursor(EPOCH, 11, HISTORY_ID).advance(batch))
         .isInstanceOf(DockslipException.class);
   }
 
@@ -188,7 +210,7 @@ class OutputConsumerTest {
         client.subscribe(
             ScriptedCluster.OUTPUT,
             settings,
-            (partition, offered) -> new Cursor(EPOCH, 3),
+            (partition, offered) -> new Cursor(EPOCH, 3, HISTORY_ID),
             batches::add);
     grantPartition(10);
     takeFetch(3).refuse(ErrorCode.CONFLICT);
@@ -221,7 +243,7 @@ class OutputConsumerTest {
     cluster.advanceMillis(800);
     cluster
         .takeRequest(Request.Claim.class)
-        .respond(new Response.Claimed(EPOCH, acknowledgedSequence));
+        .respond(new Response.Claimed(EPOCH, acknowledgedSequence, HISTORY_ID));
     runHandlerTasks();
   }
 
@@ -237,6 +259,7 @@ class OutputConsumerTest {
     Exchange<Request.Fetch> fetch = cluster.takeRequest(Request.Fetch.class);
     assertThat(fetch.request().afterSequence()).isEqualTo(expectedAfterSequence);
     assertThat(fetch.request().epoch()).isEqualTo(EPOCH);
+    assertThat(fetch.request().historyId()).isEqualTo(HISTORY_ID);
     return fetch;
   }
 
@@ -253,6 +276,6 @@ class OutputConsumerTest {
     for (String value : values) {
       new Emit("shipment", "key", 1, value.getBytes(UTF_8)).writeTo(block);
     }
-    return new Response.Emits(block.toByteArray());
+    return new Response.Emits(HISTORY_ID, block.toByteArray());
   }
 }

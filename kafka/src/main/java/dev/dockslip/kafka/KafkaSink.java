@@ -3,10 +3,10 @@ package dev.dockslip.kafka;
 import dev.dockslip.api.Codec;
 import dev.dockslip.api.Output;
 import dev.dockslip.client.ConsumerSettings;
-import dev.dockslip.client.Cursor;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.EmitBatch;
 import dev.dockslip.client.OutputConsumer;
+import dev.dockslip.kafka.SinkCheckpoint.Position;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,7 +43,7 @@ final class KafkaSink implements Connector {
   /** Holds at most one batch per partition. */
   private final BlockingQueue<PendingBatch> pendingBatches = new LinkedBlockingQueue<>();
 
-  private volatile Map<Integer, Long> storedSequences = Map.of();
+  private volatile Map<Integer, Position> storedPositions = Map.of();
 
   KafkaSink(
       SinkSettings settings,
@@ -59,14 +59,15 @@ final class KafkaSink implements Connector {
 
   @Override
   public void copyRecords() throws InterruptedException {
-    storedSequences = writer.claimSink();
+    storedPositions = writer.claimSink();
     OutputConsumer consumer =
         client.subscribe(
             new Output<>(settings.output(), Codec.bytes()),
             ConsumerSettings.named(settings.name()).withExecutor(handlerThreads),
             (partition, offered) ->
-                new Cursor(
-                    offered.epoch(), storedSequences.getOrDefault(partition, offered.sequence())),
+                storedPositions
+                    .getOrDefault(partition, Position.of(offered))
+                    .toCursor(offered.epoch()),
             this::awaitCommit);
     LOGGER.info(
         "Sink {} writes output {} to topic {}",
@@ -103,7 +104,7 @@ final class KafkaSink implements Connector {
     if (first != null) {
       List<PendingBatch> group = new ArrayList<>(List.of(first));
       pendingBatches.drainTo(group, MAX_TRANSACTION_BATCH_COUNT - 1);
-      storedSequences = writer.writeBatches(group.stream().map(PendingBatch::batch).toList());
+      storedPositions = writer.writeBatches(group.stream().map(PendingBatch::batch).toList());
       group.forEach(pending -> pending.commit().complete(null));
     }
   }

@@ -1,5 +1,6 @@
 package dev.dockslip.kafka;
 
+import dev.dockslip.client.Cursor;
 import java.util.Collections;
 import java.util.SortedMap;
 import tools.jackson.core.JacksonException;
@@ -9,16 +10,27 @@ import tools.jackson.databind.json.JsonMapper;
  * The value that a sink writes to its cursor topic in every transaction.
  *
  * @param epoch counts the instances that have claimed the sink
- * @param sequences by Dockslip partition, the last emit that is in the sink's topic
+ * @param positions by Dockslip partition, the last emit that is in the sink's topic
  */
-record SinkCheckpoint(int version, long epoch, SortedMap<Integer, Long> sequences) {
+record SinkCheckpoint(int version, long epoch, SortedMap<Integer, Position> positions) {
   private static final int VERSION = 1;
+
+  /** A {@link Cursor} without its epoch, since Kafka fences a sink's instances. */
+  record Position(long sequence, long historyId) {
+    static Position of(Cursor cursor) {
+      return new Position(cursor.sequence(), cursor.historyId());
+    }
+
+    Cursor toCursor(long consumerEpoch) {
+      return new Cursor(consumerEpoch, sequence, historyId);
+    }
+  }
 
   /** What a sink has before its first transaction. */
   static final SinkCheckpoint ABSENT = new SinkCheckpoint(0, Collections.emptySortedMap());
 
-  SinkCheckpoint(long epoch, SortedMap<Integer, Long> sequences) {
-    this(VERSION, epoch, sequences);
+  SinkCheckpoint(long epoch, SortedMap<Integer, Position> positions) {
+    this(VERSION, epoch, positions);
   }
 
   byte[] encode() {

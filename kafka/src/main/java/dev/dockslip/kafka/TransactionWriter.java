@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.dockslip.client.EmitBatch;
 import dev.dockslip.client.Emitted;
+import dev.dockslip.kafka.SinkCheckpoint.Position;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -47,8 +48,8 @@ final class TransactionWriter implements AutoCloseable {
     cursorTopic = new CursorTopic(settings.cursorTopic(), transactionalId, clients, admin);
   }
 
-  /** Supersedes earlier instances, and returns the stored sequences by partition. */
-  Map<Integer, Long> claimSink() throws InterruptedException {
+  /** Supersedes earlier instances, and returns the stored positions by partition. */
+  Map<Integer, Position> claimSink() throws InterruptedException {
     KafkaRequests.retryRequest(
         "prepare the topics of sink " + settings.name(),
         stopRequest,
@@ -60,15 +61,15 @@ final class TransactionWriter implements AutoCloseable {
     return writeBatches(List.of());
   }
 
-  /** Commits those of {@code batches} that are not in Kafka, and returns the stored sequences. */
-  Map<Integer, Long> writeBatches(List<EmitBatch<byte[]>> batches) throws InterruptedException {
+  /** Commits those of {@code batches} that are not in Kafka, and returns the stored positions. */
+  Map<Integer, Position> writeBatches(List<EmitBatch<byte[]>> batches) throws InterruptedException {
     return KafkaRequests.retryRequest(
         "commit a transaction of sink " + settings.name(),
         stopRequest,
         () -> {
           try {
             commitBatches(producer != null ? producer : openProducer(), batches);
-            return checkpoint.sequences();
+            return checkpoint.positions();
           } catch (KafkaException exception) {
             closeProducer();
             throw exception;
@@ -98,7 +99,7 @@ final class TransactionWriter implements AutoCloseable {
     newProducer.initTransactions();
     SinkCheckpoint stored = cursorTopic.readLatestCheckpoint();
     if (!hasCommitted) {
-      checkpoint = new SinkCheckpoint(stored.epoch() + 1, stored.sequences());
+      checkpoint = new SinkCheckpoint(stored.epoch() + 1, stored.positions());
     } else if (stored.epoch() < checkpoint.epoch()) {
       throw new IllegalStateException(
           "topic " + settings.cursorTopic() + " has lost the record with key " + transactionalId);
@@ -112,23 +113,24 @@ final class TransactionWriter implements AutoCloseable {
   private void commitBatches(
       KafkaProducer<byte[], byte[]> transaction, List<EmitBatch<byte[]>> batches)
       throws InterruptedException {
-    SortedMap<Integer, Long> nextSequences = new TreeMap<>(checkpoint.sequences());
+    SortedMap<Integer, Position> nextPositions = new TreeMap<>(checkpoint.positions());
     transaction.beginTransaction();
     for (EmitBatch<byte[]> batch : batches) {
-      long lastSequence = batch.getNextCursor().sequence();
-      long storedSequence = nextSequences.getOrDefault(batch.partition(), batch.previousSequence());
-      if (storedSequence == batch.previousSequence()) {
+      Position previous = Position.of(batch.previousCursor());
+      Position next = Position.of(batch.getNextCursor());
+      Position stored = nextPositions.getOrDefault(batch.partition(), previous);
+      if (stored.equals(previous)) {
         for (Emitted<byte[]> emit : batch.emits()) {
           sendRecord(transaction, createRecord(emit));
         }
-        nextSequences.put(batch.partition(), lastSequence);
-      } else if (storedSequence != lastSequence) {
+        nextPositions.put(batch.partition(), next);
+      } else if (!stored.equals(next)) {
         throw new IllegalStateException(
             "a batch of partition %d follows sequence %d, but Kafka holds sequence %d"
-                .formatted(batch.partition(), batch.previousSequence(), storedSequence));
+                .formatted(batch.partition(), previous.sequence(), stored.sequence()));
       }
     }
-    SinkCheckpoint nextCheckpoint = new SinkCheckpoint(checkpoint.epoch(), nextSequences);
+    SinkCheckpoint nextCheckpoint = new SinkCheckpoint(checkpoint.epoch(), nextPositions);
     sendRecord(transaction, cursorTopic.createRecord(nextCheckpoint));
     transaction.commitTransaction();
     checkpoint = nextCheckpoint;

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.dockslip.client.Cursor;
 import dev.dockslip.client.EmitBatch;
 import dev.dockslip.client.Emitted;
+import dev.dockslip.examples.freight.FreightApplication;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -20,6 +22,8 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @ExtendWith(KafkaFixture.Resolver.class)
 @Timeout(120)
 class TransactionWriterTest {
+  private static final long HISTORY_ID = Long.MAX_VALUE;
+
   private final KafkaFixture fixture;
   private final UUID clusterId = UUID.randomUUID();
   private final String topic = "sink-" + clusterId;
@@ -36,7 +40,8 @@ class TransactionWriterTest {
       assertThat(first.claimSink()).isEmpty();
       first.writeBatches(List.of(createBatch(1, "one")));
 
-      assertThat(second.claimSink()).isEqualTo(Map.of(0, 1L));
+      assertThat(second.claimSink())
+          .isEqualTo(Map.of(0, new SinkCheckpoint.Position(1, HISTORY_ID)));
 
       assertThatThrownBy(() -> first.writeBatches(List.of(createBatch(2, "stale"))))
           .hasMessageContaining("superseded");
@@ -76,7 +81,11 @@ class TransactionWriterTest {
     byte[] randomBytes = new byte[1 << 20];
     new SplittableRandom(1).nextBytes(randomBytes);
     var batch =
-        new EmitBatch<>(0, 1, 0, List.of(new Emitted<>(0, 1, "type", "key", 1, randomBytes, null)));
+        new EmitBatch<>(
+            0,
+            new Cursor(1, 0, 0),
+            HISTORY_ID,
+            List.of(new Emitted<>(0, 1, "type", "key", 1, randomBytes, null)));
     try (TransactionWriter first = createWriter("cursors");
         TransactionWriter second = createWriter("cursors")) {
       first.claimSink();
@@ -88,6 +97,27 @@ class TransactionWriterTest {
 
       assertThat(second.claimSink()).isEmpty();
     }
+  }
+
+  @Test
+  void sinkStopsAtACheckpointOfAnotherHistory() throws InterruptedException {
+    var settings =
+        new SinkSettings("foreign", FreightApplication.SHIPMENT_UPDATES.name(), topic, "cursors");
+    KafkaClients clients = fixture.broker.getClients();
+    CompletableFuture<Void> stopRequest = new CompletableFuture<>();
+    try (var writer =
+        new TransactionWriter(
+            settings, fixture.client.getPlacement().clusterId(), clients, stopRequest)) {
+      writer.claimSink();
+      writer.writeBatches(List.of(createBatch(1_000_000, "old")));
+    }
+
+    var termination =
+        KafkaCommand.startConnector(
+            "sink", () -> new KafkaSink(settings, fixture.client, clients, stopRequest));
+
+    assertThatThrownBy(termination::get)
+        .hasMessageContainingAll("history " + HISTORY_ID, "from another cluster");
   }
 
   @Test
@@ -110,8 +140,8 @@ class TransactionWriterTest {
   private static EmitBatch<byte[]> createBatch(long sequence, String value) {
     return new EmitBatch<>(
         0,
-        1,
-        sequence - 1,
+        new Cursor(1, sequence - 1, HISTORY_ID),
+        HISTORY_ID,
         List.of(new Emitted<>(0, sequence, "type", "key", sequence, value.getBytes(UTF_8), null)));
   }
 }

@@ -166,7 +166,8 @@ class DataFormatTest {
     Cursor cursor = awaitResult(consumer.claimPartition(partition));
 
     assertThat(cursor.epoch()).isGreaterThan(1);
-    assertThat(awaitResult(consumer.fetchEmits(partition, cursor, 1 << 20, Duration.ZERO)))
+    assertThat(cursor.historyId()).isPositive();
+    assertThat(awaitResult(consumer.fetchEmits(partition, cursor, 1 << 20, Duration.ZERO)).emits())
         .filteredOn(emit -> emit.key().equals(key))
         .map(Emitted::value)
         .containsExactly(key + " 2", key + " 3");

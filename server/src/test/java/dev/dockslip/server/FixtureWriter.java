@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.api.Codec;
 import dev.dockslip.client.Cursor;
 import dev.dockslip.client.DockslipClient;
+import dev.dockslip.client.EmitPage;
 import dev.dockslip.client.ManualConsumer;
 import dev.dockslip.client.Outcome;
 import dev.dockslip.client.Producer;
@@ -142,14 +143,14 @@ class FixtureWriter {
     String key = prefix + "-emit";
     int partition = client.getPlacement().findPartition(key).id();
     submitEvent(producer, key, "emit");
-    long sequence =
-        awaitResult(client.peekEmits(NOTES, partition, Long.MAX_VALUE, Duration.ZERO))
-            .getLastSequence();
+    EmitPage<String> end =
+        awaitResult(client.peekEmits(NOTES, partition, Long.MAX_VALUE, Duration.ZERO));
     ManualConsumer<String> consumer =
         client.getManualConsumer(NOTES, Fixture.SUBSCRIPTION + "-" + prefix);
     Cursor cursor = awaitResult(consumer.claimPartition(partition));
-    awaitResult(consumer.fetchEmits(partition, cursor, 1, Duration.ZERO));
-    awaitResult(consumer.acknowledgeEmits(partition, new Cursor(cursor.epoch(), sequence)));
+    awaitResult(
+        consumer.acknowledgeEmits(
+            partition, new Cursor(cursor.epoch(), end.getLastSequence(), end.historyId())));
     submitEvent(producer, key, "emit");
     submitEvent(producer, key, "emit");
   }

@@ -145,11 +145,12 @@ class ObservabilityTest {
     int partition = cluster.client.getPlacement().findPartition("traced").id();
     List<Emitted<String>> emits =
         awaitResult(
-            consumer.fetchEmits(
-                partition,
-                awaitResult(consumer.claimPartition(partition)),
-                1 << 20,
-                Duration.ZERO));
+                consumer.fetchEmits(
+                    partition,
+                    awaitResult(consumer.claimPartition(partition)),
+                    1 << 20,
+                    Duration.ZERO))
+            .emits();
     assertThat(emits).extracting(Emitted::traceContext).containsExactly(TRACE);
     waitForSum("dockslip_subscription_lag_emits{output=\"notes\"", 1);
   }

@@ -211,6 +211,7 @@ public final class TestRuntime {
             .runRequest(new Request.Claim(PARTITION, output, SUBSCRIPTION), Response.Claimed.class)
             .epoch();
     List<Emit> emits = new ArrayList<>();
+    long historyId = 0;
     while (true) {
       Request.Fetch fetch =
           new Request.Fetch(
@@ -219,9 +220,12 @@ public final class TestRuntime {
               SUBSCRIPTION,
               epoch,
               emits.size(),
+              historyId,
               FETCH_BYTES,
               /* maxWaitMillis= */ 0);
-      ByteReader block = new ByteReader(cluster.runRequest(fetch, Response.Emits.class).block());
+      Response.Emits response = cluster.runRequest(fetch, Response.Emits.class);
+      historyId = response.historyId();
+      ByteReader block = new ByteReader(response.block());
       if (!block.hasRemaining()) {
         return emits;
       }

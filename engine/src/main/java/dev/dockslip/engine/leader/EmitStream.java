@@ -11,6 +11,7 @@ import dev.dockslip.protocol.message.ErrorCode;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -39,14 +40,11 @@ final class EmitStream {
   private final ByteWriter openBlock = new ByteWriter();
   private final Map<String, Cursor> cursors = new TreeMap<>();
 
-  /**
-   * For each subscriber that has not fetched since its first claim or a forced recovery, the last
-   * emit that it can have received from this history.
-   */
-  private final Map<String, Long> resumeLimits = new TreeMap<>();
+  private final StreamHistory history = new StreamHistory();
+  private final long ownHistoryId;
 
   private Runnable commitListener = () -> {};
-  private int uncommittedResumptionCount;
+
   private int openEmitCount;
   private long lastSequence;
   private long committedSequence;
@@ -55,13 +53,20 @@ final class EmitStream {
   /** The emits up to here are deleted. Always the end of a block. */
   private long trimmedSequence;
 
-  /** Loads a stream. {@code changeListener} must have it flushed with the open log entry. */
+  /**
+   * Loads a stream.
+   *
+   * @param ownHistoryId the {@link StreamHistory} id of the emits that this instance appends
+   * @param changeListener must have the stream flushed with the open log entry
+   */
   EmitStream(
       String name,
+      long ownHistoryId,
       List<String> declaredSubscribers,
       Journal journal,
       Consumer<EmitStream> changeListener) {
     this.name = name;
+    this.ownHistoryId = ownHistoryId;
     this.journal = journal;
     this.changeListener = changeListener;
     byte[] value = journal.get(createStreamKey());
@@ -70,9 +75,7 @@ final class EmitStream {
       lastSequence = reader.readVarint();
       trimmedSequence = reader.readVarint();
       lastEpoch = reader.readVarint();
-      for (int count = reader.readVarintAsInt(); count > 0; count--) {
-        resumeLimits.put(reader.readString(), reader.readVarint());
-      }
+      history.readFrom(reader);
       while (reader.hasRemaining()) {
         cursors.put(reader.readString(), new Cursor(reader.readVarint(), reader.readVarint()));
       }
@@ -84,36 +87,39 @@ final class EmitStream {
     if (lastEpoch < firstEpoch) {
       lastEpoch = firstEpoch;
       cursors.replaceAll((_, cursor) -> new Cursor(0, cursor.sequence()));
-      cursors.keySet().forEach(subscriber -> resumeLimits.putIfAbsent(subscriber, lastSequence));
     }
   }
 
   /**
-   * Refuses a cursor from another history: one that a forced recovery has lost, or that of an
-   * earlier cluster. This stream reuses its sequences, so the subscriber would skip emits.
+   * Refuses a cursor that is not at a committed emit of this stream, because its reader would skip
+   * emits. A {@code sequence} before the kept emits is not checked.
    */
-  void checkResumable(String subscriber, long sequence) {
-    Long limit = resumeLimits.get(subscriber);
-    if (limit != null && sequence > limit) {
-      throw new RequestException(
-          ErrorCode.CONFLICT,
-          "cursor %d of subscription '%s' is too new: it has received no emit of output '%s' after sequence %d, so the cursor is from another cluster or subscription, or a forced recovery lost those emits; set the stored cursor to that sequence"
-              .formatted(sequence, subscriber, name, limit));
+  void checkCursor(long sequence, long historyId) {
+    if (sequence < trimmedSequence
+        || (sequence <= committedSequence && history.getId(sequence) == historyId)) {
+      return;
     }
+    OptionalLong rangeEnd = history.findRangeEnd(historyId);
+    long lastSharedSequence = Math.min(rangeEnd.orElse(0), committedSequence);
+    throw new RequestException(
+        ErrorCode.CONFLICT,
+        rangeEnd.isPresent() && sequence > lastSharedSequence
+            ? "the cursor at sequence %d is too new: its history %d of output '%s' ends at sequence %d; if a forced recovery or a restore lost the later emits, set the stored cursor to that sequence or delete it"
+                .formatted(sequence, historyId, name, lastSharedSequence)
+            : "the cursor at sequence %d of history %d does not belong to output '%s': it is from another cluster, output or partition, or a forced recovery or a restore lost its emits; delete the stored cursor to resume from the acknowledged one"
+                .formatted(sequence, historyId, name));
   }
 
-  /** Lifts the limit of a subscriber whose cursor has passed {@link #checkResumable}. */
-  void confirmResumption(String subscriber) {
-    if (resumeLimits.remove(subscriber) != null) {
-      changeListener.accept(this);
-      uncommittedResumptionCount++;
-      journal.afterCommit(() -> uncommittedResumptionCount--);
-    }
+  /**
+   * Returns the history id of a cursor at {@code sequence}, which is not before the trimmed one.
+   */
+  long getHistoryId(long sequence) {
+    return history.getId(sequence);
   }
 
-  /** Returns whether the next leader might still refuse the cursor of emits that are sent now. */
-  boolean hasUncommittedResumption() {
-    return uncommittedResumptionCount > 0;
+  /** Returns the history id of a cursor that has passed the result of {@link #readEmits}. */
+  long getHistoryIdAfterRead(long afterSequence) {
+    return history.getId(Math.min(afterSequence + 1, committedSequence));
   }
 
   /** Sets what runs when more emits have committed. */
@@ -135,6 +141,7 @@ final class EmitStream {
 
   void append(Emit emit) {
     if (openEmitCount == 0) {
+      history.assignId(lastSequence + 1, ownHistoryId);
       changeListener.accept(this);
     }
     emit.writeTo(openBlock);
@@ -149,9 +156,6 @@ final class EmitStream {
     Cursor previous = cursors.get(subscriber);
     Cursor cursor =
         new Cursor(++lastEpoch, previous == null ? trimmedSequence : previous.sequence());
-    if (previous == null || previous.epoch() == 0) {
-      resumeLimits.putIfAbsent(subscriber, cursor.sequence());
-    }
     cursors.put(subscriber, cursor);
     changeListener.accept(this);
     return cursor;
@@ -167,17 +171,18 @@ final class EmitStream {
 
   void removeCursor(String subscriber) {
     cursors.remove(subscriber);
-    resumeLimits.remove(subscriber);
     changeListener.accept(this);
   }
 
   /**
    * Returns about {@code maxBytes} of committed emits after {@code afterSequence}, which is kept.
+   * They all have one history id.
    */
   byte[] readEmits(long afterSequence, int maxBytes) {
     ByteWriter emits = new ByteWriter(0);
     long sequence = afterSequence;
-    while (sequence < committedSequence && emits.getSize() < maxBytes) {
+    long endSequence = Math.min(committedSequence, history.getRangeEnd(afterSequence + 1));
+    while (sequence < endSequence && emits.getSize() < maxBytes) {
       long blockStart = sequence + 1;
       byte[] block = journal.get(createBlockKey(blockStart));
       if (block == null) {
@@ -202,13 +207,13 @@ final class EmitStream {
     if (trimBlocks()) {
       journal.afterCommit(() -> changeListener.accept(this));
     }
+    history.trimBefore(trimmedSequence);
     ByteWriter value =
         new ByteWriter()
             .writeVarint(lastSequence)
             .writeVarint(trimmedSequence)
-            .writeVarint(lastEpoch)
-            .writeVarint(resumeLimits.size());
-    resumeLimits.forEach((subscriber, limit) -> value.writeString(subscriber).writeVarint(limit));
+            .writeVarint(lastEpoch);
+    history.writeTo(value);
     cursors.forEach(
         (subscriber, cursor) ->
             value

@@ -1,6 +1,7 @@
 package dev.dockslip.engine.leader;
 
 import dev.dockslip.engine.journal.Table;
+import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Response;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 
 /** The outputs and outboxes of a partition. */
 final class Streams {
@@ -29,11 +31,7 @@ final class Streams {
     context
         .application()
         .outputs()
-        .forEach(
-            (name, subscriptions) ->
-                outputs.put(
-                    name,
-                    new EmitStream(name, subscriptions, context.journal(), changedStreams::add)));
+        .forEach((name, subscriptions) -> outputs.put(name, loadOutput(name, subscriptions)));
     List<String> storedNames = new ArrayList<>();
     byte[] prefix = Table.STREAM.getPrefix();
     context
@@ -44,10 +42,31 @@ final class Streams {
         getOutboxById(Integer.parseInt(name.substring(OUTBOX_PREFIX.length()))).sendMessages();
       } else {
         // An output that the application has dropped stays readable until it is drained.
-        outputs.computeIfAbsent(
-            name, _ -> new EmitStream(name, List.of(), context.journal(), changedStreams::add));
+        outputs.computeIfAbsent(name, _ -> loadOutput(name, List.of()));
       }
     }
+  }
+
+  private EmitStream loadOutput(String name, List<String> subscriptions) {
+    return new EmitStream(
+        name, createHistoryId(name), subscriptions, context.journal(), changedStreams::add);
+  }
+
+  /**
+   * Returns a positive id that no other leader or output uses. The cluster id and the term do not
+   * suffice, because both repeat if a cluster is founded again or restored.
+   */
+  private long createHistoryId(String outputName) {
+    byte[] identity =
+        new ByteWriter()
+            .writeString(context.placement().clusterId().toString())
+            .writeInt(context.partition())
+            .writeString(outputName)
+            .writeLong(context.clock().getTime())
+            .writeLong(context.clock().getNanoTime())
+            .toByteArray();
+    UUID hash = UUID.nameUUIDFromBytes(identity);
+    return ((hash.getMostSignificantBits() ^ hash.getLeastSignificantBits()) >>> 1) | 1;
   }
 
   static boolean isOutbox(String streamName) {
@@ -79,6 +98,7 @@ final class Streams {
                 id,
                 new EmitStream(
                     OUTBOX_PREFIX + id,
+                    StreamHistory.NO_ID,
                     List.of(Outbox.SUBSCRIBER),
                     context.journal(),
                     changedStreams::add)));

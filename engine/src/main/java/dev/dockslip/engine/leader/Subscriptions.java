@@ -52,12 +52,13 @@ final class Subscriptions {
     }
     endWaitingFetch(request);
     EmitStream.Cursor cursor = output.claimCursor(request.subscription());
-    return new Response.Claimed(cursor.epoch(), cursor.sequence());
+    return new Response.Claimed(
+        cursor.epoch(), cursor.sequence(), output.getHistoryId(cursor.sequence()));
   }
 
   void fetchEmits(Caller caller, Request.Fetch request) {
-    EmitStream output = getClaimedOutput(request, request.epoch(), request.afterSequence());
-
+    EmitStream output = getClaimedOutput(request, request.epoch());
+    output.checkCursor(request.afterSequence(), request.historyId());
     if (request.afterSequence() < output.getTrimmedSequence()) {
       throw new RequestException(
           ErrorCode.CONFLICT,
@@ -69,7 +70,6 @@ final class Subscriptions {
                   request.output(),
                   output.getTrimmedSequence()));
     }
-    output.confirmResumption(request.subscription());
     endWaitingFetch(request);
     WaitingFetch fetch =
         new WaitingFetch(caller, request, computeDeadline(request.maxWaitMillis()));
@@ -81,6 +81,9 @@ final class Subscriptions {
 
   void peekEmits(Caller caller, Request.PeekEmits request) {
     EmitStream output = streams.getOutput(request.output());
+    if (request.historyId() != StreamHistory.NO_ID) {
+      output.checkCursor(request.afterSequence(), request.historyId());
+    }
     if (waitingPeeks.size() >= MAX_WAITING_PEEK_COUNT) {
       throw new RequestException(
           ErrorCode.OVERLOADED,
@@ -99,8 +102,9 @@ final class Subscriptions {
   }
 
   void acknowledgeEmits(Request.Acknowledge request) {
-    getClaimedOutput(request, request.epoch(), request.sequence())
-        .advanceCursor(request.subscription(), request.sequence());
+    EmitStream output = getClaimedOutput(request, request.epoch());
+    output.checkCursor(request.sequence(), request.historyId());
+    output.advanceCursor(request.subscription(), request.sequence());
   }
 
   void deleteSubscription(Request.DeleteSubscription request) {
@@ -136,11 +140,11 @@ final class Subscriptions {
     byte[] emits =
         output.readEmits(
             request.afterSequence(), Math.clamp(request.maxBytes(), 1, MAX_FETCH_BYTES));
-    if (output.hasUncommittedResumption()) {
-      context.respondAfterCommit(fetch.caller(), new Response.Emits(emits));
-    } else {
-      context.host().respond(fetch.caller(), new Response.Emits(emits));
-    }
+    context
+        .host()
+        .respond(
+            fetch.caller(),
+            new Response.Emits(output.getHistoryIdAfterRead(request.afterSequence()), emits));
     return true;
   }
 
@@ -156,7 +160,9 @@ final class Subscriptions {
         .respond(
             peek.caller(),
             new Response.PeekedEmits(
-                previousSequence, output.readEmits(previousSequence, MAX_PEEK_BYTES)));
+                previousSequence,
+                output.getHistoryIdAfterRead(previousSequence),
+                output.readEmits(previousSequence, MAX_PEEK_BYTES)));
     return true;
   }
 
@@ -168,11 +174,15 @@ final class Subscriptions {
   private void endWaitingFetch(Request.ToSubscription request) {
     WaitingFetch fetch = waitingFetches.remove(createFetchKey(request));
     if (fetch != null) {
-      context.host().respond(fetch.caller(), new Response.Emits(RowWriter.EMPTY_VALUE));
+      context
+          .host()
+          .respond(
+              fetch.caller(),
+              new Response.Emits(fetch.request().historyId(), RowWriter.EMPTY_VALUE));
     }
   }
 
-  private EmitStream getClaimedOutput(Request.ToSubscription request, long epoch, long sequence) {
+  private EmitStream getClaimedOutput(Request.ToSubscription request, long epoch) {
     EmitStream output = streams.getOutput(request.output());
     EmitStream.Cursor cursor = output.getCursors().get(request.subscription());
     if (cursor == null || cursor.epoch() != epoch || epoch == 0) {
@@ -181,18 +191,6 @@ final class Subscriptions {
           "epoch %d no longer holds subscription '%s' of output '%s' on partition %d"
               .formatted(epoch, request.subscription(), request.output(), context.partition()));
     }
-    if (sequence > output.getCommittedSequence()) {
-      throw new RequestException(
-          ErrorCode.CONFLICT,
-          "cursor %d of subscription '%s' is too new: output '%s' ends at sequence %d on partition %d"
-              .formatted(
-                  sequence,
-                  request.subscription(),
-                  request.output(),
-                  output.getCommittedSequence(),
-                  context.partition()));
-    }
-    output.checkResumable(request.subscription(), sequence);
     return output;
   }
 

@@ -18,8 +18,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class EmitStreamTest {
   private final RowCache rows = new RowCache(new InMemoryStateStore().openPartition(0));
   private Journal journal = new Journal(rows, 0);
+
+  /** Indexed by sequence. */
+  private final List<Long> expectedHistoryIds = new ArrayList<>(List.of(StreamHistory.NO_ID));
+
   private boolean isChanged;
   private long index;
+  private long historyId;
   private long emitCount;
 
   @ParameterizedTest
@@ -35,9 +40,12 @@ class EmitStreamTest {
       commitChanges(stream);
       for (String subscriber : List.of("fast", "slow")) {
         long cursor = getCursor(stream, subscriber);
+        stream.checkCursor(cursor, expectedHistoryIds.get((int) cursor));
         List<Long> sequences = readSequences(stream, cursor, random.nextInt(1, 100_000));
         assertThat(sequences)
             .isEqualTo(LongStream.rangeClosed(cursor + 1, sequences.getLast()).boxed().toList());
+        assertThat(expectedHistoryIds.subList((int) cursor + 1, sequences.getLast().intValue() + 1))
+            .containsOnly(stream.getHistoryIdAfterRead(cursor));
         if (subscriber.equals("fast") || random.nextInt(4) == 0) {
           stream.advanceCursor(subscriber, sequences.get(random.nextInt(sequences.size())));
         }
@@ -103,12 +111,14 @@ class EmitStreamTest {
   }
 
   private EmitStream loadStream(String... subscribers) {
-    return new EmitStream("output", List.of(subscribers), journal, _ -> isChanged = true);
+    return new EmitStream(
+        "output", ++historyId, List.of(subscribers), journal, _ -> isChanged = true);
   }
 
   /** Each emit carries its expected sequence as its invocation id. */
   private void appendEmits(EmitStream stream, int count, int payloadBytes) {
     for (int number = 0; number < count; number++) {
+      expectedHistoryIds.add(historyId);
       stream.append(new Emit("item", "key", ++emitCount, new byte[payloadBytes]));
     }
   }

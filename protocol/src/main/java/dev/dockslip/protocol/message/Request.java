@@ -211,7 +211,10 @@ public sealed interface Request extends Message {
    * Reads about {@code maxBytes} of committed emits after {@code afterSequence}, waiting up to
    * {@code maxWaitMillis} for the first. A partition numbers the emits of an output from 1, without
    * gaps. Answered by {@link Response.Emits}, or by {@code CONFLICT} if the emit after {@code
-   * afterSequence} is no longer kept or that sequence has not been reached.
+   * afterSequence} is no longer kept, or the output has no emit with that sequence and {@code
+   * historyId}.
+   *
+   * @param historyId that of the answer that reported {@code afterSequence}, or 0 for sequence 0
    */
   record Fetch(
       int partition,
@@ -219,6 +222,7 @@ public sealed interface Request extends Message {
       String subscription,
       long epoch,
       long afterSequence,
+      long historyId,
       int maxBytes,
       long maxWaitMillis)
       implements ToSubscription {}
@@ -226,15 +230,19 @@ public sealed interface Request extends Message {
   /**
    * Like {@link Fetch}, but without a subscription, so it neither keeps nor releases emits. {@code
    * afterSequence} is clamped to the emits that are kept. Answered by {@link Response.PeekedEmits}.
+   *
+   * @param historyId 0 to accept {@code afterSequence} in any history
    */
-  record PeekEmits(int partition, String output, long afterSequence, long maxWaitMillis)
+  record PeekEmits(
+      int partition, String output, long afterSequence, long historyId, long maxWaitMillis)
       implements ToPartition {}
 
   /**
    * Advances the subscription's cursor, so that emits up to {@code sequence} can be deleted.
-   * Answered by {@link Response.Done}.
+   * Answered by {@link Response.Done}. {@code historyId} is checked as in {@link Fetch}.
    */
-  record Acknowledge(int partition, String output, String subscription, long epoch, long sequence)
+  record Acknowledge(
+      int partition, String output, String subscription, long epoch, long sequence, long historyId)
       implements ToSubscription {}
 
   /** Removes the subscription from a partition. Answered by {@link Response.Done}. */

@@ -166,6 +166,7 @@ final class RequestFormats {
                   writeSubscription(request, writer)
                       .writeVarint(request.epoch())
                       .writeVarint(request.afterSequence())
+                      .writeLong(request.historyId())
                       .writeInt(request.maxBytes())
                       .writeVarint(request.maxWaitMillis()),
               reader ->
@@ -175,6 +176,7 @@ final class RequestFormats {
                       reader.readString(),
                       reader.readVarint(),
                       reader.readVarint(),
+                      reader.readLong(),
                       reader.readInt(),
                       reader.readVarint())),
           new MessageFormat<>(
@@ -183,14 +185,16 @@ final class RequestFormats {
               (request, writer) ->
                   writeSubscription(request, writer)
                       .writeVarint(request.epoch())
-                      .writeVarint(request.sequence()),
+                      .writeVarint(request.sequence())
+                      .writeLong(request.historyId()),
               reader ->
                   new Request.Acknowledge(
                       reader.readVarintAsInt(),
                       reader.readString(),
                       reader.readString(),
                       reader.readVarint(),
-                      reader.readVarint())),
+                      reader.readVarint(),
+                      reader.readLong())),
           new MessageFormat<>(
               90,
               Request.PeekEmits.class,
@@ -199,12 +203,14 @@ final class RequestFormats {
                       .writeVarint(request.partition())
                       .writeString(request.output())
                       .writeVarint(request.afterSequence())
+                      .writeLong(request.historyId())
                       .writeVarint(request.maxWaitMillis()),
               reader ->
                   new Request.PeekEmits(
                       reader.readVarintAsInt(),
                       reader.readString(),
                       reader.readVarint(),
+                      reader.readLong(),
                       reader.readVarint())),
           new MessageFormat<>(
               16,

@@ -150,18 +150,24 @@ public sealed interface Response extends Message {
   record Members(List<String> members, boolean complete) implements Response {}
 
   /** The consumer's new epoch on the partition, which only grows, and the stored cursor. */
-  record Claimed(long epoch, long acknowledgedSequence) implements Response {}
+  record Claimed(long epoch, long acknowledgedSequence, long historyId) implements Response {}
 
-  /** A block of consecutive {@link Emit}s, starting after the requested sequence. May be empty. */
-  record Emits(byte[] block) implements Response {}
+  /**
+   * A block of consecutive {@link Emit}s, starting after the requested sequence. May be empty.
+   *
+   * @param historyId that of all these emits, or of the requested sequence if there are none
+   */
+  record Emits(long historyId, byte[] block) implements Response {}
 
   /** A node's repeated notice to its peers that its free disk space is below the reserve. */
   record DiskSpaceLow() implements Response {}
 
   /**
    * A block of consecutive {@link Emit}s, starting after {@code previousSequence}. May be empty.
+   *
+   * @param historyId as in {@link Emits}
    */
-  record PeekedEmits(long previousSequence, byte[] block) implements Response {}
+  record PeekedEmits(long previousSequence, long historyId, byte[] block) implements Response {}
 
   /** A notification for {@link Request.WatchPreviews}. */
   record Preview(String output, String keyType, String key, byte[] payload) implements Response {}

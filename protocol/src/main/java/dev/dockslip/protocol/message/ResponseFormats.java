@@ -126,8 +126,13 @@ final class ResponseFormats {
               140,
               Response.Claimed.class,
               (response, writer) ->
-                  writer.writeVarint(response.epoch()).writeVarint(response.acknowledgedSequence()),
-              reader -> new Response.Claimed(reader.readVarint(), reader.readVarint())),
+                  writer
+                      .writeVarint(response.epoch())
+                      .writeVarint(response.acknowledgedSequence())
+                      .writeLong(response.historyId()),
+              reader ->
+                  new Response.Claimed(
+                      reader.readVarint(), reader.readVarint(), reader.readLong())),
           new MessageFormat<>(
               143,
               Response.Submitted.class,
@@ -139,14 +144,20 @@ final class ResponseFormats {
           new MessageFormat<>(
               141,
               Response.Emits.class,
-              (response, writer) -> writer.writeBytes(response.block()),
-              reader -> new Response.Emits(reader.readBytes())),
+              (response, writer) ->
+                  writer.writeLong(response.historyId()).writeBytes(response.block()),
+              reader -> new Response.Emits(reader.readLong(), reader.readBytes())),
           new MessageFormat<>(
               220,
               Response.PeekedEmits.class,
               (response, writer) ->
-                  writer.writeVarint(response.previousSequence()).writeBytes(response.block()),
-              reader -> new Response.PeekedEmits(reader.readVarint(), reader.readBytes())),
+                  writer
+                      .writeVarint(response.previousSequence())
+                      .writeLong(response.historyId())
+                      .writeBytes(response.block()),
+              reader ->
+                  new Response.PeekedEmits(
+                      reader.readVarint(), reader.readLong(), reader.readBytes())),
           new MessageFormat<>(
               142,
               Response.Preview.class,

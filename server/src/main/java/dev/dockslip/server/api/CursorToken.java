@@ -14,7 +14,7 @@ import java.util.zip.CRC32C;
 
 /**
  * The opaque text of a subscription's cursors on several partitions: a version, a checksum of the
- * cluster, output and subscription, and a partition, epoch and sequence each, in Base64.
+ * cluster, output and subscription, and each partition with its cursor, in Base64.
  */
 final class CursorToken {
   private static final int VERSION = 1;
@@ -35,7 +35,8 @@ final class CursorToken {
             writer
                 .writeVarint(partition)
                 .writeVarint(cursor.epoch())
-                .writeVarint(cursor.sequence()));
+                .writeVarint(cursor.sequence())
+                .writeLong(cursor.historyId()));
     return Base64.getUrlEncoder().withoutPadding().encodeToString(writer.toByteArray());
   }
 
@@ -47,7 +48,8 @@ final class CursorToken {
       if (reader.readVarint() == VERSION && reader.readInt() == scopeChecksum) {
         for (long count = reader.readVarint(); count > 0; count--) {
           cursors.put(
-              (int) reader.readVarint(), new Cursor(reader.readVarint(), reader.readVarint()));
+              (int) reader.readVarint(),
+              new Cursor(reader.readVarint(), reader.readVarint(), reader.readLong()));
         }
       }
     } catch (IllegalArgumentException | MalformedDataException exception) {

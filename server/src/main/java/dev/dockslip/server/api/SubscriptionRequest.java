@@ -2,6 +2,7 @@ package dev.dockslip.server.api;
 
 import dev.dockslip.api.Output;
 import dev.dockslip.client.Cursor;
+import dev.dockslip.client.EmitBatch;
 import dev.dockslip.client.Emitted;
 import dev.dockslip.client.ManualConsumer;
 import dev.dockslip.protocol.Placement;
@@ -59,12 +60,12 @@ final class SubscriptionRequest {
           consumer
               .claimPartition(partition)
               .thenAccept(
-                  claimed ->
-                      cursors.put(
-                          partition,
-                          new Cursor(
-                              claimed.epoch(),
-                              stored.getOrDefault(partition, claimed).sequence()))));
+                  claimed -> {
+                    Cursor start = stored.getOrDefault(partition, claimed);
+                    cursors.put(
+                        partition,
+                        new Cursor(claimed.epoch(), start.sequence(), start.historyId()));
+                  }));
     }
     return ApiContext.collectResults(claims)
         .thenApply(_ -> ApiResponse.ofJson(new CursorBody(token.encodeCursors(cursors))));
@@ -75,14 +76,12 @@ final class SubscriptionRequest {
     SortedMap<Integer, Cursor> cursors = readCursors(body);
     Duration wait = ApiContext.getWait(request, Duration.ZERO);
     return ApiContext.collectResults(startFetches(cursors, Duration.ZERO))
-        .thenApply(batches -> batches.stream().flatMap(List::stream).toList())
         .thenCompose(
-            emits ->
-                emits.isEmpty() && wait.isPositive()
+            batches ->
+                wait.isPositive() && batches.stream().allMatch(batch -> batch.emits().isEmpty())
                     ? selectFirstEmits(startFetches(cursors, wait))
-                    : CompletableFuture.completedFuture(emits))
-        .thenApply(
-            emits -> ApiResponse.ofJson(new EmitPage(emits, encodeCursorAfter(cursors, emits))));
+                    : CompletableFuture.completedFuture(batches))
+        .thenApply(batches -> ApiResponse.ofJson(createPage(cursors, batches)));
   }
 
   CompletableFuture<ApiResponse> acknowledgeEmits(byte[] body) {
@@ -114,7 +113,7 @@ final class SubscriptionRequest {
     return token.decodeCursors(cursor);
   }
 
-  private List<CompletableFuture<List<Emitted<Object>>>> startFetches(
+  private List<CompletableFuture<EmitBatch<Object>>> startFetches(
       SortedMap<Integer, Cursor> cursors, Duration wait) {
     int maxBytes = (int) request.getNumber("max_bytes", 1, MAX_FETCH_BYTES, DEFAULT_FETCH_BYTES);
     int partitionBytes = Math.ceilDiv(maxBytes, cursors.size());
@@ -124,30 +123,30 @@ final class SubscriptionRequest {
   }
 
   /** Dropping the other answers loses nothing, because their cursors do not advance. */
-  private static CompletableFuture<List<Emitted<Object>>> selectFirstEmits(
-      List<CompletableFuture<List<Emitted<Object>>>> fetches) {
-    CompletableFuture<List<Emitted<Object>>> first = new CompletableFuture<>();
+  private static CompletableFuture<List<EmitBatch<Object>>> selectFirstEmits(
+      List<CompletableFuture<EmitBatch<Object>>> fetches) {
+    CompletableFuture<List<EmitBatch<Object>>> first = new CompletableFuture<>();
     List<CompletableFuture<Boolean>> attempts =
         fetches.stream()
             .map(
                 fetch ->
                     fetch.handle(
-                        (emits, failure) ->
+                        (batch, failure) ->
                             failure != null
                                 ? first.completeExceptionally(failure)
-                                : !emits.isEmpty() && first.complete(emits)))
+                                : !batch.emits().isEmpty() && first.complete(List.of(batch))))
             .toList();
     var _ = ApiContext.collectResults(attempts).thenRun(() -> first.complete(List.of()));
     return first;
   }
 
-  private String encodeCursorAfter(
-      SortedMap<Integer, Cursor> cursors, List<Emitted<Object>> emits) {
+  private EmitPage createPage(SortedMap<Integer, Cursor> cursors, List<EmitBatch<Object>> batches) {
     SortedMap<Integer, Cursor> next = new TreeMap<>(cursors);
-    for (Emitted<Object> emit : emits) {
-      next.computeIfPresent(
-          emit.partition(), (_, cursor) -> new Cursor(cursor.epoch(), emit.sequence()));
+    List<Emitted<Object>> emits = new ArrayList<>();
+    for (EmitBatch<Object> batch : batches) {
+      next.put(batch.partition(), batch.getNextCursor());
+      emits.addAll(batch.emits());
     }
-    return token.encodeCursors(next);
+    return new EmitPage(emits, token.encodeCursors(next));
   }
 }

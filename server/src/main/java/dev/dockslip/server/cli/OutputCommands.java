@@ -4,6 +4,7 @@ import dev.dockslip.api.Codec;
 import dev.dockslip.api.Output;
 import dev.dockslip.client.Cursor;
 import dev.dockslip.client.DockslipClient;
+import dev.dockslip.client.EmitPage;
 import dev.dockslip.client.ManualConsumer;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Response;
@@ -56,27 +57,26 @@ final class OutputCommands {
     private long discardEmits(DockslipClient client, int partition) {
       ManualConsumer<byte[]> consumer =
           client.getManualConsumer(new Output<>(outputName, Codec.bytes()), SUBSCRIPTION);
-      long firstSequence = peekSequence(client, partition, 0);
-      long lastSequence = peekSequence(client, partition, Long.MAX_VALUE);
+      long firstSequence = peekPage(client, partition, 0).previousSequence();
+      EmitPage<byte[]> end = peekPage(client, partition, Long.MAX_VALUE);
+      long lastSequence = end.getLastSequence();
       // A partition deletes a limited number of emits per commit, and only while it has a
       // subscription.
-      while (peekSequence(client, partition, 0) < lastSequence) {
+      while (peekPage(client, partition, 0).previousSequence() < lastSequence) {
         checkUnsubscribed(client, partition);
         Cursor cursor = consumer.claimPartition(partition).join();
-        // A new subscription may not acknowledge before it has fetched.
-        consumer.fetchEmits(partition, cursor, 1, Duration.ZERO).join();
-        consumer.acknowledgeEmits(partition, new Cursor(cursor.epoch(), lastSequence)).join();
+        consumer
+            .acknowledgeEmits(partition, new Cursor(cursor.epoch(), lastSequence, end.historyId()))
+            .join();
       }
       return lastSequence - firstSequence;
     }
 
-    /** Returns the sequence nearest to {@code afterSequence} after which emits can be read. */
-    private long peekSequence(DockslipClient client, int partition, long afterSequence) {
+    private EmitPage<byte[]> peekPage(DockslipClient client, int partition, long afterSequence) {
       return client
           .peekEmits(
               new Output<>(outputName, Codec.bytes()), partition, afterSequence, Duration.ZERO)
-          .join()
-          .previousSequence();
+          .join();
     }
 
     private void checkUnsubscribed(DockslipClient client, int partition) {

@@ -62,17 +62,27 @@ final class TailCommand extends AdminCommand {
     if (remainingCount < 1) {
       throw new IllegalArgumentException("--limit " + remainingCount + " must be at least 1");
     }
+    Output<byte[]> source = new Output<>(outputName, Codec.bytes());
     Placement placement = client.getPlacement();
     for (Placement.Partition partition :
         key == null ? placement.partitions() : List.of(placement.findPartition(key))) {
       // A position that is fixed at once survives a failover of the first waiting read.
-      startRead(client, partition.id(), readsFromStart ? 0 : END_OF_OUTPUT, Duration.ZERO);
+      long afterSequence = readsFromStart ? 0 : END_OF_OUTPUT;
+      enqueueWhenDone(
+          new Read(
+              partition.id(),
+              afterSequence,
+              client.peekEmits(source, partition.id(), afterSequence, Duration.ZERO)));
     }
     // System.out hides a closed pipe until it is asked.
     while (remainingCount > 0 && !System.out.checkError()) {
       Read read = takeRead();
       EmitPage<byte[]> page = read.page().join();
-      startRead(client, read.partition(), page.getLastSequence(), MAX_WAIT);
+      enqueueWhenDone(
+          new Read(
+              read.partition(),
+              page.getLastSequence(),
+              client.peekNextEmits(source, read.partition(), page, MAX_WAIT)));
       if (read.afterSequence() > 0 && page.previousSequence() > read.afterSequence()) {
         output.printProgress(
             "warning: emits %d to %d of partition %d were acknowledged and deleted before they could be printed"
@@ -85,13 +95,8 @@ final class TailCommand extends AdminCommand {
     }
   }
 
-  private void startRead(
-      DockslipClient client, int partition, long afterSequence, Duration maxWait) {
-    var page =
-        client.peekEmits(
-            new Output<>(outputName, Codec.bytes()), partition, afterSequence, maxWait);
-    var _ =
-        page.whenComplete((_, _) -> finishedReads.add(new Read(partition, afterSequence, page)));
+  private void enqueueWhenDone(Read read) {
+    var _ = read.page().whenComplete((_, _) -> finishedReads.add(read));
   }
 
   private Read takeRead() {

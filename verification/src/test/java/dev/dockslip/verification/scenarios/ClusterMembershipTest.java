@@ -1,9 +1,13 @@
 package dev.dockslip.verification.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dockslip.client.ClusterStatus;
 import dev.dockslip.client.ConsumerSettings;
+import dev.dockslip.client.Cursor;
+import dev.dockslip.client.EmitBatch;
+import dev.dockslip.client.Emitted;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.engine.control.ClusterSettings;
 import dev.dockslip.protocol.Placement;
@@ -221,10 +225,7 @@ class ClusterMembershipTest extends SimulatedScenario {
     processEvent("sender", "lost");
     long lostConsumerEpoch = claimSubscription();
     runFor(Duration.ofSeconds(1));
-    for (int nodeId : List.of(1, 2)) {
-      getNode(nodeId).replaceStorage(NodeStorage.createEmpty(simulator));
-      getNode(nodeId).start();
-    }
+    replaceDisks(1, 2);
 
     assertThat(getNode(3).forceRecover(Set.of(1, 2)).recoveredGroups())
         .containsExactly(0, 1, Placement.CONTROL_GROUP_ID);
@@ -242,6 +243,44 @@ class ClusterMembershipTest extends SimulatedScenario {
     awaitResult(client.getAdmin().enableCalls());
     waitUntil("the call is made", () -> services.getRequests().contains("new"));
     assertThat(services.getCallIds()).hasSize(3);
+  }
+
+  @Test
+  void forcedRecoveryRefusesOnlyTheCursorsAtLostEmits() {
+    startsConsumer = false;
+    startCluster();
+    processEvent("key", "kept");
+    runFor(Duration.ofSeconds(1));
+    getNode(3).losePower();
+    processEvent("key", "lost");
+    long historyId = claimAndFetchEmits(0, 0).historyId();
+    replaceDisks(1, 2);
+    getNode(3).forceRecover(Set.of(1, 2));
+    getNode(3).start();
+    awaitConvergence(_ -> true);
+    producer = openProducer(ProducerSettings.named("main"));
+    processEvent("key", "new");
+    processEvent("key", "newer");
+    failOver();
+
+    assertThat(claimAndFetchEmits(1, historyId).emits())
+        .map(Emitted::value)
+        .containsExactly("new", "newer");
+    assertThatThrownBy(() -> claimAndFetchEmits(2, historyId))
+        .hasMessageContainingAll("ends at sequence 1", "forced recovery");
+  }
+
+  private EmitBatch<String> claimAndFetchEmits(long sequence, long historyId) {
+    Cursor cursor = new Cursor(claimSubscription(), sequence, historyId);
+    return awaitResult(
+        client.getManualConsumer(LOG, SUBSCRIPTION).fetchEmits(0, cursor, 1 << 20, Duration.ZERO));
+  }
+
+  private void replaceDisks(int... nodeIds) {
+    for (int nodeId : nodeIds) {
+      getNode(nodeId).replaceStorage(NodeStorage.createEmpty(simulator));
+      getNode(nodeId).start();
+    }
   }
 
   private long claimSubscription() {

@@ -153,42 +153,27 @@ class InvalidRequestTest extends SimulatedScenario {
             .exchangeRequest(new Request.Claim(0, "log", SUBSCRIPTION), Response.Claimed.class)
             .epoch();
 
+    long historyId =
+        connection
+            .exchangeRequest(
+                new Request.Fetch(0, "log", SUBSCRIPTION, epoch, 0, 0, 1, 0), Response.Emits.class)
+            .historyId();
+
     connection.assertRefused(
-        new Request.Acknowledge(0, "log", SUBSCRIPTION, epoch, 2), CONFLICT, "too new");
+        new Request.Acknowledge(0, "log", SUBSCRIPTION, epoch, 2, historyId), CONFLICT, "too new");
     connection.assertRefused(
-        new Request.Acknowledge(0, "log", SUBSCRIPTION, epoch + 1, 1), FENCED, "no longer holds");
+        new Request.Acknowledge(0, "log", SUBSCRIPTION, epoch + 1, 1, historyId),
+        FENCED,
+        "no longer holds");
     connection.assertRefused(
-        new Request.Fetch(0, "log", SUBSCRIPTION, epoch, -1, 1, 0), CONFLICT, "too old");
+        new Request.Fetch(0, "log", SUBSCRIPTION, epoch, -1, historyId, 1, 0), CONFLICT, "too old");
     connection.assertRefused(
-        new Request.Fetch(0, "log", SUBSCRIPTION, epoch, Long.MAX_VALUE, 1, 0),
+        new Request.Fetch(0, "log", SUBSCRIPTION, epoch, Long.MAX_VALUE, historyId, 1, 0),
         CONFLICT,
         "too new");
 
     startConsumer();
     assertEmits("key", "event");
-  }
-
-  @Test
-  void cursorOfAnEarlierClusterIsRefusedAndLosesNoEmit() {
-    startsConsumer = false;
-    startCluster();
-    processEvent("key", "first");
-    processEvent("key", "second");
-    RawConnection connection = connectToLeader();
-
-    for (int claimCount = 0; claimCount < 2; claimCount++) {
-      long epoch =
-          connection
-              .exchangeRequest(new Request.Claim(0, "log", SUBSCRIPTION), Response.Claimed.class)
-              .epoch();
-      connection.assertRefused(
-          new Request.Fetch(0, "log", SUBSCRIPTION, epoch, 1, 1, 0), CONFLICT, "another cluster");
-      connection.assertRefused(
-          new Request.Acknowledge(0, "log", SUBSCRIPTION, epoch, 1), CONFLICT, "another cluster");
-    }
-
-    startConsumer();
-    assertEmits("key", "first", "second");
   }
 
   @Test
@@ -234,8 +219,15 @@ class InvalidRequestTest extends SimulatedScenario {
         new Request.JoinSubscription(0, drawText(), drawText(), drawText(), drawLong()),
         new Request.Claim(0, "log", drawText()),
         new Request.Fetch(
-            0, "log", drawText(), drawLong(), drawLong(), drawInt(), Math.min(drawLong(), 10)),
-        new Request.Acknowledge(0, "log", drawText(), drawLong(), drawLong()),
+            0,
+            "log",
+            drawText(),
+            drawLong(),
+            drawLong(),
+            drawLong(),
+            drawInt(),
+            Math.min(drawLong(), 10)),
+        new Request.Acknowledge(0, "log", drawText(), drawLong(), drawLong(), drawLong()),
         new Request.DeleteSubscription(0, drawText(), drawText()),
         new Request.WatchPreviews("log", drawText(), simulator.drawChance(0.5)));
   }

@@ -64,11 +64,11 @@ public final class ShipmentUpdateWriter implements CursorStore, BatchHandler<Shi
       throws SQLException {
     try (PreparedStatement select =
         connection.prepareStatement(
-            "SELECT consumer_epoch, emit_sequence FROM shipment_update_cursor WHERE partition_id = ? FOR UPDATE")) {
+            "SELECT consumer_epoch, emit_sequence, history_id FROM shipment_update_cursor WHERE partition_id = ? FOR UPDATE")) {
       select.setInt(1, partition);
       try (ResultSet row = select.executeQuery()) {
         return row.next()
-            ? Optional.of(new Cursor(row.getLong(1), row.getLong(2)))
+            ? Optional.of(new Cursor(row.getLong(1), row.getLong(2), row.getLong(3)))
             : Optional.empty();
       }
     }
@@ -79,11 +79,12 @@ public final class ShipmentUpdateWriter implements CursorStore, BatchHandler<Shi
     try (PreparedStatement write =
         connection.prepareStatement(
             isNew
-                ? "INSERT INTO shipment_update_cursor (consumer_epoch, emit_sequence, partition_id) VALUES (?, ?, ?)"
-                : "UPDATE shipment_update_cursor SET consumer_epoch = ?, emit_sequence = ? WHERE partition_id = ?")) {
+                ? "INSERT INTO shipment_update_cursor (consumer_epoch, emit_sequence, history_id, partition_id) VALUES (?, ?, ?, ?)"
+                : "UPDATE shipment_update_cursor SET consumer_epoch = ?, emit_sequence = ?, history_id = ? WHERE partition_id = ?")) {
       write.setLong(1, cursor.epoch());
       write.setLong(2, cursor.sequence());
-      write.setInt(3, partition);
+      write.setLong(3, cursor.historyId());
+      write.setInt(4, partition);
       write.executeUpdate();
     }
   }

@@ -2,7 +2,8 @@
 CREATE TABLE shipment_update_cursor (
   partition_id INTEGER PRIMARY KEY,
   consumer_epoch BIGINT NOT NULL,
-  emit_sequence BIGINT NOT NULL
+  emit_sequence BIGINT NOT NULL,
+  history_id BIGINT NOT NULL
 );
 
 -- Needs no unique key: the cursor already prevents duplicates.

@@ -38,6 +38,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
 class ShipmentUpdateWriterTest {
+  private static final long HISTORY_ID = Long.MAX_VALUE;
+
   private final JdbcDataSource database = new JdbcDataSource();
   private Connection connection;
 
@@ -95,14 +97,15 @@ class ShipmentUpdateWriterTest {
   @Test
   void refusesBatchOfSupersededInstance() throws SQLException {
     ShipmentUpdateWriter writer = new ShipmentUpdateWriter(database);
-    writer.claimPartition(0, new Cursor(1, 0));
+    writer.claimPartition(0, new Cursor(1, 0, HISTORY_ID));
     writer.handleBatch(createBatch(1, 0));
 
-    assertThat(writer.claimPartition(0, new Cursor(2, 0))).isEqualTo(new Cursor(2, 2));
+    assertThat(writer.claimPartition(0, new Cursor(2, 0, HISTORY_ID)))
+        .isEqualTo(new Cursor(2, 2, HISTORY_ID));
 
     assertThatThrownBy(() -> writer.handleBatch(createBatch(1, 2)))
         .isInstanceOf(DockslipException.class);
-    assertThatThrownBy(() -> writer.claimPartition(0, new Cursor(1, 2)))
+    assertThatThrownBy(() -> writer.claimPartition(0, new Cursor(1, 2, HISTORY_ID)))
         .isInstanceOf(DockslipException.class);
     writer.handleBatch(createBatch(2, 2));
     assertThat(readEventCounts()).containsExactly(1L, 2L, 3L, 4L);
@@ -111,8 +114,8 @@ class ShipmentUpdateWriterTest {
   private static EmitBatch<ShipmentUpdate> createBatch(long epoch, long previousSequence) {
     return new EmitBatch<>(
         0,
-        epoch,
-        previousSequence,
+        new Cursor(epoch, previousSequence, HISTORY_ID),
+        HISTORY_ID,
         LongStream.rangeClosed(previousSequence + 1, previousSequence + 2)
             .mapToObj(
                 sequence ->

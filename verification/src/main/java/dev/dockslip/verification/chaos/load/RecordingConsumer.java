@@ -49,7 +49,7 @@ public final class RecordingConsumer implements AutoCloseable {
     @Override
     public synchronized Cursor claimPartition(int partition, Cursor offered) {
       // An offered sequence other than 0 would hide emits that the cluster dropped.
-      Cursor cursor = cursors.getOrDefault(partition, new Cursor(0, 0)).claim(offered.epoch());
+      Cursor cursor = cursors.getOrDefault(partition, new Cursor(0, 0, 0)).claim(offered.epoch());
       cursors.put(partition, cursor);
       return cursor;
     }

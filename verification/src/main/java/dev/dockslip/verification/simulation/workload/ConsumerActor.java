@@ -77,7 +77,7 @@ final class ConsumerActor<T> {
   private void applyBatch(EmitBatch<T> batch) throws IOException {
     failRandomly();
     Cursor stored = requireNonNull(cursors.get(batch.partition()));
-    if (stored.epoch() != batch.epoch()) {
+    if (stored.epoch() != batch.previousCursor().epoch()) {
       simulator.incrementCounter("client.consumers_fenced");
     }
     cursors.put(batch.partition(), stored.advance(batch));
