@@ -4,21 +4,23 @@ package dev.dockslip.verification.chaos.scenario;
 final class OperatorFaults {
   private final ScenarioContext context;
   private final ProcessFaults processes;
+  private final NetworkFaults network;
 
   OperatorFaults(ScenarioContext context) {
     this.context = context;
     processes = new ProcessFaults(context);
+    network = new NetworkFaults(context);
   }
 
   void runScenario() {
-    processes.killNode(context.chooseNode());
+    network.cutNode(context.chooseNode(), NetworkFaults.Cut.SYMMETRIC);
     if (!context.run().getSettings().isShort()) {
       injectLongFaults();
     }
+    processes.killNode(context.chooseNode());
   }
 
   private void injectLongFaults() {
-    NetworkFaults network = new NetworkFaults(context);
     // Only a healthy cluster must end its attempts within the idempotency window.
     context.sleepScaled(20);
     processes.pauseNode(context.chooseNode(), context::sleepThroughFailover);

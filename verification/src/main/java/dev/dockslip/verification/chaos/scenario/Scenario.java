@@ -118,7 +118,8 @@ public enum Scenario {
     boolean usesProxies =
         this == PARTITION
             || this == RANDOM
-            || ((this == INTERFACES || this == OPERATOR) && !settings.isShort());
+            || this == OPERATOR
+            || (this == INTERFACES && !settings.isShort());
     return new FaultyCluster.Settings(basePort, usesProxies, jvmOptions, nodeSettings);
   }
 }

@@ -12,6 +12,7 @@ import dev.dockslip.verification.chaos.history.Interval;
 import dev.dockslip.verification.chaos.history.RepairHistory;
 import dev.dockslip.verification.chaos.history.RepairHistory.Answer;
 import dev.dockslip.verification.chaos.history.RunClock;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -26,6 +27,7 @@ import java.util.stream.Collectors;
 final class KeyOperator {
   private static final int POLL_INTERVAL_MS = 30;
   private static final int MAX_PAUSE_MS = 300;
+  private static final int MAX_COMMAND_DELAY_MS = 200;
 
   private final String key;
   private final StateReader reader;
@@ -52,7 +54,8 @@ final class KeyOperator {
   /** Submits events, and returns once the key has consumed them. */
   void runRound() throws InterruptedException {
     events.submitBatch();
-    if (random.nextInt(4) == 0 && commands.pauseKey().join() == Answer.SUCCEEDED) {
+    if (random.nextInt(4) == 0) {
+      sendOnceOrTwice(commands::pauseKey);
       holdPause(events::submitBatch);
     }
     handleDeadLetters();
@@ -165,6 +168,8 @@ final class KeyOperator {
 
   /** Sends one command, or two at once as two operators would, and waits for the answers. */
   private void sendOnceOrTwice(Supplier<CompletableFuture<Answer>> command) {
+    // A command that directly follows an answered read would never reach an isolated leader.
+    RunClock.sleepFor(Duration.ofMillis(random.nextInt(MAX_COMMAND_DELAY_MS)));
     CompletableFuture<Answer> firstAnswer = command.get();
     if (random.nextInt(4) == 0) {
       command.get().join();
