@@ -79,6 +79,17 @@ Some class names occur twice, such as `Leader` (Raft's role, and a partition's t
 (the client's, and its row in the engine) and `RunQueue`. They were left, since each pair lies in
 different packages.
 
+`PartitionReplica` both drives Raft and owns the store and the log's retention, which is about a quarter
+of it. Both halves call Raft and the listener, so a split would add as much forwarding as it removes.
+A second count of references found no unused method, field or setting in the product.
+
+## The end of a recovery
+
+The fix that reports a recovery until its end is durable was reviewed by following the in-memory flag to
+every message. Acknowledgements and campaigns use the corrected health, and votes and recovery responses
+wait for the fsync. Only a pre-vote leaves earlier, and it binds nobody. An acknowledgement that did not
+count is repeated at the next heartbeat. No defect was found.
+
 ## The stored data directory
 
 The fixture of `DataFormatTest` is written by three nodes whose clock is set to 2020, so its timers

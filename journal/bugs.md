@@ -36,6 +36,7 @@ Bugs of the product, by the method that found them, and then a review of the cha
 | Obsolete files stayed after compaction | a store test, 23 of 25 runs | RocksDB does not search for them when an overlapping ingestion ends | Each checkpoint triggers the search |
 | Pipelined HTTP events of a key ran out of order, although all answered 200 | `BenchCommandTest` on saturated cores | The benchmark relied on an order that concurrent events do not have, probably across a change of leader ([HTTP](http-api.md)) | The manual says so, and the test waits for each key's response. The server is unchanged |
 | A pipelined batch got status 503, which means "not applied", although its outcome was unknown | `interfaces`, seed 9021 | After a fenced attempt, its retry joined a batch that was then refused, and kept that refusal's status | It gets 504 |
+| 27 inputs overtook timers that were due after a recovery | `disk`, seed 2202 | A high input rate extended the grace period | The rate only delays a large drain ([timers after an outage](timer-storm.md)) |
 
 ## Reading the code
 
@@ -81,6 +82,15 @@ topic's test has one broker, so it checks only that the requested replication fa
 | After a forced recovery, an acknowledgement could release unread emits, and a failover could refuse a valid cursor | Only fetches checked the limit, and emits left before its removal had committed. Neither has a test of that case | Acknowledgements check it, and those emits wait for the commit. History ids have since replaced the limit |
 | Most resent inputs arrived too late to cancel their timers | The grace period ended after 1 s, or with a change of leader | See [timers after an outage](timer-storm.md) |
 
+## Review of the last fixes
+
+Each was found by reading, and reproduced by a test before its fix.
+
+| symptom | root cause | fix |
+| --- | --- | --- |
+| `key retry-all` resumed a key that an operator had paused | The pause was recognized by the key's error, which an earlier or later failure replaced | Its text stays as a prefix |
+| A postponed timer that was due after a recovery fired 7.4 s late | Its old hint was overdue, and waited with a storm of 33,000 others | Preloading moves such hints. Those that it does not reach still wait, as the guarantees say |
+
 ## Review of changes to the tests
 
 The reviewer wrote none of the changes. The two corrections are the reviewer's own.
@@ -99,3 +109,5 @@ The reviewer wrote none of the changes. The two corrections are the reviewer's o
 | `random` stops its extra load before it waits for the backlog | As strict. The load still covers the node's fault and recovery. Catching up under continued overload is not promised |
 | `rebalance` waits 1 s between the drain and the kill | As strict. A stall starts at the last acknowledgement, so the kill's failover had counted for the drain. The intervals and limits are unchanged |
 | Timers wait up to 10 s after an outage, and `CallTest` sets the former 1 s | The test is as strict. The default was **wrong**: a timer that was due 1 s after the recovery fired 9 s late on an idle, healthy cluster. The checker stayed, and the wait now exceeds 4 s only while a backlog arrives. `TimerTest`'s slow resend follows that limit |
+| `ResendDetectorTest` replaces `GracePeriodTest` | As strict. Four of five values are unchanged, the grace period no longer depends on the rate, and no checker changed |
+| `RefoundedClusterTest` replaces a case of `InvalidRequestTest` | Stricter. It founds a real cluster again, and lets another consumer fetch first |

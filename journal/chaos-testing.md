@@ -63,6 +63,33 @@ five `TIMER_DEADLINE`. Each printed example lies within a series of elections th
 explains. The checker does not excuse those, so judge these two promises only on cores of their own.
 On 16 such cores, two of those seeds passed: `interfaces` at 20,000 events/s and `zombie` at 30,000.
 
+## Operator commands and deletion
+
+No real-process history had a command or `deleteKey`. The ledger's checkers need a version that only
+grows and inputs in order, and a deletion or a redrive breaks both. Teaching them exceptions would have
+loosened them for every scenario, so these operations got a key type, a mock service and five checkers of
+their own. The checkers were written from the manual and the Javadoc, before reading the engine.
+
+- Each key has one client, so the checker knows exactly when nothing may resume it. Races come from
+  pairs of concurrent commands, and from the client's retries after a failover.
+- A handler fails until a time in its event, which stands for a deployed fix and needs no channel to
+  the nodes.
+- A successful redrive gives only a lower bound on runs: its retry can redrive a letter that has failed again.
+
+`RepairPromiseTest` shows that each check can fail. Five bugs were also put into the engine, one at a time,
+and run with `operator --short`:
+
+| injected bug | violations |
+| --- | --- |
+| `deleteKey` keeps inline timers | 1,954 of `DELETED_KEY` |
+| A redrive resumes its key | 282 of `PAUSED_KEY` |
+| A redrive drops its call results | 6 of `RESOLVED_CALL` |
+| A discard does nothing | 83 of `DEAD_LETTER_OUTCOME` |
+| Commands are answered before their commit | **none at first**, with a kill or with five cuts; then 8 of `PAUSED_KEY` |
+
+Every command had directly followed an answered read. An isolated leader answers no read, so it never
+got a command. Clients now wait up to 200 ms before each one, and the short run has a symmetric cut.
+
 ## The cost of recording and checking
 
 The check of 6.9 million inputs took 59 s, mostly on one to three threads that waited for memory. It now
