@@ -1,6 +1,7 @@
 package dev.dockslip.engine.leader;
 
 import dev.dockslip.api.Application;
+import dev.dockslip.engine.spi.OptionalTask;
 import dev.dockslip.protocol.message.Input;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -12,38 +13,44 @@ import org.jspecify.annotations.Nullable;
  * one at a time, and this is the part of their work that need not. Nothing waits for it: a run
  * whose event is not ready decodes it itself, and so also reports a codec's failure.
  */
-final class DecodedEvents {
-  /** A smaller batch saves less than the wake-up of a thread costs. */
-  static final int MIN_BATCH_SIZE = 128;
-
+final class DecodedEvents implements OptionalTask {
   /** Skipped on falling behind, so that the two threads do not decode the same events. */
-  private static final int LEAD_COUNT = 8;
+  private static final int MAX_LEAD_COUNT = 8;
 
   private final List<Input> inputs;
   private final Application application;
   private final AtomicReferenceArray<@Nullable Object> events;
-  private final AtomicInteger takenIndex = new AtomicInteger();
+  private final AtomicInteger takenCount = new AtomicInteger();
+  private final int leadCount;
+  private int nextIndex;
 
   DecodedEvents(List<Input> inputs, Application application) {
     this.inputs = inputs;
     this.application = application;
     events = new AtomicReferenceArray<>(inputs.size());
+    leadCount = Math.min(MAX_LEAD_COUNT, inputs.size() / 4);
   }
 
-  /** Decodes the events that have not been taken yet. Runs on any thread. */
-  void decodeRemaining() {
-    for (int index = 0; ; index++) {
-      index = Math.max(index, takenIndex.getOpaque() + LEAD_COUNT);
-      if (index >= inputs.size()) {
-        return;
-      }
-      events.setRelease(index, tryDecode(inputs.get(index)));
+  @Override
+  public int getMaxStepCount() {
+    return inputs.size();
+  }
+
+  /** Decodes one event that has not been taken yet. */
+  @Override
+  public boolean runStep() {
+    int index = Math.max(nextIndex, takenCount.getOpaque() + leadCount);
+    if (index >= inputs.size()) {
+      return false;
     }
+    events.setRelease(index, tryDecode(inputs.get(index)));
+    nextIndex = index + 1;
+    return true;
   }
 
   /** Returns the event of input {@code index}, or null if it is not ready. Indexes must rise. */
   @Nullable Object takeEvent(int index) {
-    takenIndex.setOpaque(index);
+    takenCount.setOpaque(index + 1);
     return events.getAndSet(index, null);
   }
 

@@ -165,10 +165,8 @@ final class InputAdmission {
         producer = producers.beginBatch(batch, head.caller().session());
         inputs = batch.inputs();
         inputIndex = 0;
-        if (inputs.size() >= DecodedEvents.MIN_BATCH_SIZE) {
-          decodedEvents = new DecodedEvents(inputs, context.invocations().application());
-          context.host().offerOptionalTask(decodedEvents::decodeRemaining);
-        }
+        DecodedEvents events = new DecodedEvents(inputs, context.application());
+        decodedEvents = context.host().offerOptionalTask(events) ? events : null;
       } else {
         finishRequest(
             producers.openProducer((Request.OpenProducer) head.request(), head.caller().session()));

@@ -3,6 +3,7 @@ package dev.dockslip.engine.leader;
 import dev.dockslip.engine.call.CallOwner;
 import dev.dockslip.engine.call.PendingCall;
 import dev.dockslip.engine.metrics.EngineMetrics;
+import dev.dockslip.engine.spi.OptionalTask;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.Response;
@@ -51,8 +52,8 @@ public interface LeaderHost extends CallOwner {
 
   long getNanoTime();
 
-  /** Runs {@code task} on a spare thread, or drops it. */
-  default void offerOptionalTask(Runnable task) {}
+  /** Offers {@code task} to a spare thread. Returns false if none of its steps will run. */
+  boolean offerOptionalTask(OptionalTask task);
 
   /** Returns this partition's share of the memory for the leaders' read caches. */
   long getMaxCleanBytes();

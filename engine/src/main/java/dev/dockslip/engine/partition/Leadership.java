@@ -12,6 +12,7 @@ import dev.dockslip.engine.leader.LogScan;
 import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.replication.ClockBounds;
 import dev.dockslip.engine.replication.ForcedRecovery;
+import dev.dockslip.engine.spi.OptionalTask;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.FrameCodec;
@@ -178,8 +179,8 @@ final class Leadership implements LeaderHost, RowReader {
   }
 
   @Override
-  public void offerOptionalTask(Runnable task) {
-    services.environment().workerScheduler().offerOptionalTask(task);
+  public boolean offerOptionalTask(OptionalTask task) {
+    return services.environment().workerScheduler().offerOptionalTask(task);
   }
 
   @Override

@@ -20,10 +20,13 @@ public interface WorkerScheduler {
   Runnable register(PartitionWorker worker);
 
   /**
-   * Runs {@code task} on a spare thread, or drops it. The task calls application code, which may
-   * never return. The default has no spare thread.
+   * Runs any number of the steps of {@code task} on a spare thread. The default has no such thread.
+   *
+   * @return false if no step will run
    */
-  default void offerOptionalTask(Runnable task) {}
+  default boolean offerOptionalTask(OptionalTask task) {
+    return false;
+  }
 
   /**
    * Returns the id of the calling thread, as {@link PartitionWorker#isReadingState} takes it. The

@@ -24,7 +24,7 @@ class DecodedEventsTest {
     DecodedEvents events = new DecodedEvents(createInputs("item", "7"), application);
     assertThat(events.takeEvent(50)).isNull();
 
-    events.decodeRemaining();
+    runAllSteps(events);
 
     assertThat(decodedNumbers).isNotEmpty().allMatch(number -> number > 50);
     assertThat(events.takeEvent(70)).isEqualTo(70);
@@ -35,7 +35,7 @@ class DecodedEventsTest {
   void leavesAnUndecodableEventToItsRun() {
     DecodedEvents events = new DecodedEvents(createInputs("item", "not a number"), application);
 
-    events.decodeRemaining();
+    runAllSteps(events);
 
     assertThat(events.takeEvent(20)).isNull();
     assertThat(events.takeEvent(21)).isEqualTo(21);
@@ -45,9 +45,13 @@ class DecodedEventsTest {
   void leavesAnUnknownKeyTypeToItsRun() {
     DecodedEvents events = new DecodedEvents(createInputs("removed", "7"), application);
 
-    events.decodeRemaining();
+    runAllSteps(events);
 
     assertThat(events.takeEvent(20)).isNull();
+  }
+
+  private static void runAllSteps(DecodedEvents events) {
+    while (events.runStep()) {}
   }
 
   private Integer decodeNumber(byte[] bytes) {

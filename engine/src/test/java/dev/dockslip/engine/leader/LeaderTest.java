@@ -11,6 +11,7 @@ import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.replication.ClockBounds;
+import dev.dockslip.engine.spi.OptionalTask;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.Request;
@@ -189,6 +190,11 @@ class LeaderTest {
     @Override
     public long getLeaderlessNanos() {
       return 0;
+    }
+
+    @Override
+    public boolean offerOptionalTask(OptionalTask task) {
+      return false;
     }
 
     @Override

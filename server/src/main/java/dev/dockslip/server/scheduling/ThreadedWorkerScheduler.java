@@ -1,6 +1,7 @@
 package dev.dockslip.server.scheduling;
 
 import dev.dockslip.engine.spi.HandlerRun;
+import dev.dockslip.engine.spi.OptionalTask;
 import dev.dockslip.engine.spi.PartitionWorker;
 import dev.dockslip.engine.spi.WorkerScheduler;
 import java.time.Duration;
@@ -28,6 +29,9 @@ public final class ThreadedWorkerScheduler implements WorkerScheduler {
 
   /** The threads inside handlers, above which no further thread is replaced. */
   private static final int MAX_HANDLER_THREAD_COUNT = 2 * MAX_BLOCKING_RUN_COUNT;
+
+  /** A smaller task saves less than the wake-up of a thread costs. */
+  private static final int MIN_OPTIONAL_STEP_COUNT = 128;
 
   // The bits of a partition's state. Neither is set while it is idle.
   private static final int SCHEDULED = 1;
@@ -82,8 +86,15 @@ public final class ThreadedWorkerScheduler implements WorkerScheduler {
   }
 
   @Override
-  public void offerOptionalTask(Runnable task) {
-    optionalTasks.execute(task);
+  public boolean offerOptionalTask(OptionalTask task) {
+    if (task.getMaxStepCount() < MIN_OPTIONAL_STEP_COUNT) {
+      return false;
+    }
+    optionalTasks.execute(
+        () -> {
+          while (task.runStep()) {}
+        });
+    return true;
   }
 
   /**

@@ -52,7 +52,8 @@ final class SimulationTest {
             "operator.redrive",
             "storage.partitions_deleted",
             "storage.recoveries_completed",
-            "storage.snapshots_installed");
+            "storage.snapshots_installed",
+            "worker.optional_steps");
   }
 
   @Test
