@@ -2,6 +2,7 @@ package dev.dockslip.experiments;
 
 import dev.dockslip.api.Application;
 import dev.dockslip.benchmarks.workload.Distribution;
+import dev.dockslip.benchmarks.workload.Shard;
 import dev.dockslip.benchmarks.workload.Variation;
 import dev.dockslip.benchmarks.workload.Workload;
 import dev.dockslip.benchmarks.workload.WorkloadApplication;
@@ -45,7 +46,7 @@ public final class PartitionEvents {
   PartitionEvents(String... variationOptions) {
     Variation variation = CommandLine.populateCommand(new Variation(), variationOptions);
     long seed = new SplittableRandom().nextLong();
-    workload = new Workload(Distribution.SKEWED, TOTAL_KEY_COUNT, seed, variation);
+    workload = new Workload(Distribution.SKEWED, TOTAL_KEY_COUNT, seed, variation, Shard.ALL_KEYS);
     for (int index = 0; index < TOTAL_KEY_COUNT; index++) {
       ownedKeys.set(index, PLACEMENT.findPartition(Workload.formatKey(index)).id() == PARTITION);
     }
