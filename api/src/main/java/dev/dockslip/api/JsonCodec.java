@@ -6,7 +6,6 @@ import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.core.json.JsonFactory;
-import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.ObjectReader;
@@ -61,7 +60,7 @@ final class JsonCodec<T> implements Codec<T> {
 
   private static JsonMapper.Builder createBuilder() {
     return JsonMapper.builder(
-            JsonFactory.builder().recyclerPool(JsonRecyclerPools.threadLocalPool()).build())
+            JsonFactory.builder().recyclerPool(new ThreadBufferPool()).build())
         .addModule(new BlackbirdModule())
         .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
         .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
