@@ -116,6 +116,13 @@ public final class RowTransaction implements RowWriter {
             change.ifPresentOrElse(value -> target.put(key, value), () -> target.delete(key)));
   }
 
+  /** Forgets the changes, once they are part of the base. */
+  public void clear() {
+    changes.clear();
+    deletedPrefixes.clear();
+    byteCount = 0;
+  }
+
   /** Returns the changes in the order of {@link #applyTo}. */
   public List<RowChange> listChanges() {
     List<RowChange> list = new ArrayList<>();

@@ -19,9 +19,9 @@ final class KeyRow {
   final KeyId id;
 
   /** Which indexes listed the key when it was loaded. */
-  final boolean wasRunnable;
+  boolean wasRunnable;
 
-  final boolean wasPaused;
+  boolean wasPaused;
 
   KeyData data;
 
@@ -63,6 +63,12 @@ final class KeyRow {
       error = reader.readString();
       data = new KeyData(id, rows, reader);
     }
+    markUnchanged();
+  }
+
+  /** Declares that the row equals the stored one. */
+  void markUnchanged() {
+    data.getRows().clear();
     wasRunnable = isRunnable();
     wasPaused = isPaused();
   }

@@ -8,6 +8,7 @@ import dev.dockslip.engine.journal.Table;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.storage.state.RowReader;
+import org.jspecify.annotations.Nullable;
 
 /** Loads and saves keys with their inboxes and open invocations, and keeps the indexes in step. */
 final class KeyStore {
@@ -20,6 +21,9 @@ final class KeyStore {
   private final RunQueue runQueue;
   private final ByteWriter scratch = new ByteWriter();
 
+  /** The row of the latest save, until a load takes it. Nothing else writes a key's main row. */
+  private @Nullable KeyRow lastSavedRow;
+
   KeyStore(LeaderContext context, TimerIndex timers, RunQueue runQueue) {
     journal = context.journal();
     synchronizedRows = context.host().getSynchronizedRows();
@@ -27,7 +31,14 @@ final class KeyStore {
     this.runQueue = runQueue;
   }
 
+  /** Returns a private copy of the key's stored row. */
   KeyRow load(KeyId id) {
+    KeyRow row = lastSavedRow;
+    if (row != null && row.id.equals(id)) {
+      lastSavedRow = null;
+      row.markUnchanged();
+      return row;
+    }
     return new KeyRow(id, journal.get(id.getRowKey()), synchronizedRows);
   }
 
@@ -45,8 +56,10 @@ final class KeyStore {
     }
     if (row.isEmpty()) {
       journal.delete(row.id.getRowKey());
+      lastSavedRow = null;
     } else {
       journal.put(row.id.getRowKey(), row.writeTo(scratch.clear()));
+      lastSavedRow = row;
     }
   }
 
