@@ -53,8 +53,12 @@ public final class Journal implements RowReader, RowWriter {
 
   /** Loads the main rows of {@code keyIds} into the CPU cache. */
   public void prefetchKeys(Collection<KeyId> keyIds) {
+    KeyId previous = null;
     for (KeyId keyId : keyIds) {
-      rows.addToPrefetchBatch(keyId.getRowKey(), 0, keyId.getRowKey().length);
+      if (!keyId.equals(previous)) {
+        rows.addToPrefetchBatch(keyId.getRowKey(), 0, keyId.getRowKey().length);
+      }
+      previous = keyId;
     }
     rows.prefetchBatch(/* isForReading= */ true);
   }

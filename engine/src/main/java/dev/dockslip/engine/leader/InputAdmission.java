@@ -122,8 +122,12 @@ final class InputAdmission {
   private KeyId takeNextKey() {
     if (nextKeys.isEmpty()) {
       int endIndex = Math.min(inputs.size(), inputIndex + RowCache.PREFETCH_BATCH_SIZE);
-      for (Input input : inputs.subList(inputIndex, endIndex)) {
-        nextKeys.add(new KeyId(input.keyType(), input.key()));
+      for (int index = inputIndex; index < endIndex; index++) {
+        Input input = inputs.get(index);
+        nextKeys.add(
+            index > inputIndex && input.hasSameKey(inputs.get(index - 1))
+                ? nextKeys.getLast()
+                : new KeyId(input.keyType(), input.key()));
       }
       context.journal().prefetchKeys(nextKeys);
     }
@@ -215,16 +219,18 @@ final class InputAdmission {
 
   private void checkInputs(Request.Produce batch) {
     Limits.checkKey("producer name", batch.producer());
-    long previousPosition = 0;
+    Input previous = null;
     for (Input input : batch.inputs()) {
+      long previousPosition = previous == null ? 0 : previous.position();
       if (input.position() <= previousPosition) {
         throw new IllegalArgumentException(
             "position " + input.position() + " must be greater than " + previousPosition);
       }
-      previousPosition = input.position();
-
       Limits.checkPayload("event", input.payload());
-      context.checkKey(input.keyType(), input.key());
+      if (previous == null || !input.hasSameKey(previous)) {
+        context.checkKey(input.keyType(), input.key());
+      }
+      previous = input;
     }
   }
 

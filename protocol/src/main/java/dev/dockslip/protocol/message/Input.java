@@ -18,4 +18,9 @@ public record Input(
   public Input(long position, String keyType, String key, byte[] payload) {
     this(position, keyType, key, payload, null);
   }
+
+  /** Returns whether {@code other} has this input's key and key type. */
+  public boolean hasSameKey(Input other) {
+    return key.equals(other.key) && keyType.equals(other.keyType);
+  }
 }
