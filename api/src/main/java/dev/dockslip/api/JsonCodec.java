@@ -62,6 +62,7 @@ final class JsonCodec<T> implements Codec<T> {
     return JsonMapper.builder(
             JsonFactory.builder().recyclerPool(new ThreadBufferPool()).build())
         .addModule(new BlackbirdModule())
+        .annotationIntrospector(new PrimitiveInclusion())
         .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
         .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
         .enable(EnumFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
