@@ -28,7 +28,7 @@ case "${1:-}" in
     run_class dev.dockslip.experiments.SchedulingBenchmark inline
     # JsonCodec's thread-local buffers would be allocated for every virtual thread.
     mkdir -p target/shared-pool
-    sed s/threadLocalPool/newConcurrentDequePool/ \
+    sed 's/new ThreadBufferPool/tools.jackson.core.util.JsonRecyclerPools.newConcurrentDequePool/' \
       "$ROOT_DIRECTORY/api/src/main/java/dev/dockslip/api/JsonCodec.java" >target/shared-pool/JsonCodec.java
     "$JAVA_HOME/bin/javac" -proc:none -cp "$class_path" -d target/shared-pool target/shared-pool/JsonCodec.java
     class_path="target/shared-pool:$class_path"

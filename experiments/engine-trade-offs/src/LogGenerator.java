@@ -65,7 +65,6 @@ public final class LogGenerator {
   public void preloadKeys(Consumer<byte[]> log) {
     sendRequest(new Request.OpenProducer(PARTITION, producer, 1, 1, true));
     sendRequest(new Request.Claim(PARTITION, PROGRESS.name(), SUBSCRIPTION));
-    sendRequest(new Request.Fetch(PARTITION, PROGRESS.name(), SUBSCRIPTION, 1, 0, 1, 0));
     runRounds(log);
     generateEntries(events.getKeyCount(), PRELOAD_BATCH_SIZE, log);
   }
