@@ -59,8 +59,7 @@ final class JsonCodec<T> implements Codec<T> {
   }
 
   private static JsonMapper.Builder createBuilder() {
-    return JsonMapper.builder(
-            JsonFactory.builder().recyclerPool(new ThreadBufferPool()).build())
+    return JsonMapper.builder(JsonFactory.builder().recyclerPool(new ThreadBufferPool()).build())
         .addModule(new BlackbirdModule())
         .annotationIntrospector(new PrimitiveInclusion())
         .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)

@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonValue;
 import java.time.DayOfWeek;
 import java.time.OffsetDateTime;
 import java.time.ZonedDateTime;
@@ -14,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,6 +39,33 @@ class JsonCodecTest {
   record Box() implements Shape {}
 
   record Recent(Map<String, Map<Integer, Shape>> scans) {}
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record Scan(
+      @Nullable String dock, int count, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long grams) {}
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  static class Counter {
+    public int count;
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  static final class SparseCounter extends Counter {}
+
+  /** Is written as a string that holds JSON, so its codec calls another codec. */
+  record Quoted(Tags tags) {
+    @JsonCreator
+    static Quoted parseJson(String json) {
+      return new Quoted(Codec.json(Tags.class).decode(json.getBytes(UTF_8)));
+    }
+
+    @JsonValue
+    String formatJson() {
+      return new String(Codec.json(Tags.class).encode(tags), UTF_8);
+    }
+  }
+
+  record Envelope(String sender, Quoted content, String recipient) {}
 
   static final class Basket {
     private final List<String> items = new ArrayList<>();
@@ -99,6 +130,28 @@ class JsonCodecTest {
     byte[] json = Codec.json(Tags.class).encode(new Tags(new LinkedHashSet<>(List.of("b", "a"))));
 
     assertThat(json).asString(UTF_8).isEqualTo("{\"names\":[\"a\",\"b\"]}");
+  }
+
+  @Test
+  void omitsAPrimitiveOnlyWhereAnAnnotationOmitsDefaults() {
+    assertThat(Codec.json(Scan.class).encode(new Scan(null, 0, 0)))
+        .asString(UTF_8)
+        .isEqualTo("{\"count\":0}");
+    assertThat(Codec.json(SparseCounter.class).encode(new SparseCounter()))
+        .asString(UTF_8)
+        .isEqualTo("{}");
+  }
+
+  @Test
+  void aNestedCallDoesNotOverwriteTheBuffersOfTheOuterOne() {
+    Codec<Envelope> codec = Codec.json(Envelope.class);
+
+    for (int length : new int[] {1, 1, 100_000, 1}) {
+      Envelope envelope =
+          new Envelope("s".repeat(length), new Quoted(new Tags(Set.of("t".repeat(length)))), "r");
+
+      assertThat(codec.decode(codec.encode(envelope))).isEqualTo(envelope);
+    }
   }
 
   @Test

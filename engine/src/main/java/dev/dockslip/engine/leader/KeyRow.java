@@ -18,7 +18,7 @@ final class KeyRow {
 
   final KeyId id;
 
-  /** Which indexes listed the key when it was loaded. */
+  /** Which indexes list the stored row. */
   boolean wasRunnable;
 
   boolean wasPaused;

@@ -36,7 +36,6 @@ final class KeyStore {
     KeyRow row = lastSavedRow;
     if (row != null && row.id.equals(id)) {
       lastSavedRow = null;
-      row.markUnchanged();
       return row;
     }
     return new KeyRow(id, journal.get(id.getRowKey()), synchronizedRows);
@@ -59,6 +58,7 @@ final class KeyStore {
       lastSavedRow = null;
     } else {
       journal.put(row.id.getRowKey(), row.writeTo(scratch.clear()));
+      row.markUnchanged();
       lastSavedRow = row;
     }
   }

@@ -1,14 +1,22 @@
 package dev.dockslip.engine.leader;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.api.Application;
 import dev.dockslip.api.Codec;
 import dev.dockslip.api.KeyType;
+import dev.dockslip.api.KeyedHandler;
+import dev.dockslip.api.MapState;
+import dev.dockslip.api.TerminalException;
+import dev.dockslip.api.ValueState;
 import dev.dockslip.engine.NodeSettings;
 import dev.dockslip.engine.call.PendingCall;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
+import dev.dockslip.engine.journal.EntryCursor;
+import dev.dockslip.engine.journal.EntryFormat;
 import dev.dockslip.engine.journal.Journal;
+import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.replication.ClockBounds;
 import dev.dockslip.engine.spi.OptionalTask;
@@ -39,7 +47,7 @@ class LeaderTest {
 
   @Test
   void runsThatTimeOutTogetherArePausedInEntriesOfBoundedSize() {
-    Leader leader = createLeader();
+    Leader leader = createLeader((_, _) -> {});
     List<Execution> runs = new ArrayList<>();
     for (int number = 0; number < 40; number++) {
       byte[] event = new byte[EVENT_BYTES];
@@ -68,6 +76,50 @@ class LeaderTest {
         .allMatch(length -> length < 4 * EVENT_BYTES);
   }
 
+  @Test
+  void aRunSeesOnlyTheStoredChangesOfThePreviousRunsOfItsKey() {
+    ValueState<Integer> total = ValueState.of("total", Integer.class);
+    MapState<Integer> amounts = MapState.of("amounts", Integer.class);
+    List<Integer> seenTotals = new ArrayList<>();
+    Leader leader =
+        createLeader(
+            (context, event) -> {
+              int amount = event[0];
+              seenTotals.add(context.state(total).orElse(0));
+              context.state(total).set(seenTotals.getLast() + amount);
+              context.state(amounts).put("entry" + amount, amount);
+              if (amount < 0) {
+                throw new TerminalException("amount " + amount + " is negative");
+              }
+            });
+
+    for (byte amount : new byte[] {1, 2, -50, 4}) {
+      leader.handleRequest(
+          new Caller(new ClosedSession(), 1),
+          new Request.SubmitEvent(0, "item", "key", "id" + amount, new byte[] {amount}, 0),
+          nowNanos,
+          1);
+      leader.beginRound(nowNanos);
+      Execution run = requireNonNull(leader.startNextRun());
+      run.execute();
+      leader.completeRun(run);
+      finishRound(leader);
+    }
+
+    assertThat(seenTotals).containsExactly(0, 1, 3, 3);
+    assertThat(proposals).map(LeaderTest::countMapWrites).containsExactly(1, 1, 0, 1);
+  }
+
+  private static int countMapWrites(byte[] command) {
+    int writeCount = 0;
+    for (EntryCursor cursor = new EntryFormat().openCursor(command); cursor.advance(); ) {
+      if (cursor.hasKeyPrefix(Table.KEY_DATA.getPrefix())) {
+        writeCount++;
+      }
+    }
+    return writeCount;
+  }
+
   private void finishRound(Leader leader) {
     leader.proposeEntry();
     while (committedCount < proposals.size()) {
@@ -75,12 +127,10 @@ class LeaderTest {
     }
   }
 
-  private Leader createLeader() {
+  private Leader createLeader(KeyedHandler<byte[]> handler) {
     Placement placement = new Host().getPlacement();
     Application application =
-        Application.builder()
-            .addKeyType(new KeyType<>("item", Codec.bytes()), (_, _) -> {})
-            .build();
+        Application.builder().addKeyType(new KeyType<>("item", Codec.bytes()), handler).build();
     Host host = new Host();
     return new Leader(
         0,
