@@ -19,6 +19,7 @@ import java.util.random.RandomGenerator;
  * @param wallClockNanos nanoseconds since the Unix epoch
  * @param random used on the event loop only
  * @param backgroundExecutor runs checkpoints and snapshots, which block on the disk
+ * @param scanExecutor runs journal reads, each on several threads if it has them
  * @param isDiskSpaceLow polled on the event loop; while true, external input is refused
  * @param fatalErrorHandler must stop the node; called on any thread
  */
@@ -30,6 +31,7 @@ public record NodeEnvironment(
     LogStore logStore,
     StateStore stateStore,
     Executor backgroundExecutor,
+    Executor scanExecutor,
     WorkerScheduler workerScheduler,
     ServiceTransport serviceTransport,
     BooleanSupplier isDiskSpaceLow,

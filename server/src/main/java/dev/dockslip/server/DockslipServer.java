@@ -66,6 +66,9 @@ public final class DockslipServer implements AutoCloseable {
 
   private static final int LOG_THREAD_COUNT = 2;
 
+  /** A page of 100 journal records is read in 10 sections, which mostly wait for the disk. */
+  private static final int SCAN_THREAD_COUNT = 10;
+
   private final ServerConfiguration configuration;
   private final InstantSource wallClock;
   private final DataDirectory dataDirectory;
@@ -237,6 +240,7 @@ public final class DockslipServer implements AutoCloseable {
         log,
         stateStore,
         backgroundExecutor,
+        startThreadPool("scan", SCAN_THREAD_COUNT),
         scheduler,
         serviceTransport,
         diskSpace::isLow,

@@ -61,6 +61,11 @@ final class VirtualProcess implements EventLoop, PartitionEnvironment {
   }
 
   @Override
+  public Executor scanExecutor() {
+    return this;
+  }
+
+  @Override
   public WorkerScheduler workerScheduler() {
     return worker -> () -> execute(() -> runRound(worker));
   }

@@ -161,7 +161,7 @@ final class InvocationRecorder {
       calls.add(row.id, request, /* isAsync= */ true, isBacklog(invocation), traceContext);
     }
     if (effects.isKeyDeleted && row.data.isEmpty()) {
-      row.lastRecordIndex = 0;
+      row.clearJournal();
     }
     if (effects.reply == null) {
       endRecord(row, invocation, run.source, InputResult.Status.PROCESSED, RowWriter.EMPTY_VALUE);
@@ -254,7 +254,7 @@ final class InvocationRecorder {
             .writeTo(row.id.writeTo(scratch.clear()).writeVarint(row.lastRecordIndex))
             .writeString(error);
     journal.beginRecord(reply == null ? description : description.writeBytes(reply));
-    row.lastRecordIndex = journal.estimateOpenIndex();
+    row.extendJournal(journal.estimateOpenIndex());
     if (source == Execution.Source.INBOX) {
       keys.removeInboxHead(row);
     } else if (source == Execution.Source.OPEN_INVOCATION) {

@@ -27,6 +27,7 @@ final class JournalScan implements LogScan {
 
   private final KeyId keyId;
   private final RecordParser parser;
+  private final JournalReadAhead readAhead;
   private final int limit;
   private final boolean isForReplay;
   private final long firstInvocationTime;
@@ -36,6 +37,8 @@ final class JournalScan implements LogScan {
   private long estimatedIndex;
   private int skipCount;
   private long nextIndex;
+  private int entryCount;
+  private @Nullable LogScan sectionScan;
 
   /** {@code lastRecordIndex} is that of the key's main row. */
   JournalScan(
@@ -43,6 +46,7 @@ final class JournalScan implements LogScan {
     this.firstInvocationTime = firstInvocationTime;
     this.keyId = keyId;
     parser = new RecordParser(keyId);
+    readAhead = new JournalReadAhead(keyId, MAX_PAGE_BYTES);
     limit = Math.clamp(request.limit(), 1, MAX_RECORD_COUNT);
     isForReplay = request.forReplay();
     estimatedIndex = lastRecordIndex;
@@ -71,6 +75,29 @@ final class JournalScan implements LogScan {
           ? null
           : createTokenException().toFailure();
     }
+    Response page = addRecords(found);
+    if (page == null) {
+      // The record after the page has the state that the page starts from.
+      int remainingEntryCount =
+          Math.ceilDiv((limit + 1 - records.size()) * entryCount, records.size());
+      sectionScan = readAhead.createSectionScan(parser.getLastRow(), remainingEntryCount);
+    }
+    while (page == null && (found = readAhead.takeRecords(estimatedIndex)) != null) {
+      page = addRecords(found);
+    }
+    return page;
+  }
+
+  @Override
+  public @Nullable LogScan takeReadAhead() {
+    LogScan scan = sectionScan;
+    sectionScan = null;
+    return scan;
+  }
+
+  /** Adds the key's records in one entry. Returns the page if it is complete. */
+  private @Nullable Response addRecords(List<StoredRecord> found) {
+    entryCount++;
     for (StoredRecord record : found.reversed().subList(skipCount, found.size())) {
       if (records.size() == limit || pageBytes >= MAX_PAGE_BYTES) {
         return createPage(record, /* isTruncated= */ false);
@@ -91,6 +118,7 @@ final class JournalScan implements LogScan {
 
   /** {@code nextRecord} starts the next page, and has the state that this page starts from. */
   private Response createPage(@Nullable StoredRecord nextRecord, boolean isTruncated) {
+    readAhead.stopScans();
     byte[] token =
         nextRecord == null
             ? new byte[0]

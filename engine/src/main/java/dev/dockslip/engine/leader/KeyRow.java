@@ -16,6 +16,12 @@ final class KeyRow {
   private static final int WAITING_FOR_CALL = 1 << 1;
   private static final int SUSPENDED = 1 << 2;
 
+  /** The bits of the flags from here on hold {@link #skipLength}. */
+  private static final int SKIP_LENGTH_SHIFT = 4;
+
+  /** The square root of a page of 100 records, which minimizes its serial reads. */
+  private static final int MAX_SKIP_LENGTH = 10;
+
   final KeyId id;
 
   /** Which indexes list the stored row. */
@@ -27,6 +33,12 @@ final class KeyRow {
 
   /** A lower bound on the log index of the key's latest record, or 0. */
   long lastRecordIndex;
+
+  /** What {@link #lastRecordIndex} was {@link #skipLength} of the key's log entries ago. */
+  long skipIndex;
+
+  /** 0 if there is no {@link #skipIndex}. */
+  int skipLength;
 
   /** The time of the key's {@link Table#TIMER_HINT} row, or 0. */
   long hintTime;
@@ -54,6 +66,8 @@ final class KeyRow {
       lastRecordIndex = reader.readVarint();
       hintTime = reader.readVarint();
       int flags = reader.readByte();
+      skipLength = (flags & 0xff) >>> SKIP_LENGTH_SHIFT;
+      skipIndex = skipLength == 0 ? 0 : lastRecordIndex - reader.readVarint();
       hasOpenInvocation = (flags & HAS_OPEN_INVOCATION) != 0;
       isWaitingForCall = (flags & WAITING_FOR_CALL) != 0;
       isSuspended = (flags & SUSPENDED) != 0;
@@ -77,11 +91,13 @@ final class KeyRow {
     int flags =
         (hasOpenInvocation ? HAS_OPEN_INVOCATION : 0)
             | (isWaitingForCall ? WAITING_FOR_CALL : 0)
-            | (isSuspended ? SUSPENDED : 0);
+            | (isSuspended ? SUSPENDED : 0)
+            | (skipLength << SKIP_LENGTH_SHIFT);
+    writer.writeVarint(lastRecordIndex).writeVarint(hintTime).writeByte(flags);
+    if (skipLength > 0) {
+      writer.writeVarint(lastRecordIndex - skipIndex);
+    }
     writer
-        .writeVarint(lastRecordIndex)
-        .writeVarint(hintTime)
-        .writeByte(flags)
         .writeVarint(inboxHead)
         .writeVarint(inboxTail)
         .writeVarint(expiredCallCount)
@@ -104,6 +120,22 @@ final class KeyRow {
     if (isPausedByOperator) {
       markOperatorPause();
     }
+  }
+
+  /** Makes the entry with {@code estimatedIndex} the head of the key's journal. */
+  void extendJournal(long estimatedIndex) {
+    if (lastRecordIndex != 0 && lastRecordIndex != estimatedIndex) {
+      skipLength = skipLength % MAX_SKIP_LENGTH + 1;
+      if (skipLength == 1) {
+        skipIndex = lastRecordIndex;
+      }
+    }
+    lastRecordIndex = estimatedIndex;
+  }
+
+  void clearJournal() {
+    lastRecordIndex = 0;
+    skipLength = 0;
   }
 
   long getInboxSize() {

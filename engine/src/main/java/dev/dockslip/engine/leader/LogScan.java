@@ -14,4 +14,12 @@ public interface LogScan {
    * continues.
    */
   @Nullable Response visitEntry(@Nullable Entry entry);
+
+  /**
+   * Returns a scan that reads ahead for this one, if the last visit has found where one can start.
+   * It may run concurrently, and its answer is discarded.
+   */
+  default @Nullable LogScan takeReadAhead() {
+    return null;
+  }
 }

@@ -1,5 +1,7 @@
 package dev.dockslip.engine.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.api.Output;
 import dev.dockslip.engine.invocation.Effects;
 import dev.dockslip.engine.invocation.Invocation;
@@ -27,6 +29,7 @@ public final class RecordParser {
   private final KeyId keyId;
   private final byte[] descriptionPrefix;
   private final byte[] dataPrefix;
+  private @Nullable KeyRow lastRow;
 
   public RecordParser(KeyId keyId) {
     this.keyId = keyId;
@@ -66,6 +69,11 @@ public final class RecordParser {
     return records;
   }
 
+  /** Returns the main row of the last record that {@link #parseRecords} has returned. */
+  KeyRow getLastRow() {
+    return requireNonNull(lastRow);
+  }
+
   /** Returns null if the record is of another entry, or ended the key's journal by deleting it. */
   private @Nullable StoredRecord parseRecord(
       EntryCursor cursor, long estimatedIndex, Map<Long, Effects> effectsByInvocationId) {
@@ -99,6 +107,7 @@ public final class RecordParser {
       return null;
     }
 
+    lastRow = row;
     return new StoredRecord(
         previousIndex, invocation, error, row.data.encodeInlinePart(), rowChanges, effects);
   }

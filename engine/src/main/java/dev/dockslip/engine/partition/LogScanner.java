@@ -6,11 +6,13 @@ import dev.dockslip.engine.replication.Replica;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.storage.log.LogWindow;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /**
- * Runs a partition's {@link LogScan}s. The event loop only opens a {@link LogWindow}, and a
- * background thread reads and decodes its entries, so that neither the loop nor the partition waits
- * for a scan, and a scan does not wait for them between entries.
+ * Runs a partition's {@link LogScan}s. The event loop only opens a {@link LogWindow}, and the scan
+ * threads read and decode its entries, so that neither the loop nor the partition waits for a scan,
+ * and a scan does not wait for them between entries.
  */
 final class LogScanner {
   private static final int MAX_SCAN_COUNT = 8;
@@ -25,7 +27,7 @@ final class LogScanner {
   /** Scans run backward, except for a few entries after an estimated index. */
   private static final int LOOKAHEAD_ENTRY_COUNT = 64;
 
-  /** Bounds how long a scan keeps a background thread from a checkpoint. */
+  /** Bounds how long a scan keeps a thread from other scans. */
   private static final int MAX_TASK_ENTRY_COUNT = 32;
 
   private final Replica replica;
@@ -48,64 +50,72 @@ final class LogScanner {
               RETRY_AFTER_MILLIS));
     } else {
       scanCount++;
-      new WindowScan(caller, scan, MIN_WINDOW_ENTRY_COUNT).scheduleTask();
+      Window window = new Window(scan.getNextIndex(), MIN_WINDOW_ENTRY_COUNT);
+      scheduleTask(scan, window, response -> sendResponse(caller, response));
     }
   }
 
-  /** The part of a scan that lies in one window. Created on the event loop. */
-  private final class WindowScan {
-    private final Caller caller;
-    private final LogScan scan;
-    private final int entryCount;
-    private final long firstIndex;
-    private final long lastIndex;
-    private final LogWindow window;
+  /** The task takes over one reference to {@code window}. */
+  private void scheduleTask(LogScan scan, Window window, Consumer<Response> completion) {
+    environment.scanExecutor().execute(() -> visitEntries(scan, window, completion));
+  }
 
-    WindowScan(Caller caller, LogScan scan, int entryCount) {
-      this.caller = caller;
-      this.scan = scan;
-      this.entryCount = entryCount;
-      firstIndex = scan.getNextIndex() - entryCount;
-      lastIndex =
-          scan.getNextIndex()
-              + Math.min(LOOKAHEAD_ENTRY_COUNT, Long.MAX_VALUE - scan.getNextIndex());
-      window = replica.openCommittedWindow(firstIndex, lastIndex);
-    }
-
-    void scheduleTask() {
-      environment.backgroundExecutor().execute(this::visitEntries);
-    }
-
-    private void visitEntries() {
-      for (int count = 0; count < MAX_TASK_ENTRY_COUNT; count++) {
-        long index = scan.getNextIndex();
-        if (index < firstIndex || index > lastIndex) {
-          int nextEntryCount = Math.min(MAX_WINDOW_ENTRY_COUNT, entryCount * WINDOW_GROWTH_FACTOR);
-          closeWindow(() -> new WindowScan(caller, scan, nextEntryCount).scheduleTask());
-          return;
-        }
-        Response response = scan.visitEntry(window.readEntry(index));
-        if (response != null) {
-          byte[] frame = caller.encodeResponse(response);
-          closeWindow(
-              () -> {
-                scanCount--;
-                caller.session().sendFrame(frame);
-              });
-          return;
-        }
+  private void visitEntries(LogScan scan, Window window, Consumer<Response> completion) {
+    for (int count = 0; count < MAX_TASK_ENTRY_COUNT; count++) {
+      long index = scan.getNextIndex();
+      if (index < window.firstIndex || index > window.lastIndex) {
+        int entryCount = Math.min(MAX_WINDOW_ENTRY_COUNT, window.entryCount * WINDOW_GROWTH_FACTOR);
+        window.releaseReference();
+        environment
+            .eventLoop()
+            .execute(() -> scheduleTask(scan, new Window(index, entryCount), completion));
+        return;
       }
-      scheduleTask();
+      Response response = scan.visitEntry(window.entries.readEntry(index));
+      LogScan readAhead = scan.takeReadAhead();
+      if (readAhead != null) {
+        window.referenceCount.incrementAndGet();
+        scheduleTask(readAhead, window, _ -> {});
+      }
+      if (response != null) {
+        window.releaseReference();
+        completion.accept(response);
+        return;
+      }
+    }
+    scheduleTask(scan, window, completion);
+  }
+
+  private void sendResponse(Caller caller, Response response) {
+    byte[] frame = caller.encodeResponse(response);
+    environment
+        .eventLoop()
+        .execute(
+            () -> {
+              scanCount--;
+              caller.session().sendFrame(frame);
+            });
+  }
+
+  /** The entries that a scan shares with its read-ahead. Created on the event loop. */
+  private final class Window {
+    final int entryCount;
+    final long firstIndex;
+    final long lastIndex;
+    final LogWindow entries;
+    final AtomicInteger referenceCount = new AtomicInteger(1);
+
+    Window(long index, int entryCount) {
+      this.entryCount = entryCount;
+      firstIndex = index - entryCount;
+      lastIndex = index + Math.min(LOOKAHEAD_ENTRY_COUNT, Long.MAX_VALUE - index);
+      entries = replica.openCommittedWindow(firstIndex, lastIndex);
     }
 
-    private void closeWindow(Runnable continuation) {
-      environment
-          .eventLoop()
-          .execute(
-              () -> {
-                window.close();
-                continuation.run();
-              });
+    void releaseReference() {
+      if (referenceCount.decrementAndGet() == 0) {
+        environment.eventLoop().execute(entries::close);
+      }
     }
   }
 }

@@ -9,8 +9,11 @@ import java.util.function.Consumer;
 public interface PartitionEnvironment {
   EventLoop eventLoop();
 
-  /** Runs checkpoints and journal reads. */
+  /** Runs checkpoints. */
   Executor backgroundExecutor();
+
+  /** Runs journal reads. */
+  Executor scanExecutor();
 
   WorkerScheduler workerScheduler();
 

@@ -4,7 +4,7 @@ import dev.dockslip.raft.Entry;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A range of a partition's log as it was when the window was opened. Any one thread can read it
+ * A range of a partition's log as it was when the window was opened. Any threads can read it
  * without the event loop, which suits a reader that learns each index from the previous entry.
  */
 @FunctionalInterface

@@ -230,6 +230,7 @@ public final class SimulatedNode {
             new ObservedStateStore(
                 storage.stateStore(), simulator, configuration.snapshotChunkBytes()),
             diskExecutor,
+            diskExecutor,
             new SimulatedWorkerScheduler(
                 simulator,
                 process,

@@ -1,0 +1,94 @@
+package dev.dockslip.engine.leader;
+
+import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.protocol.message.Response;
+import dev.dockslip.raft.Entry;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the entries that one {@link JournalScan} is going to need, in parallel. Skip pointers
+ * divide a key's chain into sections, and each section gets a scan of its own. Nothing waits for
+ * those: the journal scan reads whatever it does not find here. Thread-safe.
+ */
+final class JournalReadAhead {
+  private final KeyId keyId;
+  private final Map<Long, List<StoredRecord>> recordsByIndex = new ConcurrentHashMap<>();
+  private final Set<Long> sectionStartIndexes = ConcurrentHashMap.newKeySet();
+  private final AtomicLong remainingBytes;
+
+  /** Stops once it has read {@code maxBytes} of records. */
+  JournalReadAhead(KeyId keyId, long maxBytes) {
+    this.keyId = keyId;
+    remainingBytes = new AtomicLong(maxBytes);
+  }
+
+  /**
+   * Returns a scan of the section that {@code row} points to, unless it has one or is not needed.
+   *
+   * @param entryCount how many of the entries before that of {@code row} are needed
+   */
+  @Nullable LogScan createSectionScan(KeyRow row, int entryCount) {
+    return row.skipLength > 0
+            && row.skipLength <= entryCount
+            && sectionStartIndexes.add(row.skipIndex)
+        ? new SectionScan(row.skipIndex, entryCount - row.skipLength + 1)
+        : null;
+  }
+
+  /** Returns the key's records in the entry with {@code estimatedIndex}, if they have been read. */
+  @Nullable List<StoredRecord> takeRecords(long estimatedIndex) {
+    return recordsByIndex.remove(estimatedIndex);
+  }
+
+  void stopScans() {
+    remainingBytes.set(0);
+  }
+
+  private final class SectionScan implements LogScan {
+    private final RecordParser parser = new RecordParser(keyId);
+    private long nextIndex;
+    private int remainingEntryCount;
+    private @Nullable LogScan nextSectionScan;
+
+    SectionScan(long startIndex, int entryCount) {
+      nextIndex = startIndex;
+      remainingEntryCount = entryCount;
+    }
+
+    @Override
+    public long getNextIndex() {
+      return nextIndex;
+    }
+
+    @Override
+    public @Nullable Response visitEntry(@Nullable Entry entry) {
+      if (entry == null || entry.type() != Entry.Type.COMMAND || remainingBytes.get() <= 0) {
+        return new Response.Done();
+      }
+      List<StoredRecord> records = parser.parseRecords(entry.payload(), nextIndex);
+      if (records.isEmpty()) {
+        // A membership entry has displaced the entry, which is rare.
+        return new Response.Done();
+      }
+      records.forEach(record -> remainingBytes.addAndGet(-record.encode().length));
+      recordsByIndex.put(nextIndex, records);
+      nextSectionScan = createSectionScan(parser.getLastRow(), --remainingEntryCount);
+      nextIndex = records.getFirst().previousIndex();
+      return remainingEntryCount == 0 || nextIndex == 0 || sectionStartIndexes.contains(nextIndex)
+          ? new Response.Done()
+          : null;
+    }
+
+    @Override
+    public @Nullable LogScan takeReadAhead() {
+      LogScan scan = nextSectionScan;
+      nextSectionScan = null;
+      return scan;
+    }
+  }
+}
