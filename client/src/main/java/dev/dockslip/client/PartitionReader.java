@@ -5,6 +5,8 @@ import dev.dockslip.protocol.message.Emit;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
@@ -22,8 +24,9 @@ import org.slf4j.LoggerFactory;
  * WAITING -> CLAIMING -> RESUMING <-> READING -> STOPPING -> RELEASING -> STOPPED
  * </pre>
  *
- * <p>At most one task of the user's runs at a time, while the next batch is fetched. If a task
- * throws, its transaction may still have committed, so the reader asks the cursor store again.
+ * <p>At most one task of the user's runs at a time, while the emits that arrive meanwhile are
+ * collected into the next batch. If a task throws, its transaction may still have committed, so the
+ * reader asks the cursor store again.
  */
 final class PartitionReader {
   private static final Logger LOGGER = LoggerFactory.getLogger(PartitionReader.class);
@@ -43,6 +46,8 @@ final class PartitionReader {
     /** The consumer cannot continue. */
     void onFailure(DockslipException cause);
   }
+
+  private record FetchedBlock(long historyId, List<Emit> emits, int byteCount) {}
 
   private enum State {
     WAITING,
@@ -67,7 +72,8 @@ final class PartitionReader {
   private long acknowledgedSequence;
   private long acknowledgeTimeNanos;
   private boolean taskRunning;
-  private List<Emit> prefetchedEmits = List.of();
+  private final ArrayDeque<FetchedBlock> prefetchedBlocks = new ArrayDeque<>();
+  private int prefetchedBytes;
 
   /** The unanswered claim or fetch. */
   private @Nullable PartitionCall<?> readCall;
@@ -144,14 +150,14 @@ final class PartitionReader {
     if (state == State.STOPPING && !taskRunning) {
       releasePartition();
     }
-    if (state == State.READING && !taskRunning && !prefetchedEmits.isEmpty()) {
-      List<Emit> emits = prefetchedEmits;
-      prefetchedEmits = List.of();
+    if (state == State.READING && !taskRunning && !prefetchedBlocks.isEmpty()) {
+      long historyId = prefetchedBlocks.element().historyId();
+      List<Emit> emits = takePrefetchedEmits(historyId);
       Cursor cursor = handledCursor;
-      long historyId = fetchedCursor.historyId();
       runTask(() -> delivery.deliverEmits(partition, cursor, historyId, emits));
     }
-    if (state == State.READING && readCall == null && prefetchedEmits.isEmpty()) {
+    int missingBytes = delivery.settings().maxBatchBytes() - prefetchedBytes;
+    if (state == State.READING && readCall == null && missingBytes > 0) {
       sendRead(
           new Request.Fetch(
               partition,
@@ -160,11 +166,21 @@ final class PartitionReader {
               fetchedCursor.epoch(),
               fetchedCursor.sequence(),
               fetchedCursor.historyId(),
-              delivery.settings().maxBatchBytes(),
+              missingBytes,
               FETCH_WAIT_MILLIS),
           Response.Emits.class,
           this::handleEmits);
     }
+  }
+
+  private List<Emit> takePrefetchedEmits(long historyId) {
+    List<Emit> emits = new ArrayList<>();
+    while (!prefetchedBlocks.isEmpty() && prefetchedBlocks.element().historyId() == historyId) {
+      FetchedBlock block = prefetchedBlocks.remove();
+      emits.addAll(block.emits());
+      prefetchedBytes -= block.byteCount();
+    }
+    return emits;
   }
 
   private void handleEmits(Response.Emits response) {
@@ -183,7 +199,10 @@ final class PartitionReader {
                   + exception.getMessage()));
       return;
     }
-    prefetchedEmits = emits;
+    if (!emits.isEmpty()) {
+      prefetchedBlocks.add(new FetchedBlock(response.historyId(), emits, response.block().length));
+      prefetchedBytes += response.block().length;
+    }
     fetchedCursor =
         new Cursor(
             fetchedCursor.epoch(), fetchedCursor.sequence() + emits.size(), response.historyId());
@@ -326,7 +345,8 @@ final class PartitionReader {
   }
 
   private void cancelRead() {
-    prefetchedEmits = List.of();
+    prefetchedBlocks.clear();
+    prefetchedBytes = 0;
     if (readCall != null) {
       readCall.cancel();
       readCall = null;

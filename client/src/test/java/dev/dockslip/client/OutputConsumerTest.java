@@ -35,8 +35,28 @@ class OutputConsumerTest {
   private final List<EmitBatch<String>> batches = new ArrayList<>();
 
   @Test
-  void prefetchesOneBatchAndAcknowledgesAfterTheHandlerReturns() {
+  void collectsEmitsOfOneHistoryIntoTheNextBatchWhileTheHandlerRuns() {
     client.subscribe(ScriptedCluster.OUTPUT, settings, batches::add);
+    grantPartition(10);
+    takeFetch(10).respond(createEmits("a"));
+    takeFetch(11).respond(createEmits("b"));
+    takeFetch(12).respond(createEmits("c"));
+    takeFetch(13).respond(new Response.Emits(HISTORY_ID + 1, createEmits("d").block()));
+
+    runHandlerTasks();
+
+    assertThat(batches)
+        .map(EmitBatch::getNextCursor)
+        .containsExactly(
+            new Cursor(EPOCH, 11, HISTORY_ID),
+            new Cursor(EPOCH, 13, HISTORY_ID),
+            new Cursor(EPOCH, 14, HISTORY_ID + 1));
+    assertThat(batches.get(1).emits()).map(Emitted::value).containsExactly("b", "c");
+  }
+
+  @Test
+  void prefetchesOneBatchAndAcknowledgesAfterTheHandlerReturns() {
+    client.subscribe(ScriptedCluster.OUTPUT, settings.withMaxBatchBytes(1), batches::add);
     grantPartition(10);
     takeFetch(10).respond(createEmits("a", "b"));
     takeFetch(12).respond(createEmits("c"));
