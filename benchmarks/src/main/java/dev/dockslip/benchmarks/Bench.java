@@ -294,7 +294,7 @@ final class Bench {
     return new Result(
         measurement,
         secondaryLoads.collectFigures(),
-        cluster == null ? null : ServerFootprint.measure(cluster));
+        cluster == null || options.killSeconds != null ? null : ServerFootprint.measure(cluster));
   }
 
   private CompletableFuture<Void> scheduleRestart(@Nullable LocalCluster cluster) {
