@@ -128,7 +128,7 @@ class LeaderTest {
 
   @Test
   void journalPageOf100EntriesTakesAtMost21SerialReads() {
-    Leader leader = createLeader();
+    Leader leader = createLeader((_, _) -> {});
     for (int entryCount = 1; entryCount <= 125; entryCount++) {
       leader.handleRequest(
           new Caller(new ClosedSession(), 1),
