@@ -12,7 +12,7 @@ last 100 records in 50 ms under load, at no cost to the write path.
 | Follow the chain outside the partition | about 0.3 ms per entry under load | chosen |
 
 The leader only supplies the head of the chain, after a commit. `LogScanner` then reads and decodes
-the entries on a background thread. Records
+the entries on other threads. Records
 gained one field, the reply, which is omitted when there is none. Emits and messages come from the
 entry's stream blocks, asynchronous calls from their rows, and state differences from comparing a
 record's main row with its predecessor's.
@@ -37,10 +37,33 @@ into a `LogWindow` and holds its segments, and one thread follows the chain.
 That left maxima of 500 ms. They coincided with stalls of commits, and with checkpoints that took all
 background threads at once; with checkpoints taken in turn, the maximum was 216 ms.
 
-The median meets the goal, and the p99 of a cold key does not: it is 100 serial reads of a disk whose
-latency triples under other writes. Skip pointers would allow parallel reads, but they enlarge every
-record and main row, and need a pool of threads for I/O. They have not been tried. Neither has starting
-the scan before the commit that makes the read linearizable, which would save that commit's latency.
+**Skip pointers.** The median then met the goal, and the tail of a cold key did not: it was 100 serial
+reads of about 0.23 ms each, on a disk whose latency triples under other writes.
+
+| option | serial reads | cost | |
+| --- | --- | --- | --- |
+| The last 8 indexes in the main row | 13 | 8 more numbers in each record, which do not compress | not built |
+| A fingerprint of each record's key, in the leader's memory | 1 | 2 bytes of memory per retained record, and no effect after a failover | not built |
+| One pointer in the main row, which moves every 10 entries | at most 21 | measured below | chosen |
+
+The entry that a pointer names has a pointer 10 entries further back, so each section of the chain can
+start one read after the previous one. The sections only fill a cache for the unchanged serial scan,
+which reads what it does not find there. It never waits for them, and a wrong pointer cannot change
+its answer. Scans also got 10 threads of their own; that was not measured separately.
+
+One run of 30 s each at 150,000 events/s, on an EPYC (family 25) whose other cores ran builds:
+
+| key rank | p50 before, ms | p50 after, ms | slowest before, ms | slowest after, ms |
+| --- | --- | --- | --- | --- |
+| up to 10 | 7 | 6 | 27 | 21 |
+| up to 100 | 19 | 11 | 83 | 29 |
+| up to 1,000 | 30 | 13 | 111 | 30 |
+| up to 10,000 | 33 | 16 | 48 | 22 |
+
+The write path gains no read, row or allocation. The log grows from 211.7 to 215.9 bytes per event
+(`LogGenerator` of `experiments/engine-trade-offs`, 200,000 events in batches of 100). The first row
+is mostly the commit that makes a read linearizable, which now sets the tail. Starting the scan before
+that commit has not been tried.
 
 **Deletion ends the journal.** A deleted key has no row, and so no head. A tombstone would keep the
 history readable, but deleted keys would then occupy space until something expired them.
