@@ -31,3 +31,25 @@ The first threshold sets a replica's phase, which later checkpoints keep.
 These are single runs in ms on a busy EPYC (family 26). Two to four checkpoints now end in every
 second. The median rose because one is almost always running. The queue and the phase were not
 measured apart.
+
+## Compactions
+
+Two runs of 15 minutes then still had a worst window of 246 and 288 ms. CPU time by thread, every 4 s,
+showed the same pattern one level down. Every partition reaches its eighth file in the same round of
+checkpoints, so compaction used no CPU for 70 s, and then 2.8 of the 8 cores for 20 s.
+
+| option | compaction's cores, in 4 s samples | worst 10 s p99, ms | load average |
+| --- | --- | --- | --- |
+| before | 0 to 2.9 | 147 | 40 |
+| compaction threads at nice 19 | not sampled | 105 | 83 |
+| `suggestCompactRange` at a different checkpoint for each partition | 0 to 2.9: the Java method had no effect | 43 | 16 |
+| **a trigger of one file at that checkpoint** | 0.2 to 1.3 | 38 | 13 |
+
+These are single runs of 90 to 100 s, and the last had the JVM's default inlining. The third row is in
+effect the first on a quieter machine, so most of the miss had been other work on the host's cores, and
+the latencies cannot rank the options. We chose by the peak of all threads, which fell from 7.1 to 6.1
+cores once compilation had ended. The lower priority was dropped because it would starve compaction at
+saturation. The early compaction happens once in a process's life, and later ones keep its phase.
+
+The last two rows also load a checkpoint's rows 32 at a time, so that their cache misses overlap. The
+checkpoint threads went from about 0.85 to 0.65 cores.

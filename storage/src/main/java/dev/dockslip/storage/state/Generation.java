@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -37,6 +38,9 @@ final class Generation {
   private final ColumnFamilyHandle columnFamily;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private volatile Checkpoint checkpoint = Checkpoint.EMPTY;
+
+  /** The checkpoints that this process has written. */
+  private long checkpointCount;
 
   private Generation(
       Database database, ColumnFamilyHandle columnFamily, int partition, long number) {
@@ -132,6 +136,7 @@ final class Generation {
             ingestFiles(List.of(file), newCheckpoint);
           }
           deleteObsoleteFiles(db);
+          staggerCompactions(db);
         });
   }
 
@@ -187,6 +192,29 @@ final class Generation {
     Row row = new Row(iterator.key(), iterator.value());
     iterator.next();
     return row;
+  }
+
+  /**
+   * Starts one compaction early, at a checkpoint that differs between generations. Partitions fill
+   * at the same rate, and would otherwise all reach the compaction trigger at the same time. See
+   * journal/checkpoint-scheduling.md.
+   */
+  private void staggerCompactions(RocksDB db) throws RocksDBException {
+    long earlyCheckpointCount = 2 + number % RocksDbOptions.LEVEL0_COMPACTION_FILE_COUNT;
+    checkpointCount++;
+    if (checkpointCount == earlyCheckpointCount) {
+      setCompactionTrigger(db, 1);
+    } else if (checkpointCount == earlyCheckpointCount + 1) {
+      setCompactionTrigger(db, RocksDbOptions.LEVEL0_COMPACTION_FILE_COUNT);
+    }
+  }
+
+  private void setCompactionTrigger(RocksDB db, int level0FileCount) throws RocksDBException {
+    db.setOptions(
+        columnFamily,
+        MutableColumnFamilyOptions.builder()
+            .setLevel0FileNumCompactionTrigger(level0FileCount)
+            .build());
   }
 
   /** Stops waiting after a compaction error, which the following ingestion reports. */

@@ -30,6 +30,9 @@ final class PointRowTable {
   private static final double MAX_MERGE_LOAD = 0.7;
   private static final int VALUE_SLACK_BYTES = 16;
 
+  /** The rows that {@link #writeTo} loads together, so that their cache misses overlap. */
+  private static final int WRITE_BATCH_SIZE = 32;
+
   private final RowArena arena = new RowArena();
   private long[] slots = new long[MIN_SLOT_COUNT];
   private int rowCount;
@@ -156,7 +159,7 @@ final class PointRowTable {
     arena.clear();
   }
 
-  /** Passes all rows to {@code sink} in key order. Does not modify the table. */
+  /** Passes all rows to {@code sink} in key order. Modifies no row. */
   void writeTo(RowSink sink) {
     long[] rows = new long[rowCount];
     int count = 0;
@@ -166,8 +169,14 @@ final class PointRowTable {
       }
     }
     sortByKey(rows);
-    for (long row : rows) {
-      arena.writeRow(getAddress(row), sink);
+    for (int start = 0; start < rows.length; start += WRITE_BATCH_SIZE) {
+      int end = Math.min(rows.length, start + WRITE_BATCH_SIZE);
+      for (int index = start; index < end; index++) {
+        prefetchSink += arena.touchRow(getAddress(rows[index]));
+      }
+      for (int index = start; index < end; index++) {
+        arena.writeRow(getAddress(rows[index]), sink);
+      }
     }
   }
 
