@@ -62,3 +62,18 @@ The machine's load varied between 33 and 68 in these runs, so they do not separa
   the overdue keys into its cache.
 - **Pacing** reuses the calls' pacer (`backlog-pacing.md`), with a floor that still meets the deadline.
   Timers that come due under a healthy leader are not paced: their 5 s promise comes first.
+
+## The last texts
+
+One run drained in 19.9 s, although 99% of its timers had fired after 15 s. The service's log showed
+why. Texts that had been throttled six or seven times had reached a backoff of up to 5 s, and the last
+135 arrived over three seconds in which the service was almost idle. `Retry-After` now replaces the
+backoff; the circuit breaker still protects a service that refuses everything. Most partitions had also
+waited for the whole 10 s that a resend could last, so that limit is now 8 s.
+
+## A stall that was not the storm's
+
+One of three runs once had a live p99 of 171 ms, from half a second of stalls in most partitions. A second
+scenario shared its disk. On that disk, writing and syncing 2 GB of other files delayed two of 2,600
+small fsyncs by 285 ms, against 4 ms without it. That shows a sufficient cause, not the actual one.
+Scenarios with a limit on latency now have the disk to themselves.

@@ -275,15 +275,23 @@ final class ServiceQueue {
         limiter.onAmbiguousResult(eventLoop.getNanoTime());
         call.lastFailure = reason;
         warnOfRetry(call);
-        long backoffMillis =
-            Math.min(
-                MAX_BACKOFF_MILLIS, INITIAL_BACKOFF_MILLIS << Math.min(call.attemptCount - 1, 16));
-        delayCall(
-            call,
-            Math.clamp(retryAfterMillis, backoffMillis / 2, MAX_RETRY_AFTER_MILLIS)
-                + random.nextLong(backoffMillis / 2));
+        delayCall(call, chooseRetryDelayMillis(call, retryAfterMillis));
       }
     }
+  }
+
+  /**
+   * A delay that the service asks for replaces the backoff. A throttled call would otherwise wait
+   * longer after each attempt, while newer calls use the service's capacity.
+   */
+  private long chooseRetryDelayMillis(PendingCall call, long retryAfterMillis) {
+    if (retryAfterMillis > 0) {
+      return Math.clamp(retryAfterMillis, INITIAL_BACKOFF_MILLIS, MAX_RETRY_AFTER_MILLIS)
+          + random.nextLong(INITIAL_BACKOFF_MILLIS);
+    }
+    long backoffMillis =
+        Math.min(MAX_BACKOFF_MILLIS, INITIAL_BACKOFF_MILLIS << Math.min(call.attemptCount - 1, 16));
+    return backoffMillis / 2 + random.nextLong(backoffMillis / 2);
   }
 
   /** A key shows a call's failure only at the deadline, so the log has to show it before. */

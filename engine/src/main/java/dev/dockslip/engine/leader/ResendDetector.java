@@ -8,7 +8,9 @@ import dev.dockslip.engine.journal.PartitionHeader;
  * The header stores its inputs, so that it outlasts a change of leader.
  */
 final class ResendDetector {
-  private static final long MAX_RESEND_MILLIS = 10_000;
+  /** Leaves a deferred storm 12 of the 20 s in which it has to drain. */
+  private static final long MAX_RESEND_MILLIS = 8_000;
+
   private static final long SAMPLE_MILLIS = 500;
 
   /** Spans several samples, because a producer serves its partitions unevenly. */

@@ -86,6 +86,16 @@ class ServiceQueueTest {
   }
 
   @Test
+  void requestedDelayDoesNotGrowWithTheAttempts() {
+    automaticAnswer = new AttemptResult.Ambiguous("HTTP status 429", 1_000);
+    submitCalls(1, false);
+
+    advanceClock(20_000);
+
+    assertThat(attempts).hasSizeBetween(19, 20);
+  }
+
+  @Test
   void sendsOnlyUnderALeaseAndDropsTheCallsOfAnEndedLeadership() {
     automaticAnswer = FAILURE;
     hasLease = false;

@@ -24,19 +24,19 @@ class ResendDetectorTest {
 
   @Test
   void resendEndsSoonAfterTheHighRate() {
-    assertThat(measureResendMillis(60_000, 5 * NORMAL_RATE, 6_000)).isEqualTo(8_000);
+    assertThat(measureResendMillis(60_000, 5 * NORMAL_RATE, 5_000)).isEqualTo(7_000);
   }
 
   @Test
   void resendEndsAtItsDeadlineWhileTheRateIsHigh() {
-    assertThat(measureResendMillis(60_000, 5 * NORMAL_RATE, 60_000)).isEqualTo(10_000);
+    assertThat(measureResendMillis(60_000, 5 * NORMAL_RATE, 60_000)).isEqualTo(8_000);
   }
 
   @Test
   void newLeadersKeepTheDeadline() {
     handoverIntervalMillis = 2_300;
 
-    assertThat(measureResendMillis(60_000, 5 * NORMAL_RATE, 60_000)).isEqualTo(10_000);
+    assertThat(measureResendMillis(60_000, 5 * NORMAL_RATE, 60_000)).isEqualTo(8_000);
   }
 
   private long measureResendMillis(long outageMillis, long resendRate, long resendMillis) {
