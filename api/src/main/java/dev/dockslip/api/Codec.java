@@ -37,7 +37,7 @@ public interface Codec<T> {
    * key.
    */
   static <T> Codec<T> strictJson(Class<T> type) {
-    return new JsonCodec<>(type, /* isStrict= */ true);
+    return ReadBackCodec.getCodec(type);
   }
 
   /** Returns a codec made of two functions. */
