@@ -32,6 +32,13 @@ final class KafkaSink implements Connector {
   /** Bounds a transaction, with batches of 512 KiB, well within Kafka's transaction timeout. */
   private static final int MAX_TRANSACTION_BATCH_COUNT = 64;
 
+  /**
+   * The pause after each commit. Meanwhile the released handlers deliver their next batches, and
+   * the broker writes the transaction's markers. It delays records that arrive before that by
+   * {@code add.partitions.to.txn.retry.backoff.ms}, 20 ms by default.
+   */
+  private static final Duration TRANSACTION_PAUSE = Duration.ofMillis(4);
+
   private record PendingBatch(EmitBatch<byte[]> batch, CompletableFuture<Void> commit) {}
 
   private final SinkSettings settings;
@@ -106,6 +113,7 @@ final class KafkaSink implements Connector {
       pendingBatches.drainTo(group, MAX_TRANSACTION_BATCH_COUNT - 1);
       storedPositions = writer.writeBatches(group.stream().map(PendingBatch::batch).toList());
       group.forEach(pending -> pending.commit().complete(null));
+      Thread.sleep(TRANSACTION_PAUSE);
     }
   }
 

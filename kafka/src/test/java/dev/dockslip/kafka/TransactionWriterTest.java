@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.junit.jupiter.api.Test;
@@ -118,6 +119,21 @@ class TransactionWriterTest {
 
     assertThatThrownBy(termination::get)
         .hasMessageContainingAll("history " + HISTORY_ID, "from another cluster");
+  }
+
+  @Test
+  void recordWithoutAValueDeletesTheCheckpoint() throws Exception {
+    try (TransactionWriter first = createWriter("cursors");
+        TransactionWriter second = createWriter("cursors");
+        var producer = fixture.broker.getClients().createProducer(null)) {
+      first.claimSink();
+      first.writeBatches(List.of(createBatch(1, "one")));
+      byte[] key = ("dockslip/" + clusterId + "/output/name").getBytes(UTF_8);
+
+      producer.send(new ProducerRecord<>("cursors", 0, key, null)).get();
+
+      assertThat(second.claimSink()).isEmpty();
+    }
   }
 
   @Test
