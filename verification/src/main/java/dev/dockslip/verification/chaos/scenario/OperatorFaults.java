@@ -17,7 +17,6 @@ final class OperatorFaults {
     if (!context.run().getSettings().isShort()) {
       injectLongFaults();
     }
-    processes.killNode(context.chooseNode());
   }
 
   private void injectLongFaults() {
@@ -26,6 +25,7 @@ final class OperatorFaults {
     processes.pauseNode(context.chooseNode(), context::sleepThroughFailover);
     // A successor commits this leader's last entries, so clients repeat commands that took effect.
     network.cutNode(context.chooseNode(), NetworkFaults.Cut.INBOUND);
+    processes.killNode(context.chooseNode());
     network.cutNode(context.chooseNode(), NetworkFaults.Cut.ALL);
     processes.restartClients();
     processes.killAllNodes(() -> context.sleepScaled(1));

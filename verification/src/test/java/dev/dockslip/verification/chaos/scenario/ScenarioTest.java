@@ -27,8 +27,8 @@ class ScenarioTest {
   private static final int CONCURRENT_RUN_COUNT =
       Math.max(2, Runtime.getRuntime().availableProcessors() / 4);
 
-  /** Leaves room on two cores for the Kafka broker, the connector and two more subscriptions. */
-  private static final int INTERFACES_RATE = 200;
+  /** Leaves CPU time on two cores for Kafka and HTTP, or for calls with a timeout of 150 ms. */
+  private static final int REDUCED_RATE = 200;
 
   @AutoClose
   private final ExecutorService executor = Executors.newFixedThreadPool(CONCURRENT_RUN_COUNT);
@@ -42,7 +42,9 @@ class ScenarioTest {
           new RunSettings(
               directory,
               1,
-              scenario == Scenario.INTERFACES ? INTERFACES_RATE : RunSettings.SHORT_RATE,
+              scenario == Scenario.INTERFACES || scenario == Scenario.OPERATOR
+                  ? REDUCED_RATE
+                  : RunSettings.SHORT_RATE,
               /* isShort= */ true,
               /* usesAllInterfaces= */ false,
               /* usesOperatorCommands= */ false);

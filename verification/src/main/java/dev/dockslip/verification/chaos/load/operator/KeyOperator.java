@@ -36,6 +36,7 @@ final class KeyOperator {
   private final RepairEvents events;
   private final KeyCommands commands;
   private int handledDeadLetterCount;
+  private volatile boolean hasDelays = true;
 
   KeyOperator(
       DockslipClient client,
@@ -60,6 +61,11 @@ final class KeyOperator {
     }
     handleDeadLetters();
     repairUntil(KeyOperator::isIdle);
+  }
+
+  /** Omits the delays of later pauses and commands. Thread-safe. */
+  void disableDelays() {
+    hasDelays = false;
   }
 
   /** Redrives nothing more, and repairs the key until its timers and calls have ended. */
@@ -105,7 +111,7 @@ final class KeyOperator {
   }
 
   /** Reads the key, sends a command if it is blocked, and returns what was read. */
-  private KeyState repairKey() throws InterruptedException {
+  private KeyState repairKey() {
     KeyState state = readKey();
     if (state.paused()) {
       holdPause(this::sendStaleCommand);
@@ -128,11 +134,11 @@ final class KeyOperator {
   }
 
   /** Keeps the key paused for a random time. Neither {@code action} nor a redrive resumes it. */
-  private void holdPause(Runnable action) throws InterruptedException {
+  private void holdPause(Runnable action) {
     long startUs = RunClock.getTimeUs();
     action.run();
     handleDeadLetters();
-    Thread.sleep(random.nextInt(MAX_PAUSE_MS));
+    sleepRandomly(MAX_PAUSE_MS);
     boolean isPaused = readKey().paused();
     var interval = new Interval(startUs, RunClock.getTimeUs());
     history.pauses().add(new RepairHistory.Pause(interval, isPaused));
@@ -169,12 +175,18 @@ final class KeyOperator {
   /** Sends one command, or two at once as two operators would, and waits for the answers. */
   private void sendOnceOrTwice(Supplier<CompletableFuture<Answer>> command) {
     // A command that directly follows an answered read would never reach an isolated leader.
-    RunClock.sleepFor(Duration.ofMillis(random.nextInt(MAX_COMMAND_DELAY_MS)));
+    sleepRandomly(MAX_COMMAND_DELAY_MS);
     CompletableFuture<Answer> firstAnswer = command.get();
     if (random.nextInt(4) == 0) {
       command.get().join();
     }
     firstAnswer.join();
+  }
+
+  private void sleepRandomly(int maxMs) {
+    if (hasDelays) {
+      RunClock.sleepFor(Duration.ofMillis(random.nextInt(maxMs)));
+    }
   }
 
   private KeyState readKey() {

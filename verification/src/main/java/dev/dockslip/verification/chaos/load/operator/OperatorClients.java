@@ -54,6 +54,7 @@ public final class OperatorClients implements AutoCloseable {
   private final List<KeyOperator> operators = new ArrayList<>();
   private final List<RepeatedTask> operatorTasks = new ArrayList<>();
   private @Nullable RepeatedTask serviceTask;
+  private volatile boolean hasOutages = true;
 
   /** Starts the service on {@code serviceAddress}. It logs to {@code logDirectory}. */
   public OperatorClients(
@@ -93,6 +94,8 @@ public final class OperatorClients implements AutoCloseable {
    * @throws IllegalStateException if a key does not finish
    */
   public void finishRun(DockslipClient client) {
+    hasOutages = false;
+    operators.forEach(KeyOperator::disableDelays);
     // A short run can end before every command has had a target.
     RunClock.waitUntil(this::hasEveryActionSucceeded, Workload.PROGRESS_TIMEOUT);
     RepeatedTask.finishAll(operatorTasks);
@@ -155,7 +158,9 @@ public final class OperatorClients implements AutoCloseable {
   }
 
   private void cycleService() throws InterruptedException {
-    service.setBehavior(SERVICE_NAME, FAILING_SERVICE);
+    if (hasOutages || !hasEveryActionSucceeded()) {
+      service.setBehavior(SERVICE_NAME, FAILING_SERVICE);
+    }
     Thread.sleep(SERVICE_DOWNTIME);
     service.setBehavior(SERVICE_NAME, HEALTHY_SERVICE);
     Thread.sleep(SERVICE_UPTIME);
