@@ -38,7 +38,11 @@ final class Leader implements Role {
       context.becomeFollower(context.getTerm());
       return;
     }
-    replicators.forEach(Replicator::tick);
+    boolean isFullyReplicated =
+        listInSyncVoters().size() == context.log.getMembership().voters().size();
+    replicators.forEach(
+        replicator ->
+            replicator.tick(/* isThrottled= */ isFullyReplicated && !isVoter(replicator)));
     if (time > transferDeadline) {
       transferTargetId = 0;
     }
@@ -62,6 +66,9 @@ final class Leader implements Role {
 
   void append(Entry.Type type, byte[] payload) {
     context.log.append(new Entry(context.log.getLastIndex() + 1, context.getTerm(), type, payload));
+    for (Replicator replicator : replicators) {
+      replicator.onAppended(payload.length);
+    }
   }
 
   /** See {@link RaftNode#changeMembership}. */

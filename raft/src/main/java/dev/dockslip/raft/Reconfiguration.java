@@ -58,12 +58,7 @@ final class Reconfiguration {
             .filter(id -> !target.contains(id))
             .min(Comparator.comparing(id -> getReplicator(id).isInSync()));
     if (leavingId.isEmpty()) {
-      // A replica that has just caught up may be on a cold node, which gets its turn as the
-      // preferred leader.
-      target.stream()
-          .filter(id -> getReplicator(id).isInSync())
-          .max(Comparator.comparingLong(id -> getReplicator(id).getReadyDuration()))
-          .ifPresent(leader::startTransfer);
+      transferLeadership(target);
     } else if (!getReplicator(leavingId.get()).isInSync()
         || followers.stream().allMatch(id -> getReplicator(id).isInSync())) {
       leader.changeMembership(
@@ -71,6 +66,22 @@ final class Reconfiguration {
               removeId(current.voters(), leavingId.get()),
               current.learners(),
               current.generation()));
+    }
+  }
+
+  /**
+   * Waits for the preferred leader while that is in sync, so that a move changes the leader once.
+   * Otherwise it chooses the replica that has been in sync longest, which is least likely cold.
+   */
+  private void transferLeadership(List<Integer> target) {
+    List<Integer> inSyncIds = target.stream().filter(id -> getReplicator(id).isInSync()).toList();
+    int preferredId = context.preferredLeaderId;
+    if (!inSyncIds.contains(preferredId)) {
+      inSyncIds.stream()
+          .max(Comparator.comparingLong(id -> getReplicator(id).getReadyDuration()))
+          .ifPresent(leader::startTransfer);
+    } else if (getReplicator(preferredId).getReadyDuration() >= Timeouts.PREFERRED_LEADER_DELAY) {
+      leader.startTransfer(preferredId);
     }
   }
 

@@ -12,10 +12,16 @@ import java.util.List;
  * <p>Appends are pipelined within a window, which the follower's fsync reopens. After a rejection
  * the stream <em>probes</em>: it sends only heartbeats until one is accepted. Every heartbeat names
  * the last entry sent, so it also detects lost appends and a follower that lost its log.
+ *
+ * <p>A learner of a fully replicated group catches up at a limited rate. At full speed it would
+ * take the CPUs of both nodes from the partitions that they lead. See journal/scaling.md.
  */
 final class Replicator {
   static final int MAX_APPEND_BYTES = 1 << 20;
   static final int MAX_IN_FLIGHT_BYTES = 8 << 20;
+
+  /** What a throttled follower is sent per tick (5 MiB/s), besides twice the log's growth. */
+  static final int THROTTLED_BYTES_PER_TICK = 256 << 10;
 
   private record InFlightAppend(long lastIndex, long byteCount) {}
 
@@ -25,6 +31,8 @@ final class Replicator {
   private final Leader leader;
   private final ArrayDeque<InFlightAppend> inFlightAppends = new ArrayDeque<>();
   private long inFlightBytes;
+  private boolean isThrottled;
+  private long creditBytes;
   private long nextIndex;
   private long epoch;
   private boolean isProbing;
@@ -53,7 +61,13 @@ final class Replicator {
     this.notReadyTime = contactTime;
   }
 
-  void tick() {
+  void onAppended(int byteCount) {
+    creditBytes += 2L * byteCount;
+  }
+
+  void tick(boolean isThrottled) {
+    creditBytes = THROTTLED_BYTES_PER_TICK + (this.isThrottled ? Math.min(0, creditBytes) : 0);
+    this.isThrottled = isThrottled;
     sendHeartbeat();
     if (!isReady()) {
       notReadyTime = context.timer.getRunningTime();
@@ -67,10 +81,11 @@ final class Replicator {
         rewindTo(context.log.getBaseIndex());
         return;
       }
-      List<Entry> entries = context.storage.readCached(nextIndex, lastIndex, MAX_APPEND_BYTES);
+      int maxBytes = isThrottled ? THROTTLED_BYTES_PER_TICK : MAX_APPEND_BYTES;
+      List<Entry> entries = context.storage.readCached(nextIndex, lastIndex, maxBytes);
       if (entries.isEmpty()) {
         isReading = true;
-        context.storage.read(nextIndex, lastIndex, MAX_APPEND_BYTES, this::onEntriesRead);
+        context.storage.read(nextIndex, lastIndex, maxBytes, this::onEntriesRead);
       } else {
         sendAppend(entries);
       }
@@ -169,6 +184,7 @@ final class Replicator {
     return !isProbing
         && !isReading
         && health != Health.STALLED
+        && (!isThrottled || creditBytes > 0)
         && inFlightBytes < MAX_IN_FLIGHT_BYTES
         && context.transport.isWritable(followerId);
   }
@@ -207,6 +223,7 @@ final class Replicator {
       long byteCount = Entry.sumSizes(entries);
       nextIndex += entries.size();
       inFlightBytes += byteCount;
+      creditBytes -= byteCount;
       inFlightAppends.addLast(new InFlightAppend(nextIndex - 1, byteCount));
     }
   }

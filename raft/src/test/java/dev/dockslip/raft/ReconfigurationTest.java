@@ -1,0 +1,89 @@
+package dev.dockslip.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class ReconfigurationTest extends GroupScenario {
+  private static final int ENTRY_BYTES = Replicator.THROTTLED_BYTES_PER_TICK;
+  private static final int BACKLOG_ENTRY_COUNT = 40;
+
+  @Test
+  void moveOfAllReplicasChangesTheLeaderOnce() {
+    long term = startGroup(6, 3).raft.getTerm();
+    group.nodes.forEach(node -> node.raft.setPreferredLeader(6, 0));
+
+    runMove(List.of(4, 5, 6), 200);
+
+    assertThat(group.getNode(6).isLeader()).isTrue();
+    assertThat(group.getNode(6).raft.getMembership().voters()).containsOnly(4, 5, 6);
+    assertThat(group.getNode(6).raft.getTerm()).isEqualTo(term + 1);
+  }
+
+  @Test
+  void moveDoesNotWaitForAPreferredLeaderThatLags() {
+    SimulatedNode leader = startGroup(6, 3);
+    group.nodes.forEach(node -> node.raft.setPreferredLeader(6, 0));
+    runMove(List.of(4, 5, 6), 40);
+    assertThat(leader.raft.getMembership().voters()).containsOnly(leader.id, 4, 5, 6);
+
+    group.getNode(6).health = Health.LAGGING;
+    runMove(List.of(4, 5, 6), 10);
+
+    assertThat(group.findLeader().orElseThrow().id).isIn(4, 5);
+  }
+
+  @Test
+  void learnerOfAFullyReplicatedGroupIsThrottled() {
+    SimulatedNode leader = startGroupWithBacklog();
+
+    runMove(List.of(1, 2, 3, 4), 10);
+    assertThat(group.getNode(4).storage.getLastIndex()).isBetween(5L, 12L);
+
+    runMove(List.of(1, 2, 3, 4), 60);
+    assertThat(leader.raft.getMembership().voters()).contains(4);
+  }
+
+  @Test
+  void throttledLearnerCatchesUpWithALogThatGrowsFasterThanItsBaseRate() {
+    SimulatedNode leader = startGroupWithBacklog();
+    byte[] command = new byte[2 * ENTRY_BYTES];
+
+    for (int tick = 0; tick < 40; tick++) {
+      leader.propose(command);
+      runMove(List.of(1, 2, 3, 4), 1);
+    }
+
+    assertThat(leader.raft.getMembership().voters()).contains(4);
+  }
+
+  @Test
+  void learnerThatReplacesALostVoterIsNotThrottled() {
+    startGroupWithBacklog();
+    getFollowers().getFirst().crash();
+    group.runFor(1_000);
+
+    runMove(List.of(1, 2, 3, 4), 10);
+
+    assertThat(group.getNode(4).storage.getLastIndex()).isGreaterThan(BACKLOG_ENTRY_COUNT);
+  }
+
+  private SimulatedNode startGroupWithBacklog() {
+    SimulatedNode leader = startGroup(4, 3);
+    byte[] command = new byte[ENTRY_BYTES];
+    for (int count = 0; count < BACKLOG_ENTRY_COUNT; count++) {
+      leader.propose(command);
+    }
+    group.runFor(1_000);
+    return leader;
+  }
+
+  private void runMove(List<Integer> target, int tickCount) {
+    for (int tick = 0; tick < tickCount; tick++) {
+      group.nodes.forEach(
+          node -> node.schedule(0, () -> node.raft.reconfigure(target, /* generation= */ 1)));
+      group.runFor(50);
+    }
+  }
+}
