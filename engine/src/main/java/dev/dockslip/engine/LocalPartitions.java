@@ -87,6 +87,7 @@ final class LocalPartitions {
         progress.inSyncReplicas(),
         progress.maxLagEntries(),
         load.runsPerSecond(),
+        load.commitLatencyMicros(),
         load.hotKeys(),
         partition != null && partition.areCallsSuspended());
   }

@@ -31,12 +31,15 @@ final class Controller {
   private static final int MAX_REPORT_AGE_INTERVALS = 3;
 
   private static final long MIN_LOAD_SAMPLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long MIN_LATENCY_SAMPLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final ClusterSettings settings;
   private final ReportTable reports = new ReportTable();
-  private final LeaderBalancer leaderBalancer = new LeaderBalancer();
+  private final NodeLatencies latencies = new NodeLatencies();
+  private final LeaderBalancer leaderBalancer = new LeaderBalancer(latencies);
   private final MoveScheduler moves;
   private long nowNanos;
+  private long lastLatencySampleNanos;
   private long lastLeaderBalanceNanos;
   private List<Placement.Member> plannedMembers = List.of();
   private long membersChangeNanos;
@@ -105,6 +108,14 @@ final class Controller {
       updatePlan(placement);
       moves.scheduleMoves(placement, draft, nowNanos, minTimeNanos);
     }
+    if (!draft.hasChanges()) {
+      keepHotPartitionLeaders(placement, draft, minTimeNanos);
+    }
+    if (nowNanos - lastLatencySampleNanos
+        >= Math.max(MIN_LATENCY_SAMPLE_INTERVAL_NANOS, intervalNanos)) {
+      lastLatencySampleNanos = nowNanos;
+      latencies.addSample(reports.getCommitLatencyMicros(minTimeNanos));
+    }
     if (!draft.hasChanges()
         && nowNanos - lastLeaderBalanceNanos
             >= Math.max(MIN_LOAD_SAMPLE_INTERVAL_NANOS, intervalNanos)) {
@@ -150,15 +161,41 @@ final class Controller {
     }
   }
 
+  /**
+   * Makes the failover of a hot partition permanent. Its former leader returns with cold code, and
+   * the balancer then gives it the lighter partitions of the new one.
+   */
+  private void keepHotPartitionLeaders(
+      Placement placement, PlacementDraft draft, long minTimeNanos) {
+    for (Placement.Partition partition :
+        LeaderBalancer.listHotPartitions(placement, reports::getRunsPerSecond)) {
+      ReportTable.GroupReport report = reports.findGroupReport(partition.id(), minTimeNanos);
+      if (report != null
+          && !partition.isMoving()
+          && partition.replicas().contains(report.leaderId())
+          && !report.status().inSyncReplicas().contains(partition.replicas().getFirst())) {
+        setPreferredLeader(draft, partition, report.leaderId());
+      }
+    }
+  }
+
   private void balanceLeaders(Placement placement, PlacementDraft draft, long minTimeNanos) {
     leaderBalancer.addSample(placement, reports::getRunsPerSecond);
+    // The load of a node that is still being filled or emptied says nothing about its final one.
+    Set<Integer> movingIds = moves.findMovingNodeIds(placement);
     leaderBalancer
-        .planTransfers(placement, nodeId -> reports.findNodeReport(nodeId, minTimeNanos) != null)
+        .planTransfers(
+            placement,
+            nodeId ->
+                !movingIds.contains(nodeId) && reports.findNodeReport(nodeId, minTimeNanos) != null)
         .forEach(
-            (partition, nodeId) -> {
-              LOGGER.info(
-                  "Node {} becomes the preferred leader of partition {}", nodeId, partition);
-              draft.putGroup(placement.getGroup(partition).withPreferredLeader(nodeId));
-            });
+            (partition, nodeId) ->
+                setPreferredLeader(draft, placement.getGroup(partition), nodeId));
+  }
+
+  private static void setPreferredLeader(
+      PlacementDraft draft, Placement.Partition partition, int nodeId) {
+    LOGGER.info("Node {} becomes the preferred leader of partition {}", nodeId, partition.id());
+    draft.putGroup(partition.withPreferredLeader(nodeId));
   }
 }

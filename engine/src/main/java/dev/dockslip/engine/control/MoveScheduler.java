@@ -7,9 +7,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -103,7 +105,7 @@ final class MoveScheduler {
       if (canStart) {
         LOGGER.info(
             "Moving partition {} from nodes {} to nodes {}", group.id(), group.getTarget(), target);
-        draft.putGroup(group.startMove(target));
+        draft.putGroup(choosePreferredLeader(group.startMove(target), draft));
         senderIds.add(report.leaderId());
         receiverIds.addAll(newIds);
         newIds.forEach(
@@ -115,6 +117,39 @@ final class MoveScheduler {
         moves.remove();
       }
     }
+  }
+
+  /** Returns the nodes that gain or lose a replica in a running or a planned move. */
+  Set<Integer> findMovingNodeIds(Placement placement) {
+    Set<Integer> nodeIds = new HashSet<>();
+    for (Placement.Partition partition : placement.partitions()) {
+      List<Integer> target = plan.get(partition.id());
+      Placement.Partition moving = target == null ? partition : partition.startMove(target);
+      nodeIds.addAll(moving.joining());
+      nodeIds.addAll(moving.leaving());
+    }
+    return nodeIds;
+  }
+
+  /**
+   * If a joining replica is to lead, chooses the one whose node leads the fewest partitions. The
+   * nodes of a new copyset thereby take turns, and need no balancing afterwards.
+   */
+  private static Placement.Partition choosePreferredLeader(
+      Placement.Partition group, PlacementDraft draft) {
+    List<Integer> candidateIds =
+        group.getTarget().stream().filter(group.joining()::contains).toList();
+    if (!candidateIds.contains(group.replicas().getFirst())) {
+      return group;
+    }
+    List<Integer> leaderIds =
+        draft.createPlacement().partitions().stream()
+            .map(partition -> partition.replicas().getFirst())
+            .toList();
+    return group.withPreferredLeader(
+        Collections.min(
+            candidateIds,
+            Comparator.comparingInt(nodeId -> Collections.frequency(leaderIds, nodeId))));
   }
 
   /**

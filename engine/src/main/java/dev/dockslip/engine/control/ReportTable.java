@@ -2,8 +2,10 @@ package dev.dockslip.engine.control;
 
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Response;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -71,6 +73,23 @@ final class ReportTable {
   @Nullable GroupReport findGroupReport(int group, long minTimeNanos) {
     GroupReport report = groups.get(group);
     return report != null && report.timeNanos() >= minTimeNanos ? report : null;
+  }
+
+  /**
+   * Returns, for each leader since {@code minTimeNanos}, the latencies of its groups with input.
+   */
+  Map<Integer, List<Long>> getCommitLatencyMicros(long minTimeNanos) {
+    Map<Integer, List<Long>> latencyMicrosByNodeId = new HashMap<>();
+    for (GroupReport report : groups.values()) {
+      if (report.timeNanos() >= minTimeNanos) {
+        List<Long> latencyMicros =
+            latencyMicrosByNodeId.computeIfAbsent(report.leaderId(), _ -> new ArrayList<>());
+        if (report.status().commitLatencyMicros() > 0) {
+          latencyMicros.add(report.status().commitLatencyMicros());
+        }
+      }
+    }
+    return latencyMicrosByNodeId;
   }
 
   double getRunsPerSecond(int group) {

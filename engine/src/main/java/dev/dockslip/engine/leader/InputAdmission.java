@@ -203,8 +203,7 @@ final class InputAdmission {
     long arrivalNanos = request.arrivalNanos();
     context
         .journal()
-        .afterCommit(
-            () -> host.getMetrics().recordCommitLatency(host.getNanoTime() - arrivalNanos));
+        .afterCommit(() -> host.recordCommitLatency(host.getNanoTime() - arrivalNanos));
   }
 
   private void finishRequest(Response response) {

@@ -67,4 +67,9 @@ public interface LeaderHost extends CallOwner {
   List<Integer> getLowDiskNodeIds();
 
   EngineMetrics getMetrics();
+
+  /** Records the time from the arrival of a batch or single event until it was durable. */
+  default void recordCommitLatency(long nanos) {
+    getMetrics().recordCommitLatency(nanos);
+  }
 }

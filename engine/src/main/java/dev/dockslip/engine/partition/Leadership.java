@@ -194,6 +194,12 @@ final class Leadership implements LeaderHost, RowReader {
   }
 
   @Override
+  public void recordCommitLatency(long nanos) {
+    LeaderHost.super.recordCommitLatency(nanos);
+    partition.loadSampler.addCommitLatency(nanos);
+  }
+
+  @Override
   public boolean isLeading() {
     return isLeading;
   }

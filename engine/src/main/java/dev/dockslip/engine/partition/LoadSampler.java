@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Estimates a partition's rate of handler runs, and its hottest keys, from one run in about 32. The
  * other runs cost one decrement. Keys are counted by the Misra-Gries algorithm, in bounded space.
+ * It also averages the commit latency.
  */
 public final class LoadSampler {
   private static final int MEAN_STRIDE = 32;
@@ -21,11 +22,14 @@ public final class LoadSampler {
   /** Fewer samples of a key are likely to be chance. */
   private static final int MIN_HOT_KEY_SAMPLES = 4;
 
+  /** The mean latency of fewer batches is mostly noise. */
+  private static final int MIN_COMMIT_COUNT = 20;
+
   private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** The load during the last complete window. */
-  public record Load(long runsPerSecond, List<Response.HotKey> hotKeys) {
-    public static final Load NONE = new Load(0, List.of());
+  public record Load(long runsPerSecond, long commitLatencyMicros, List<Response.HotKey> hotKeys) {
+    public static final Load NONE = new Load(0, 0, List.of());
   }
 
   /** Varies the stride, so that a periodic order of keys does not bias the sample. */
@@ -35,6 +39,8 @@ public final class LoadSampler {
   private int stride = MEAN_STRIDE;
   private int runsUntilSample = stride;
   private long runCount;
+  private long commitCount;
+  private long totalCommitNanos;
   private long windowStartNanos;
   private Load load = Load.NONE;
 
@@ -47,6 +53,11 @@ public final class LoadSampler {
     if (--runsUntilSample == 0) {
       addSample(List.of(run.getKeyType(), run.getKey()));
     }
+  }
+
+  synchronized void addCommitLatency(long nanos) {
+    commitCount++;
+    totalCommitNanos += nanos;
   }
 
   /** Ends the window if that is due. Called on the event loop. */
@@ -86,7 +97,13 @@ public final class LoadSampler {
                         entry.getKey().getLast(),
                         Math.round(entry.getValue() / seconds * MEAN_STRIDE)))
             .toList();
-    load = new Load(Math.round((double) runCount / seconds), hotKeys);
+    long commitLatencyMicros =
+        commitCount < MIN_COMMIT_COUNT
+            ? 0
+            : TimeUnit.NANOSECONDS.toMicros(totalCommitNanos / commitCount);
+    load = new Load(Math.round((double) runCount / seconds), commitLatencyMicros, hotKeys);
+    commitCount = 0;
+    totalCommitNanos = 0;
     runCount = 0;
     sampleCounts.clear();
   }

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.function.IntBinaryOperator;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -25,6 +26,7 @@ final class ControllerTest {
   private Placement placement;
   private Controller controller;
   private IntToLongFunction runsPerSecond = _ -> 0;
+  private IntBinaryOperator commitLatencyMicros = (_, _) -> 6_000;
   private long tickCount;
   private int maxJoiningCount;
 
@@ -90,15 +92,11 @@ final class ControllerTest {
     SplittableRandom random = new SplittableRandom(1);
     runsPerSecond = partition -> (partition == 0 ? 6_000 : 600) * random.nextLong(70, 130) / 100;
 
-    runFor(Duration.ofSeconds(75));
+    runFor(Duration.ofSeconds(85));
     long settledVersion = placement.version();
     runFor(Duration.ofHours(1));
 
-    assertThat(
-            placement.partitions().stream()
-                .filter(partition -> partition.replicas().getFirst() == 1)
-                .map(Placement.Partition::id))
-        .containsExactly(0);
+    assertThat(listLedPartitions(1)).containsExactly(0);
     assertThat(placement.version()).isEqualTo(settledVersion);
   }
 
@@ -142,8 +140,9 @@ final class ControllerTest {
   void hotKeyThatStallsAndCatchesUpSendsNoPartitionBack() {
     startCluster(3);
     runsPerSecond = partition -> partition == 0 ? 5_000 : 600;
-    runFor(Duration.ofSeconds(75));
-    assertThat(placement.version()).isEqualTo(2);
+    runFor(Duration.ofSeconds(85));
+    assertThat(listLedPartitions(1)).containsExactly(0);
+    long settledVersion = placement.version();
 
     for (int cycle = 0; cycle < 20; cycle++) {
       runsPerSecond = partition -> partition == 0 ? 100 : 600;
@@ -152,7 +151,75 @@ final class ControllerTest {
       runFor(Duration.ofSeconds(20));
     }
 
+    assertThat(placement.version()).isEqualTo(settledVersion);
+  }
+
+  @Test
+  void newNodesTakeTurnsAsLeadersAndAreNotBalancedWhileTheyFill() {
+    startCluster(12);
+    runsPerSecond = _ -> 600;
+    runFor(Duration.ofMinutes(2));
+    Map<Integer, Integer> firstLeaderIds = new HashMap<>();
+
+    IntStream.rangeClosed(13, 15).forEach(runningIds::add);
+    for (int second = 0; second < 180; second++) {
+      runFor(Duration.ofSeconds(1));
+      for (Placement.Partition partition : placement.listGroups(13)) {
+        int leaderId = partition.replicas().getFirst();
+        assertThat(firstLeaderIds.computeIfAbsent(partition.id(), _ -> leaderId))
+            .isEqualTo(leaderId);
+      }
+    }
+
+    assertThat(List.of(13, 14, 15)).allMatch(nodeId -> listLedPartitions(nodeId).size() == 3);
+  }
+
+  @Test
+  void restartedNodeReceivesLightPartitionsOneAtATimeInsteadOfItsHotOne() {
+    startCluster(3);
+    runsPerSecond = partition -> partition == 0 ? 5_600 : 600;
+    runFor(Duration.ofMinutes(2));
+
+    runningIds.remove(1);
+    runFor(Duration.ofSeconds(3));
+    runningIds.add(1);
+    runFor(Duration.ofSeconds(10));
+    assertThat(listLedPartitions(1)).hasSize(1).doesNotContain(0);
+
+    runFor(Duration.ofMinutes(2));
+    assertThat(listLedPartitions(2)).containsExactly(0);
+  }
+
+  @Test
+  void saturatedNodeTransfersOnePartitionAndGetsOneBackLater() {
+    startCluster(3);
+    runsPerSecond = _ -> 7_000;
+    commitLatencyMicros =
+        (nodeId, _) -> nodeId == 1 && listLedPartitions(1).size() > 3 ? 400_000 : 15_000;
+
+    runFor(Duration.ofSeconds(35));
+    assertThat(listLedPartitions(1)).hasSize(3);
+    runFor(Duration.ofMinutes(4));
     assertThat(placement.version()).isEqualTo(2);
+
+    commitLatencyMicros = (_, _) -> 15_000;
+    runFor(Duration.ofMinutes(2));
+    assertThat(listLedPartitions(1)).hasSize(4);
+  }
+
+  @Test
+  void slowPartitionAndShortLatencySpikesMoveNoLeader() {
+    startCluster(3);
+    runsPerSecond = _ -> 7_000;
+
+    for (int cycle = 0; cycle < 10; cycle++) {
+      commitLatencyMicros = (_, partition) -> partition == 0 ? 400_000 : 6_000;
+      runFor(Duration.ofSeconds(33));
+      commitLatencyMicros = (nodeId, _) -> nodeId == 1 ? 400_000 : 6_000;
+      runFor(Duration.ofSeconds(16));
+    }
+
+    assertThat(placement.version()).isEqualTo(1);
   }
 
   @Test
@@ -165,6 +232,13 @@ final class ControllerTest {
         .hasMessageContaining("holds 13 replicas");
     assertThatThrownBy(() -> Controller.setMemberState(three, 9, MemberState.ACTIVE))
         .hasMessageContaining("node 9 is not a member");
+  }
+
+  private List<Integer> listLedPartitions(int nodeId) {
+    return placement.partitions().stream()
+        .filter(partition -> partition.replicas().getFirst() == nodeId)
+        .map(Placement.Partition::id)
+        .toList();
   }
 
   private void startCluster(int nodeCount) {
@@ -207,9 +281,10 @@ final class ControllerTest {
                   1,
                   group.generation(),
                   true,
-                  group.getTarget(),
+                  group.getTarget().stream().filter(runningIds::contains).toList(),
                   0,
                   runsPerSecond.applyAsLong(group.id()),
+                  commitLatencyMicros.applyAsInt(leaderId, group.id()),
                   List.of(),
                   false));
     }

@@ -65,6 +65,7 @@ final class ControlFormats {
     writer
         .writeVarint(status.maxLagEntries())
         .writeVarint(status.runsPerSecond())
+        .writeVarint(status.commitLatencyMicros())
         .writeList(
             status.hotKeys(),
             (key, target) ->
@@ -82,6 +83,7 @@ final class ControlFormats {
         reader.readVarintAsInt(),
         reader.readBoolean(),
         PlacementFormat.readNodeIds(reader),
+        reader.readVarint(),
         reader.readVarint(),
         reader.readVarint(),
         reader.readList(

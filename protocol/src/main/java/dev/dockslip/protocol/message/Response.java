@@ -196,6 +196,8 @@ public sealed interface Response extends Message {
    * @param inSyncReplicas the voters that respond and keep up, including the leader
    * @param maxLagEntries the most committed entries that a follower lacks
    * @param runsPerSecond the recent rate of handler runs
+   * @param commitLatencyMicros the recent mean time from the arrival of a batch until its commit,
+   *     or 0 if there were too few batches
    * @param callsSuspended whether calls wait for an operator after a forced recovery
    */
   record GroupStatus(
@@ -206,6 +208,7 @@ public sealed interface Response extends Message {
       List<Integer> inSyncReplicas,
       long maxLagEntries,
       long runsPerSecond,
+      long commitLatencyMicros,
       List<HotKey> hotKeys,
       boolean callsSuspended) {}
 
