@@ -22,8 +22,8 @@ public final class LoadSampler {
   /** Fewer samples of a key are likely to be chance. */
   private static final int MIN_HOT_KEY_SAMPLES = 4;
 
-  /** The mean latency of fewer batches is mostly noise. */
-  private static final int MIN_COMMIT_COUNT = 20;
+  /** The latency of fewer runs is mostly noise. Under overload, they come in very few batches. */
+  private static final int MIN_LATENCY_RUN_COUNT = 100;
 
   private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -98,7 +98,7 @@ public final class LoadSampler {
                         Math.round(entry.getValue() / seconds * MEAN_STRIDE)))
             .toList();
     long commitLatencyMicros =
-        commitCount < MIN_COMMIT_COUNT
+        commitCount == 0 || runCount < MIN_LATENCY_RUN_COUNT
             ? 0
             : TimeUnit.NANOSECONDS.toMicros(totalCommitNanos / commitCount);
     load = new Load(Math.round((double) runCount / seconds), commitLatencyMicros, hotKeys);

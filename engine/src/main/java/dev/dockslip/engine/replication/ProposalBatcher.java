@@ -22,6 +22,11 @@ final class ProposalBatcher {
   /** Also the most that a partition without a quorum can delay the others. */
   private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+  /** The limit after a small batch. The load is light then, so a slow commit was only delayed. */
+  private static final long MAX_LIGHT_LOAD_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  static final int LARGE_BATCH_BYTES = 16 << 10;
+
   /** A replica, as the batcher sees it. */
   interface Proposer {
     /** Appends {@code command}, and returns false instead if {@code term} has ended. */
@@ -38,6 +43,7 @@ final class ProposalBatcher {
   /** Those that have not committed their part of the last batch. */
   private final Set<Proposer> replicatingProposers = new HashSet<>();
 
+  private long maxIntervalNanos;
   private long lastReleaseNanos;
   private long nextReleaseNanos;
   private boolean isReleaseScheduled;
@@ -59,7 +65,7 @@ final class ProposalBatcher {
   void onReplicated(Proposer proposer) {
     if (replicatingProposers.remove(proposer) && replicatingProposers.isEmpty()) {
       long commitNanos = loop.getNanoTime() - lastReleaseNanos;
-      setInterval(Math.min((long) (commitNanos * INTERVAL_PER_COMMIT_TIME), MAX_INTERVAL_NANOS));
+      setInterval(Math.min((long) (commitNanos * INTERVAL_PER_COMMIT_TIME), maxIntervalNanos));
       scheduleRelease();
     }
   }
@@ -87,7 +93,11 @@ final class ProposalBatcher {
   /** Appends the waiting proposals now. */
   void releaseProposals() {
     lastReleaseNanos = loop.getNanoTime();
-    setInterval(MAX_INTERVAL_NANOS);
+    long byteCount =
+        waitingProposals.stream().mapToLong(proposal -> proposal.command().length).sum();
+    maxIntervalNanos =
+        byteCount < LARGE_BATCH_BYTES ? MAX_LIGHT_LOAD_INTERVAL_NANOS : MAX_INTERVAL_NANOS;
+    setInterval(maxIntervalNanos);
     replicatingProposers.clear();
     for (Proposal proposal : waitingProposals) {
       if (proposal.proposer().appendCommand(proposal.term(), proposal.command())) {

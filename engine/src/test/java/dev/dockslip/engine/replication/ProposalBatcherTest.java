@@ -13,6 +13,7 @@ class ProposalBatcherTest {
   private final ProposalBatcher.Proposer first = (_, command) -> recordAppend(command);
   private final ProposalBatcher.Proposer second = (_, command) -> recordAppend(command);
   private final ProposalBatcher batcher = new ProposalBatcher(clock);
+  private int paddingBytes = ProposalBatcher.LARGE_BATCH_BYTES;
 
   @Test
   void idleNodeAddsNoDelay() {
@@ -52,6 +53,21 @@ class ProposalBatcherTest {
   }
 
   @Test
+  void slowCommitOfASmallBatchDelaysTheNextOneLess() {
+    paddingBytes = 0;
+
+    propose(first, "a");
+    propose(second, "b");
+    clock.runFor(4);
+    batcher.onReplicated(first);
+    clock.runFor(2);
+    propose(first, "c");
+    clock.runFor(20);
+
+    assertThat(appends).containsExactly("a at 0 ms", "b at 5 ms", "c at 10 ms");
+  }
+
+  @Test
   void proposalOfAnEndedTermDelaysNothing() {
     propose((_, _) -> false, "a");
     propose(second, "b");
@@ -60,12 +76,12 @@ class ProposalBatcherTest {
   }
 
   private void propose(ProposalBatcher.Proposer proposer, String command) {
-    batcher.addProposal(proposer, 1, command.getBytes(UTF_8));
+    batcher.addProposal(proposer, 1, (command + " ".repeat(paddingBytes)).getBytes(UTF_8));
     clock.runFor(0);
   }
 
   private boolean recordAppend(byte[] command) {
     long millis = clock.getNanoTime() / FakeClock.MILLISECOND;
-    return appends.add(new String(command, UTF_8) + " at " + millis + " ms");
+    return appends.add(new String(command, UTF_8).strip() + " at " + millis + " ms");
   }
 }

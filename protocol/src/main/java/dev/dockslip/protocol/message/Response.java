@@ -197,7 +197,7 @@ public sealed interface Response extends Message {
    * @param maxLagEntries the most committed entries that a follower lacks
    * @param runsPerSecond the recent rate of handler runs
    * @param commitLatencyMicros the recent mean time from the arrival of a batch until its commit,
-   *     or 0 if there were too few batches
+   *     or 0 if there was too little input
    * @param callsSuspended whether calls wait for an operator after a forced recovery
    */
   record GroupStatus(
