@@ -62,6 +62,28 @@ sync longest, and the new node follows as the preferred leader, three seconds or
 one more handover. In `rebalance` (seed 702, five nodes on 8 cores, one run each), the longest stall
 fell from 440 to 345 ms, and the client errors from 224 to 0.
 
+Where a whole copyset moves, every candidate is new, so that extra handover only made a second node
+cold. The leader now waits for the preferred one while that is in sync, and falls back on the rule
+above otherwise.
+
+## A hot partition on a restarted node
+
+On 60 two-core nodes, the hub's partition stalled for 2.7 s after its leader had returned with an empty
+disk. Three such nodes with a hub of 5,000 events/s reproduced it: the worst latency was 0.9 s, and 1.9 s
+under the flight recorder. For six to ten seconds after the first handover the node was about 95% busy.
+The two compilers took 60% of a core, and the workers got 40% and waited twice as long for more. Half of
+their samples were in the user's handler and its codecs, which the built-in application cannot warm up.
+
+| option | result |
+| --- | --- |
+| C1 only | 612 ms, and a slower node for good |
+| 60 warm-up passes instead of 8, or compiler threads at nice 10 | No gain in [growth](scaling.md#growth) |
+| A longer ramp | The balancer leaves a hub's node no other partition to start with |
+| **The hot partition stays where it failed over** | Chosen. On six nodes, the worst latency of the whole fault was 582 ms, which is a failover's |
+
+The hot key is also interrupted once instead of twice. The price is that the light partitions of its
+copyset change leaders, eight times in that run. Without a control group, the partition returns as before.
+
 ## What remains
 
 We traced a 350 ms stall of a first leadership in `rebalance`. The worker used 140 ms of CPU in 600 ms,

@@ -35,3 +35,21 @@ Load is handler runs per second, sampled at one run in 32, with a floor of 100 p
 A transfer needs a load ratio above 1.4, and a difference of 1.9 times the partition's load. With a factor of 1.5, the two nodes that took over from a hot node passed their odd partition between them four times in a simulated hour of ±30% noise. With 1.9 they did not. Runs are a proxy: a partition with slow handlers weighs no more than one with fast ones.
 
 The first version decided on one sample of a moving average of about four seconds, with a ratio of 1.25. Independent noise had been the wrong model: real rates change for tens of seconds at a time, and one three-node run changed 13 preferred leaders in two minutes. A transfer must now be justified by each of seven samples, 10 s apart. An average over that minute was rejected by reasoning, because a short tenfold storm dominates it. Samples are kept per partition, so they stay valid after a transfer and forbid its reversal without a separate cool-down. `ControllerTest` models warm-up, timer storms and a stalling hot key; the first version fails all three. The price is that a hot key's neighbours move after 70 s instead of 10 s, and that shorter simulations no longer reach the balancer.
+
+## Slow nodes
+Equal runs do not mean equal saturation. At one rate, twelve two-core nodes were 65 to 91% busy, and a host took up to 47% of a node's time for minutes.
+
+| signal | verdict |
+| --- | --- |
+| CPU use | Not proportional: 50% at 2,500 events/s, and 85% at 28,000 |
+| The workers' busy time | Shows saturation, but not a slow disk. Not built |
+| The node's mean commit latency | One slow partition would drive away the others, from node after node. Not built |
+| **The median of its partitions' commit latencies** | Chosen |
+
+There is no model of a node's capacity. A transfer discards both nodes' samples, so the next one rests on what the first achieved. The balancer by runs would undo it at once (five partitions against three), so it skips a slow node for five minutes. A node still keeps its busiest partition, which keeps it measured.
+
+The first version ignored windows with fewer than 20 batches. On 20 nodes, one stayed 98% busy for minutes, with a backlog of 19 s, and shed almost nothing: under overload, producers send few and large batches. The minimum now counts runs.
+
+The step is coarse. With four partitions per node, a receiver's leader load rises by a quarter, and only two nodes can receive. When a whole copyset is saturated, partitions circulate in it about twice a minute.
+
+Twenty nodes do not divide into three zones. The founding placement's last copyset has five nodes and breaks the zone rule, so the planner moves eleven partitions in the first 40 s, and two nodes end up with 15 replicas.
