@@ -111,3 +111,5 @@ The reviewer wrote none of the changes. The two corrections are the reviewer's o
 | Timers wait up to 10 s after an outage, and `CallTest` sets the former 1 s | The test is as strict. The default was **wrong**: a timer that was due 1 s after the recovery fired 9 s late on an idle, healthy cluster. The checker stayed, and the wait now exceeds 4 s only while a backlog arrives. `TimerTest`'s slow resend follows that limit |
 | `ResendDetectorTest` replaces `GracePeriodTest` | As strict. Four of five values are unchanged, the grace period no longer depends on the rate, and no checker changed |
 | `RefoundedClusterTest` replaces a case of `InvalidRequestTest` | Stricter. It founds a real cluster again, and lets another consumer fetch first |
+| Two cases of `ControllerTest` run for 85 s instead of 75 | As strict. A node now receives one partition per sample, on purpose, and the cases require the same leaders |
+| `OutputConsumerTest` limits a batch to one byte; `ProposalBatcherTest` pads its commands | As strict. Each keeps its old case at the new threshold, and has a new case for the other side |

@@ -77,7 +77,7 @@ their own. The checkers were written from the manual and the Javadoc, before rea
 - A successful redrive gives only a lower bound on runs: its retry can redrive a letter that has failed again.
 
 `RepairPromiseTest` shows that each check can fail. Five bugs were also put into the engine, one at a time,
-and run with `operator --short`:
+and run with `operator --short`, the first four with a kill:
 
 | injected bug | violations |
 | --- | --- |
@@ -85,10 +85,15 @@ and run with `operator --short`:
 | A redrive resumes its key | 282 of `PAUSED_KEY` |
 | A redrive drops its call results | 6 of `RESOLVED_CALL` |
 | A discard does nothing | 83 of `DEAD_LETTER_OUTCOME` |
-| Commands are answered before their commit | **none at first**, with a kill or with five cuts; then 8 of `PAUSED_KEY` |
+| Commands are answered before their commit | **none at first**, with a kill or with five cuts; then 8, 1 and 0 in three short runs, and 29 in a full-length one at 500 events/s |
 
 Every command had directly followed an answered read. An isolated leader answers no read, so it never
 got a command. Clients now wait up to 200 ms before each one, and the short run has a symmetric cut.
+With a kill as well it took 61 s on two cores; without one, and without delays at its end, it takes 23 s.
+
+The engine passed: `operator` at 50,000 events/s on 16 cores with seeds 6101 (before the delays) and 6106,
+which had 76,841 successful, 57,494 refused and 907 unanswered commands. So did short runs of `rebalance`,
+`disk`, `random` and `external --all-interfaces` with `--operator-commands`.
 
 ## The cost of recording and checking
 
