@@ -27,3 +27,15 @@ Single runs at saturation on the reference set-up, on a busy EPYC (family 26). T
 A new idempotency key was looked up under today's date and among the waiting events. Only a busy key has waiting events, so the second look-up is now skipped for the others.
 
 We expected state reads to be limited by the commit that each waits for. The limit was the client: its one event loop completed about 120,000 reads a second, decoding included, while the nodes had cores to spare.
+
+## State ten times the caches
+
+Three alternating runs of 20 s, with the nodes on six cores of a busy EPYC (family 26) and one sender. Thousands of events/s.
+
+| RocksDB's options | runs | verdict |
+| --- | --- | --- |
+| The defaults: leveled compaction, 4 KiB blocks | 82, 71, 82 | |
+| 2 KiB blocks | 69, 78, 71 | No gain |
+| Universal compaction | 103, 87, 94 | 15 to 25% in each pair. Not adopted: it may triple the files' size, and neither that nor its latency has been measured at full scale |
+
+With so small a row budget, eight checkpoints hold about a seventh of a partition's rows, and each leveled compaction rewrites all of them.
