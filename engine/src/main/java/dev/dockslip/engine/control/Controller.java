@@ -157,7 +157,8 @@ final class Controller {
     boolean isBalanceDue = nowNanos - membersChangeNanos >= settings.rebalanceDelay().toNanos();
     if (hasMembershipChanged || isBalanceDue != isBalancePlanned) {
       isBalancePlanned = isBalanceDue;
-      moves.setPlan(ReplicaPlanner.planMoves(placement, isBalanceDue));
+      moves.setPlan(
+          ReplicaPlanner.planMoves(placement, listHotPartitions(placement), isBalanceDue));
     }
   }
 
@@ -167,8 +168,7 @@ final class Controller {
    */
   private void keepHotPartitionLeaders(
       Placement placement, PlacementDraft draft, long minTimeNanos) {
-    for (Placement.Partition partition :
-        LeaderBalancer.listHotPartitions(placement, reports::getRunsPerSecond)) {
+    for (Placement.Partition partition : listHotPartitions(placement)) {
       ReportTable.GroupReport report = reports.findGroupReport(partition.id(), minTimeNanos);
       if (report != null
           && !partition.isMoving()
@@ -177,6 +177,10 @@ final class Controller {
         setPreferredLeader(draft, partition, report.leaderId());
       }
     }
+  }
+
+  private List<Placement.Partition> listHotPartitions(Placement placement) {
+    return LeaderBalancer.listHotPartitions(placement, reports::getRunsPerSecond);
   }
 
   private void balanceLeaders(Placement placement, PlacementDraft draft, long minTimeNanos) {

@@ -21,23 +21,26 @@ import org.jspecify.annotations.Nullable;
  *   <li>replaces replicas on nodes that are dead or draining;
  *   <li>spreads each group over the zones;
  *   <li>keeps each node's replica count within a tolerance of the average;
- *   <li>gives each node few replication peers, which keeps the batches between them large.
+ *   <li>gives each node few replication peers, which keeps the batches between them large;
+ *   <li>leaves hot partitions where they are, because their logs are the longest.
  * </ol>
  *
- * <p>A plan is a function of the placement, and the placement that results needs no further moves.
+ * <p>The placement that results from a plan needs no further moves.
  */
 final class ReplicaPlanner {
   /** The deviation from the average replica count that is accepted in exchange for fewer peers. */
   private static final double TOLERANCE = 0.25;
 
   private record CandidateMove(
-      int group, int sourceId, boolean needsNewPeers, int sourceReplicaCount) {}
+      int group, int sourceId, boolean needsNewPeers, int sourceReplicaCount, boolean isHot) {}
 
   private static final Comparator<CandidateMove> MOVE_ORDER =
       Comparator.comparing(CandidateMove::needsNewPeers)
-          .thenComparingInt(candidate -> -candidate.sourceReplicaCount());
+          .thenComparingInt(candidate -> -candidate.sourceReplicaCount())
+          .thenComparing(CandidateMove::isHot);
 
   private final Placement placement;
+  private final List<Placement.Partition> hotPartitions;
   private final ReplicaLayout layout;
 
   /** The eligible nodes, in order of id. */
@@ -50,7 +53,8 @@ final class ReplicaPlanner {
   private final int averageReplicaCount;
   private final int maxReplicaCount;
 
-  private ReplicaPlanner(Placement placement) {
+  private ReplicaPlanner(Placement placement, List<Placement.Partition> hotPartitions) {
+    this.hotPartitions = hotPartitions;
     this.placement = placement;
     layout = new ReplicaLayout(placement);
     placement.members().stream()
@@ -67,8 +71,9 @@ final class ReplicaPlanner {
   }
 
   /** Returns the new target of each group that should move, the most urgent first. */
-  static Map<Integer, List<Integer>> planMoves(Placement placement, boolean isBalancing) {
-    ReplicaPlanner planner = new ReplicaPlanner(placement);
+  static Map<Integer, List<Integer>> planMoves(
+      Placement placement, List<Placement.Partition> hotPartitions, boolean isBalancing) {
+    ReplicaPlanner planner = new ReplicaPlanner(placement, hotPartitions);
     planner.repairGroup(Placement.CONTROL_GROUP_ID, isBalancing);
     placement.partitions().forEach(partition -> planner.repairGroup(partition.id(), isBalancing));
     if (isBalancing) {
@@ -137,7 +142,8 @@ final class ReplicaPlanner {
                   group,
                   sourceId,
                   layout.countNewPeers(group, sourceId, receiverId) > 0,
-                  layout.getReplicaCount(sourceId));
+                  layout.getReplicaCount(sourceId),
+                  hotPartitions.contains(partition));
           best = best == null || MOVE_ORDER.compare(candidate, best) < 0 ? candidate : best;
         }
       }

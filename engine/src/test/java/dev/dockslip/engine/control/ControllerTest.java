@@ -175,6 +175,18 @@ final class ControllerTest {
   }
 
   @Test
+  void growthLeavesAHotPartitionWhereItIs() {
+    startCluster(12);
+    runsPerSecond = partition -> partition == 0 ? 5_600 : 600;
+
+    IntStream.rangeClosed(13, 15).forEach(runningIds::add);
+    runFor(Duration.ofMinutes(3));
+
+    assertThat(placement.listGroups(13)).hasSize(9);
+    assertThat(placement.getGroup(0).generation()).isZero();
+  }
+
+  @Test
   void restartedNodeReceivesLightPartitionsOneAtATimeInsteadOfItsHotOne() {
     startCluster(3);
     runsPerSecond = partition -> partition == 0 ? 5_600 : 600;
