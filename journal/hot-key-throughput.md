@@ -35,8 +35,7 @@ so the gain is less certain than this table suggests. No run of that commit sust
 **Inlining.** We had written that the reduced limits (`performance-tuning.md`) cost a few percent once
 the JVM is warm. That was measured for milder limits than the ones we chose; for this one thread they cost
 17%. In a single clean run, `MaxInlineLevel=6, InlineSmallCode=1000, FreqInlineSize=325` gave 176
-against 154, and the defaults 206. The reduced limits stay, because the fault scenarios' limits on
-recovery were met with them and have not been measured without them. That comparison is the next step.
+against 154, and the defaults 206.
 
 ## Second round
 
@@ -57,7 +56,7 @@ other work on the same physical core. A saturation rate of 186,000 therefore sti
 | Admission and record | 0.3 | A guess: 2 KB of copies, mostly to cold memory |
 | **Sum** | **2.2**, or 1.25 without the decoding | |
 
-The leader alone took about 4.4 µs before this round, and the changes below leave 55% of that. Among
+The leader alone took about 4.4 µs before this round, and the changes below leave 85% of that, or 55% with the copying. Among
 the engine's code, Jackson costs about a third more than in a loop of its own.
 
 ### Each change by itself
@@ -77,7 +76,7 @@ to the preceding variant's. Identical variants differed by about 1%.
 | Reuse one generator per thread | 0.95, 0.96 | Not kept. A custom serializer's `writePOJO` would use a context that remembers the object ids of earlier values |
 | Write ASCII strings without a temporary array | 1.02, 1.02 | Not kept |
 | Copy plain state instead of parsing it, by reflection | 0.82, 0.80 | Replaced by the next row |
-| The same with composed method handles | 0.66, 0.65 | Kept. On `skewed`: 1.00 and 1.05, beside 0.98 for an identical variant |
+| The same with composed method handles | 0.66, 0.65 | Not kept; see below. On `skewed`: 1.00 and 1.05, beside 0.98 for an identical variant |
 | The JVM's default inlining limits | 0.89, 0.85 | Measured before the copying |
 | A longer allocation prefetch; no safepoints in counted loops | 1.00; 1.00 | Not kept |
 
@@ -90,7 +89,7 @@ run's object to the next, and that still holds.
 | --- | --- |
 | A JSON parser of our own, or a subclass of Jackson's | Not built. It would repeat the library's rules, or depend on its internals |
 | Keep the serializer's tokens, and run the deserializer on them | In a loop, decoding fell from 0.97 to 0.28 µs, but encoding rose from 0.52 to 0.80 |
-| **Compute the result of parsing from the object, when it is encoded** | Chosen |
+| Compute the result of parsing from the object, when it is encoded | Built, and then removed: `git apply experiments/state-copier/state-copier.patch` |
 
 `ReadBackCodec` makes that copy only after a thread has read back its own last encoding. It hands the
 copy out once, and only for equal bytes. `StateCopier` imitates what JSON does to a value: it runs the
@@ -108,7 +107,7 @@ The reference set-up on an otherwise idle EPYC (family 25), with the reduced inl
 alternating runs of commits `853f5bd` and `b30e536`. The cores waited 212 s for their host during the
 second run of the former, and at most 11 s during the others.
 
-| measure | before | after |
+| measure | before | after, with the copying |
 | --- | --- | --- |
 | `hub` at 150,000/s for 60 s: commit p99, ms | 298, 7,594, 5,833 | 39, 23, 17 |
 | `hub` at saturation for 11 s: thousands of events/s | 162, 123, 154 | 223, 191, 284 |
@@ -117,3 +116,24 @@ second run of the former, and at most 11 s during the others.
 Without the copying, another set of runs gave 168, 161 and 174 against 189, 186 and 182. `skewed` gains
 nothing measurable, because a key's runs are rarely consecutive there. The goal of 250,000 events/s is
 not met. Encoding is now the largest part of the thread, and the record the second.
+
+## Decision
+
+Two changes are large, and we took neither. Thousands of events/s at saturation, in three alternating
+runs of 10 s on a busy EPYC (family 26):
+
+| variant | runs |
+| --- | --- |
+| **Neither** | 148, 165, 136 |
+| `InlineSmallCode=1000`, `FreqInlineSize=325` | 173, 180, 155 |
+| The JVM's default inlining limits | 193, 192, 173 |
+| The copying | 206, 223, 208 |
+
+- **The copying** restates Jackson's rules in 390 lines. A difference between the two, perhaps after an
+  upgrade of Jackson, would make a replay differ from its first run. It helps only consecutive runs of one
+  key, and no state with a `Map`, a `Set`, an `Instant` or a getter. It would improve this benchmark far
+  more than it would improve applications.
+- **The default limits** passed `timer-storm` twice, and `rebalance`, `service-outage` and
+  `rolling-restart` once each, on 16 cores. But the storm began 5.5 s after the recovery in both runs,
+  against 3.7 s in one with the reduced limits, because cold nodes work off a backlog more slowly. Every
+  cluster restarts, and the hottest key that we know of gets 5,000 events/s.

@@ -37,7 +37,7 @@ public interface Codec<T> {
    * key.
    */
   static <T> Codec<T> strictJson(Class<T> type) {
-    return ReadBackCodec.getCodec(type);
+    return new JsonCodec<>(type, /* isStrict= */ true);
   }
 
   /** Returns a codec made of two functions. */
