@@ -35,9 +35,16 @@ public final class KafkaClients {
           ProducerConfig.KEY_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class.getName(),
           ProducerConfig.VALUE_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class.getName());
 
-  /** A source checks the topic's id once per poll, so polls are large. */
+  /**
+   * A source checks the topic's id once per poll, so polls are large. The OS sizes the socket's
+   * receive buffer: with Kafka's fixed 64 KiB, large responses stalled for 200 ms on loopback.
+   */
   private static final Map<String, String> CONSUMER_DEFAULTS =
-      Map.of(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, "20000");
+      Map.of(
+          ConsumerConfig.MAX_POLL_RECORDS_CONFIG,
+          "20000",
+          ConsumerConfig.RECEIVE_BUFFER_CONFIG,
+          "-1");
 
   /** A request holds an emit of the largest size. The topic's own limit still applies. */
   private static final Map<String, String> PRODUCER_DEFAULTS =
