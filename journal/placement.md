@@ -48,8 +48,8 @@ Equal runs do not mean equal saturation. At one rate, twelve two-core nodes were
 
 There is no model of a node's capacity. A transfer discards both nodes' samples, so the next one rests on what the first achieved. The balancer by runs would undo it at once (five partitions against three), so it skips a slow node for five minutes. A node still keeps its busiest partition, which keeps it measured.
 
-The first version ignored windows with fewer than 20 batches. On 20 nodes, one stayed 98% busy for minutes, with a backlog of 19 s, and shed almost nothing: under overload, producers send few and large batches. The minimum now counts runs.
+The first version ignored windows with fewer than 20 batches. On 20 nodes, one stayed 98% busy for minutes, with a backlog of 19 s, and shed almost nothing. The likely reason is that under overload, producers send few and large batches. The minimum now counts runs.
 
-The step is coarse. With four partitions per node, a receiver's leader load rises by a quarter, and only two nodes can receive. When a whole copyset is saturated, partitions circulate in it about twice a minute.
+The step is coarse. With four partitions per node, a receiver's leader load rises by a quarter, and only two nodes can receive. When a whole copyset is saturated, partitions circulate in it up to twice a minute.
 
 Twenty nodes do not divide into three zones. The founding placement's last copyset has five nodes and breaks the zone rule, so the planner moves eleven partitions in the first 40 s, and two nodes end up with 15 replicas.

@@ -75,16 +75,45 @@ pairs of 9 s runs show the price of all three changes together:
 | CPU per event at 150,000/s, µs | 31.3, 32.7, 33.8 | 28.4, 30.1, 31.2 |
 | Commit p50 at 1,000/s, ms | 1.6, 1.4, 1.7 | 1.5, 1.5, 1.4 |
 
-## The bottleneck now
+## Slow machines
 
 Near saturation on 60 nodes, workers have 62% of the JVM's samples, handlers 25% and system calls 15%.
 The limit is the slowest machine: the median node is about 72% busy when the first backlog grows, and
-the nodes that saturate are those that wait for their host. Balancing leaders by saturation instead of
-by handler runs is the next step, and was not built. Giving away one of four partitions should relieve
-such a node by about a sixth.
+the nodes that saturate are those that wait for their host. With leaders
+[balanced by latency](placement.md#slow-nodes), 60 nodes held 1,680,000 events/s twice, with the median
+node 80% busy; before, they held 1,500,000 and not 1,700,000. The machines, the generators and the engine
+also differed, so that is not the balancer's gain by itself, which we did not isolate. Twenty nodes failed at
+500,000 with its first version, and held 560,000 with the second. It made 98 transfers in five minutes on 60
+nodes. What remains is that a copyset cannot shed load, and that hosts change within its 24 s window.
+
+## Latency at 150,000 events/s
 
 The call-free p99 at 150,000/s was 27 ms on warm nodes. On the same machines an earlier run, with one
 node dead, gave 30 ms; before the linger it was 32 ms. Runs differ by more than these changes.
+
+We then switched between eleven variants every second, on three clusters of six nodes with 2,500 events/s
+each. Cells are call-free p50/p99 in ms, from eight slices.
+
+| interval ÷ commit time | longest interval | linger | A | B | C |
+| --- | --- | --- | --- | --- | --- |
+| 1.5 | 10 ms | 5 ms | 10.5/22.2 | 10.6/31.9 | 10.5/22.2 |
+| 1 | 10 ms | 5 ms | 9.5/20.6 | 9.9/28.2 | 9.7/23.4 |
+| **1.5** | **5 ms** | **5 ms** | 10.3/19.0 | 10.8/28.6 | 10.4/20.1 |
+| 1 | 3 ms | 5 ms | 9.5/20.9 | 10.1/26.6 | 9.4/20.3 |
+| 1.5 | 10 ms | 3 ms | 9.5/21.7 | 11.0/39.5 | 9.4/21.4 |
+| 1 | 5 ms | 3 ms | 8.9/21.5 | 9.8/31.6 | 8.5/19.9 |
+| 1 | 5 ms | 5 ms, even with nothing in flight | 10.0/21.8 | 10.4/28.9 | 9.6/20.4 |
+| 1 | 3 ms | 4 ms, likewise | 9.2/20.9 | 9.8/28.0 | 9.0/21.0 |
+| 1 | 3 ms | 7 ms, likewise | 10.6/23.3 | 11.3/26.3 | 10.8/21.3 |
+| 1.5, one worker awake | 10 ms | 5 ms | 10.6/21.3 | 11.5/29.0 | 10.6/22.8 |
+| 1, one worker awake | 5 ms | 5 ms | 9.8/25.5 | 10.3/25.9 | 9.8/21.6 |
+
+The limit of 5 ms applies after batches below 16 KiB, so a loaded node keeps its cheaper 10 ms. The gain
+of 2 to 3 ms is near the noise, and machines matter far more. A fourth cluster had 26/83, because its
+generator waited 58% of the time for its host. One generator for 30 nodes gave 20/47, and no variant
+changed that much. On 60 nodes the p99 was then 31 ms, worse than the 27 before, on other machines, of which
+nine waited over 10% of the time. Young collections pause for 12 to 24 ms every six seconds, which is
+too rare to set the p99.
 
 ## Growth
 
@@ -92,9 +121,25 @@ The first run from 60 to 75 nodes had a p99 of 1,318 ms in its worst 10 s. The n
 busy: each led three partitions within eight seconds of its first move, with cold handlers, while it
 replayed the next partitions' logs. Spacing the first five moves by 10 s, and moving the busiest
 partitions last, gave 155 ms; the moves take 52 s instead of about 25. The two were not measured apart.
-Two causes remain in the logs. A move's old leader hands over to the first new replica that is in sync,
+The logs showed two more causes. A move's old leader hands over to the first new replica that is in sync,
 and that one again to the preferred leader. The leader balancer also acts on the half-filled nodes, and
 changed 18 preferred leaders in those 52 s. Both runs moved logs that were never truncated.
+
+A third was that three learners fetched the whole log at full speed. We throttled that, removed the
+second handover, and made the new nodes take turns as leaders, without the balancer. These were measured
+only together, in growth from six to nine nodes, on two clusters per variant:
+
+| variant | worst 10 s p99, ms |
+| --- | --- |
+| Before | 329, 120 |
+| **After** | 44, 54 |
+| After, with 60 warm-up passes instead of 8 | 48, 52 |
+| After, with compiler threads at nice 10 | 44, 49 |
+| After, with a retention of 256 MiB; snapshots are not throttled further | 99, 74 |
+
+From 60 to 75 nodes it was 55 and 67 ms, and the moves take 95 s instead of 52. In the first of those runs
+the hub's partition was still moving after 80 s, so the planner now avoids hot partitions. Single events
+still take up to 1.7 s. We suspect each new node's first run of the user's handler, and did not trace it.
 
 ## The fault run
 
@@ -103,8 +148,10 @@ benchmark's 150,000, whose keys are verified by checksum. The first attempt ende
 violation that was the harness's: the benchmark had crashed while exchanging histograms that exceeded the
 size of an event, and the checker waited for its 11 unacknowledged emits. The checker was not changed.
 Failover took at most 654 ms in that run. In the second, a node that had returned with an empty disk was
-followed by stalls of up to 2.7 s in the partition of the busiest hub, whose preferred leader it is. We
-suspect its cold handlers, and did not confirm that.
+followed by stalls of up to 2.7 s in the partition of the busiest hub, whose preferred leader it is. The
+cause was [cold code](handover.md#a-hot-partition-on-a-restarted-node). In the third, the checker started 26 s
+later than planned, so its timers fell due during the recovery instead of the outage. That history had no
+violation, and the outage was repeated in a run of its own.
 
 ## Journals in moves
 
