@@ -112,7 +112,7 @@ The limit of 5 ms applies after batches below 16 KiB, so a loaded node keeps its
 of 2 to 3 ms is near the noise, and machines matter far more. A fourth cluster had 26/83, because its
 generator waited 58% of the time for its host. One generator for 30 nodes gave 20/47, and no variant
 changed that much. On 60 nodes the p99 was then 31 ms, worse than the 27 before, on other machines, of which
-nine waited over 10% of the time. Young collections pause for 12 to 24 ms every six seconds, which is
+nine waited 10% of the time or more. Young collections pause for 12 to 24 ms every six seconds, which is
 too rare to set the p99.
 
 ## Growth
