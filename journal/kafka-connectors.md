@@ -49,3 +49,33 @@ Fencing alone cannot tell a superseded sink from one whose transaction the broke
 sinks that both initialize again would fence each other forever. The cursor record has an epoch, and
 the lower one stops. The first draft had a random instance id there. That needs the latest record,
 so the check would have waited for the sink's own abandoned transaction to time out.
+
+## Latency
+
+Topic to topic, 150,000 events/s had a p99 of 131 to 330 ms on a shared machine. Temporary timers in
+the connectors gave a sampled event's median age: 8 ms at submission (the generator's producer
+lingers for 5), 15 ms at the cluster's acknowledgement, 24 ms in the sink's handler, and 34 to 48 ms
+at its commit. A transaction itself took only 5 ms, so emits mostly waited in the sink.
+
+| cause | change | its own effect |
+| --- | --- | --- |
+| A consumer prefetched one answer, with the first few emits. Later ones waited for two transactions | It collects answers into the next batch | Not resolved: its only separate run was disturbed (p50 51 ms, p99 175 ms) |
+| A transaction took the first batch that arrived, so the partitions alternated in groups. One that began before the previous markers were written met the broker's backoff of 20 ms | A pause of 4 ms after each commit | In a trial with 3 ms, the p99 of a transaction's flush fell from 25 to 29 ms to about 8 ms |
+| The source received some fetches about 200 ms late | The OS sizes the consumer's receive buffer, instead of Kafka's 64 KiB | Seconds with such a stall: 33 of 60 before, 0 of 60 after. The host withheld 2.6 and 1.7 cores |
+
+The first two changes looked sufficient after three runs with a p99 of 55 to 69 ms. Alternating runs of
+30 s then showed a better median and a *worse* tail:
+
+| commit | p50 ms | p99 ms |
+| --- | --- | --- |
+| Before | 40, 42 | 85, 97 |
+| With the first two changes | 32, 34 | 158, 149 |
+
+Maxima for each second then revealed the third cause: a record's age at submission was either
+about 45 ms or about 260 ms. The difference matches TCP's minimum retransmission timeout, and the
+buffer is about one segment on loopback. That explanation was not confirmed by a packet capture, the
+older commit was not examined for these stalls, and the alternating runs were not repeated afterwards.
+
+Wrong guesses: the garbage collector takes 4 to 7 ms per second once the connectors are warm, and the
+nodes' JVM options for the broker and connectors changed nothing (p99 57 against 55 ms). Describing the
+topic after each poll costs about 1 ms.
