@@ -61,7 +61,7 @@ at its commit. A transaction itself took only 5 ms, so emits mostly waited in th
 | --- | --- | --- |
 | A consumer prefetched one answer, with the first few emits. Later ones waited for two transactions | It collects answers into the next batch | Not resolved: its only separate run was disturbed (p50 51 ms, p99 175 ms) |
 | A transaction took the first batch that arrived, so the partitions alternated in groups. One that began before the previous markers were written met the broker's backoff of 20 ms | A pause of 4 ms after each commit | In a trial with 3 ms, the p99 of a transaction's flush fell from 25 to 29 ms to about 8 ms |
-| The source received some fetches about 200 ms late | The OS sizes the consumer's receive buffer, instead of Kafka's 64 KiB | Seconds with such a stall: 33 of 60 before, 0 of 60 after. The host withheld 2.6 and 1.7 cores |
+| The source received some fetches about 200 ms late | The OS sizes the consumer's receive buffer, instead of Kafka's 64 KiB | Seconds with such a stall: 33 of 60 before, 0 of 60 after. The p99 was 476 and 216 ms, while the host withheld 2.6 and 1.7 cores |
 
 The first two changes looked sufficient after three runs with a p99 of 55 to 69 ms. Alternating runs of
 30 s then showed a better median and a *worse* tail:

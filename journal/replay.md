@@ -60,6 +60,8 @@ One run of 30 s each at 150,000 events/s, on an EPYC (family 25) whose other cor
 | up to 1,000 | 30 | 13 | 111 | 30 |
 | up to 10,000 | 33 | 16 | 48 | 22 |
 
+In a second pair on a busier machine, the slowest read took 243 ms before and 108 ms after.
+
 The write path gains no read, row or allocation. The log grows from 211.7 to 215.9 bytes per event
 (`LogGenerator` of `experiments/engine-trade-offs`, 200,000 events in batches of 100). The first row
 is mostly the commit that makes a read linearizable, which now sets the tail. Starting the scan before
