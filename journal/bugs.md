@@ -36,6 +36,7 @@ Bugs of the product, by the method that found them, and then a review of the cha
 | Obsolete files stayed after compaction | a store test, 23 of 25 runs | RocksDB does not search for them when an overlapping ingestion ends | Each checkpoint triggers the search |
 | Pipelined HTTP events of a key ran out of order, although all answered 200 | `BenchCommandTest` on saturated cores | The benchmark relied on an order that concurrent events do not have, probably across a change of leader ([HTTP](http-api.md)) | The manual says so, and the test waits for each key's response. The server is unchanged |
 | A pipelined batch got status 503, which means "not applied", although its outcome was unknown | `interfaces`, seed 9021 | After a fenced attempt, its retry joined a batch that was then refused, and kept that refusal's status | It gets 504 |
+| An acknowledged input was lost | simulator seed 7,116,132 | A corrupt last batch opened as a torn tail, while the only peer that knew of it was down | [A parity block](write-ahead-log.md#torn-tail-or-corruption) repairs it |
 | 27 inputs overtook timers that were due after a recovery | `disk`, seed 2202 | A high input rate extended the grace period | The rate only delays a large drain ([timers after an outage](timer-storm.md)) |
 
 ## Reading the code

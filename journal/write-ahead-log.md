@@ -57,9 +57,19 @@ synced block. An invalid batch is corruption if the manifest says that it was du
 batch exists. The manifest is written at open, at close and at each change of segments, which also
 exposes a missing first or last segment.
 
-Not detected: after an unclean stop, damage that covers the end of the newest segment, which means
-the last batch, or several if all later headers are destroyed too. It opens as a torn tail, with the
-position of what was really recovered, so peers that remember a higher position notice.
+After an unclean stop, damage to the last batch looks like a torn write. We first dropped such a batch,
+and relied on peers that remember a higher position. Simulator seed 7,116,132 showed the flaw: the only
+such peer was down, and the two others elected a leader without an acknowledged input.
+
+| option | verdict |
+| --- | --- |
+| A node with a torn tail recovers from its peers | A power loss of all nodes can tear every tail. If one node then stays down, an intact majority would wait for it |
+| A second fsync that marks the batch as durable | Adds an fsync to every commit |
+| **A parity block after the batch, in the same write** | Chosen. Repairing a batch is right whether it was torn or damaged, so we need not know which |
+
+The next batch overwrites the parity, so the log does not grow and earlier logs open unchanged. Each
+write is 4 KiB longer. Damage to two of those blocks still opens as a torn tail, and so does damage to
+one while a torn successor has replaced the parity; only peers then notice.
 
 Rejected without measuring:
 - Several batches in flight. A later batch would no longer prove that an earlier one was durable.

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * LogContents}.
  *
  * <p>Replay ends at the first invalid batch. That batch is a torn tail, unless there is proof that
- * it was durable: it lies before the manifest's sealed address, or a later batch exists.
+ * it was durable: it lies before the manifest's sealed address, or a later batch exists. Since it
+ * may still have been durable, it is dropped only if its {@link BatchParity} cannot repair it.
  */
 final class LogReplayer {
   /** The most that one request reads, unless a single batch is longer. */
@@ -66,6 +67,9 @@ final class LogReplayer {
         throw new CorruptLogException(
             "the durable batch at offset %d of %s is damaged"
                 .formatted(segment.getUsedBytes(), segment.file.getName()));
+      }
+      if (isHead && repairLastBatch(segment)) {
+        replayBatches(segment);
       }
     }
     for (PartitionIndex partition : contents.getPartitions()) {
@@ -125,6 +129,18 @@ final class LogReplayer {
     }
   }
 
+  /** Returns whether an invalid batch follows the valid ones, and is now repaired in the file. */
+  private boolean repairLastBatch(Segment head) throws IOException {
+    long tailBytes = Math.min(readableBytes - head.getUsedBytes(), WINDOW_BYTES);
+    ByteBuffer tail = readBytes(head, head.endAddress, (int) (tailBytes - tailBytes % blockBytes));
+    int offset =
+        BatchParity.repairBlock(tail, blockBytes, header -> isCurrent(header, head.endAddress));
+    if (offset >= 0) {
+      head.file.handle().write(head.getUsedBytes() + offset, tail.slice(offset, blockBytes));
+    }
+    return offset >= 0;
+  }
+
   private boolean hasLaterBatch(Segment head) throws IOException {
     for (long offset = head.getUsedBytes() + blockBytes;
         offset < readableBytes;
@@ -139,11 +155,12 @@ final class LogReplayer {
   /** Returns the header that was written at {@code address}, or null if none or a stale one was. */
   private @Nullable BatchHeader readHeader(Segment segment, long address) throws IOException {
     BatchHeader header = BatchHeader.decode(readBytes(segment, address, BatchHeader.BYTES));
-    boolean isCurrent =
-        header != null
-            && header.address() == address
-            && (address < manifest.sealedAddress() || header.nonce() == manifest.nonce());
-    return isCurrent ? header : null;
+    return header != null && isCurrent(header, address) ? header : null;
+  }
+
+  private boolean isCurrent(BatchHeader header, long address) {
+    return header.address() == address
+        && (address < manifest.sealedAddress() || header.nonce() == manifest.nonce());
   }
 
   /** Returns {@code byteCount} bytes from a block's {@code address}, or none if the file ends. */

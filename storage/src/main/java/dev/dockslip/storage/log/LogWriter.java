@@ -198,13 +198,14 @@ final class LogWriter {
   }
 
   private void writeBatch(Batch batch) throws IOException {
-    if (writeBuffer.capacity() < batch.paddedBytes()) {
-      int capacity =
-          Math.max(batch.paddedBytes(), Math.min(2 * batch.paddedBytes(), maxBatchBytes));
+    int writeBytes = batch.paddedBytes() + blockBytes;
+    if (writeBuffer.capacity() < writeBytes) {
+      int capacity = Math.max(writeBytes, Math.min(2 * writeBytes, maxBatchBytes + blockBytes));
       writeBuffer = Blocks.allocateBuffer(Arena.ofAuto(), capacity, blockBytes);
     }
     writeBuffer.clear().limit(batch.paddedBytes());
     BatchHeader.encodeBatch(writeBuffer, batch.records(), nonce, batch.address());
+    BatchParity.writeParity(writeBuffer.limit(writeBytes), blockBytes);
     DiskFile file = batch.segment().file.handle();
     file.write(batch.address() - batch.segment().startAddress, writeBuffer);
     // The fsync is its own task, so that a simulator can crash between the two.

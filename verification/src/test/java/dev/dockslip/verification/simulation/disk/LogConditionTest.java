@@ -49,8 +49,31 @@ final class LogConditionTest {
   }
 
   @Test
-  void dropsADamagedLastBatchAndLowersThePosition() throws IOException {
+  void repairsDamageToAnyByteOfTheLastBatch() throws IOException {
+    byte[] payload = new byte[2 * BATCH_BYTES];
+    new SplittableRandom(1).nextBytes(payload);
+    process.store.getLog(0).append(new Entry(6, 1, Entry.Type.COMMAND, payload));
+    process.flushUntilIdle();
+    SimulatedDisk original = disk;
+
+    for (int offset = 0; offset < 3 * BATCH_BYTES; offset++) {
+      disk = original.takeSnapshot();
+      disk.corruptByte("segment-1", 5 * BATCH_BYTES + offset);
+
+      assertThat(restartProcess()).as("offset %d", offset).isEqualTo(Condition.INTACT);
+      assertThat(restartProcess()).as("offset %d", offset).isEqualTo(Condition.INTACT);
+      assertThat(process.readEntries(0).getLast().payload()).isEqualTo(payload);
+    }
+  }
+
+  private void corruptLastBatchAndItsParity() {
     disk.corruptByte("segment-1", 4 * BATCH_BYTES + 50);
+    disk.corruptByte("segment-1", 5 * BATCH_BYTES + 51);
+  }
+
+  @Test
+  void dropsAnIrreparableLastBatchAndLowersThePosition() throws IOException {
+    corruptLastBatchAndItsParity();
     assertThat(restartProcess()).isEqualTo(Condition.INTACT);
     assertThat(process.store.getDurablePosition()).isEqualTo(5);
     assertThat(process.readEntries(0)).hasSize(4);
@@ -59,7 +82,7 @@ final class LogConditionTest {
   @Test
   void ignoresADroppedBatchThatBecomesReadableAgain() throws IOException {
     byte[] undamaged = disk.readFile("segment-1");
-    disk.corruptByte("segment-1", 4 * BATCH_BYTES + 50);
+    corruptLastBatchAndItsParity();
     restartProcess();
     process.store.close();
     try (Disk handle = disk.open();

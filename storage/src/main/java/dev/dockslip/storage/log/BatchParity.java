@@ -1,0 +1,87 @@
+package dev.dockslip.storage.log;
+
+import java.nio.ByteBuffer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The XOR of a batch's blocks, which follows the newest batch until the next one overwrites it.
+ *
+ * <p>Nothing proves that the newest batch was durable, so damage to it looks like a torn write, and
+ * dropping it could lose acknowledged entries. The parity restores any one block in both cases. See
+ * journal/write-ahead-log.md.
+ */
+final class BatchParity {
+  private BatchParity() {}
+
+  /** Sets the last block of {@code blocks} to the parity of the others. */
+  static void writeParity(ByteBuffer blocks, int blockBytes) {
+    int parityOffset = blocks.limit() - blockBytes;
+    long[] parity = computeParity(blocks.slice(0, parityOffset), blockBytes);
+    blocks.slice(parityOffset, blockBytes).asLongBuffer().put(parity);
+  }
+
+  /**
+   * Repairs one block of the invalid batch at the start of {@code blocks}, which include its
+   * parity.
+   *
+   * @param isExpected whether a header is that of this batch, and not a stale one
+   * @return the offset of the repaired block, or -1 if no repair makes the batch valid
+   */
+  static int repairBlock(ByteBuffer blocks, int blockBytes, Predicate<BatchHeader> isExpected) {
+    BatchHeader header = findHeader(blocks, blockBytes, isExpected);
+    if (header == null || header.batchBytes() > blocks.limit() - blockBytes) {
+      return -1;
+    }
+    int paddedBytes = Blocks.roundUp(header.batchBytes(), blockBytes);
+    long[] error = computeParity(blocks.slice(0, paddedBytes + blockBytes), blockBytes);
+    for (int offset = 0; offset < paddedBytes; offset += blockBytes) {
+      flipBits(blocks, offset, error);
+      if (header.equals(BatchHeader.decode(blocks)) && header.matchesRecords(blocks)) {
+        return offset;
+      }
+      flipBits(blocks, offset, error);
+    }
+    return -1;
+  }
+
+  /** A damaged header hides the batch's length, so each later block is tried as the parity. */
+  private static @Nullable BatchHeader findHeader(
+      ByteBuffer blocks, int blockBytes, Predicate<BatchHeader> isExpected) {
+    long[] parity = new long[Math.ceilDiv(BatchHeader.BYTES, Long.BYTES)];
+    ByteBuffer restored = ByteBuffer.allocate(parity.length * Long.BYTES);
+    BatchHeader header = BatchHeader.decode(blocks);
+    for (int offset = blockBytes;
+        header == null || !isExpected.test(header);
+        offset += blockBytes) {
+      if (offset >= blocks.limit()) {
+        return null;
+      }
+      addToParity(blocks, offset, parity);
+      restored.asLongBuffer().put(parity);
+      header = BatchHeader.decode(restored);
+    }
+    return header;
+  }
+
+  private static long[] computeParity(ByteBuffer blocks, int blockBytes) {
+    long[] parity = new long[blockBytes / Long.BYTES];
+    for (int offset = 0; offset < blocks.limit(); offset += blockBytes) {
+      addToParity(blocks, offset, parity);
+    }
+    return parity;
+  }
+
+  private static void addToParity(ByteBuffer blocks, int offset, long[] parity) {
+    for (int index = 0; index < parity.length; index++) {
+      parity[index] ^= blocks.getLong(offset + index * Long.BYTES);
+    }
+  }
+
+  private static void flipBits(ByteBuffer blocks, int offset, long[] mask) {
+    for (int index = 0; index < mask.length; index++) {
+      int wordOffset = offset + index * Long.BYTES;
+      blocks.putLong(wordOffset, blocks.getLong(wordOffset) ^ mask[index]);
+    }
+  }
+}
