@@ -90,3 +90,10 @@ We traced a 350 ms stall of a first leadership in `rebalance`. The worker used 1
 about 80 µs per event: it waited for a core, behind the compiler threads of five JVMs. Running those at
 nice 8 (`CompilerThreadPriority`) kept the founders cold for longer, and their stalls reached 545 ms
 (one run), so we dropped it.
+
+## A node that starts beside others
+
+`rebalance --seed 7201` stalled a partition for 364 ms, five seconds before the new nodes had joined. All
+partitions were slow then, and the kernel used 10 of the 16 cores: both new JVMs were touching their heaps
+on every core, and this host is slow to supply pages. Each now uses four threads. With pages at hand, that
+took 0.5 s instead of 0.23; one start without them took 3 s and 22 s of CPU under the old setting.
