@@ -1,7 +1,6 @@
 package dev.dockslip.verification.chaos.load.http;
 
 import dev.dockslip.verification.chaos.application.ChaosApplication;
-import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -10,6 +9,10 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.random.RandomGenerator;
 
 /** Sends each request to a random node, whether or not that node runs. Thread-safe. */
@@ -43,14 +46,19 @@ public final class HttpCluster implements AutoCloseable {
   HttpAnswer sendCall(HttpCall call, RandomGenerator random) throws InterruptedException {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(chooseUrl(random).resolve(call.path()))
-            .method(call.method(), BodyPublishers.ofString(call.body()))
-            .timeout(chooseTimeout(random));
+            .method(call.method(), BodyPublishers.ofString(call.body()));
     call.headers().forEach(request::header);
+    Future<HttpResponse<byte[]>> exchange =
+        client.sendAsync(request.build(), BodyHandlers.ofByteArray());
     try {
-      HttpResponse<byte[]> response = client.send(request.build(), BodyHandlers.ofByteArray());
+      // HttpRequest.timeout does not cover the response body.
+      HttpResponse<byte[]> response =
+          exchange.get(chooseTimeout(random).toMillis(), TimeUnit.MILLISECONDS);
       return HttpAnswer.parseResponse(response.statusCode(), response.body());
-    } catch (IOException _) {
+    } catch (ExecutionException | TimeoutException _) {
       return HttpAnswer.NONE;
+    } finally {
+      exchange.cancel(/* mayInterruptIfRunning= */ true);
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.dockslip.verification.chaos.load.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -22,6 +23,7 @@ import java.util.SplittableRandom;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** Each test runs a client against a server with one bug, which the client must report. */
 class HttpContractTest {
@@ -102,6 +104,21 @@ class HttpContractTest {
                 200,
                 "{'cursor':'c','emits':[{'value':{'key':1,'invocation':null,'ledger':null}}]}"));
     assertReported(new HttpSubscriber(http, recorder, random)::consumePage, "after the claim");
+  }
+
+  @Test
+  @Timeout(30)
+  void incompleteResponseBodyTimesOut() throws InterruptedException {
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(200, 2);
+          exchange.getResponseBody().write('{');
+          exchange.getResponseBody().flush();
+        });
+    server.start();
+
+    assertThat(http.sendCall(HttpCall.createGet("/"), random)).isSameAs(HttpAnswer.NONE);
   }
 
   @Test
