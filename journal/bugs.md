@@ -38,6 +38,8 @@ Bugs of the product, by the method that found them, and then a review of the cha
 | A pipelined batch got status 503, which means "not applied", although its outcome was unknown | `interfaces`, seed 9021 | After a fenced attempt, its retry joined a batch that was then refused, and kept that refusal's status | It gets 504 |
 | An acknowledged input was lost | simulator seed 7,116,132 | A corrupt last batch opened as a torn tail, while the only peer that knew of it was down | [A parity block](write-ahead-log.md#torn-tail-or-corruption) repairs it |
 | 27 inputs overtook timers that were due after a recovery | `disk`, seed 2202 | A high input rate extended the grace period | The rate only delays a large drain ([timers after an outage](timer-storm.md)) |
+| Calls without an attempt expired early and paused their keys | `random`, seed 7104 | With one clock 15 s behind and one replica down, the lower bound gave deadlines in the past | The leader that created such a call commits a new deadline. Attempted and inherited calls can still expire early ([call intents](call-intents.md#deadlines-under-uncertain-clocks)) |
+| The harness's HTTP subscriber hung after a power loss | `external`, seed 7120 | Probably `HttpRequest.timeout`, which does not cover the response body: reproduced on a mock server, but the run has no thread dump | The harness times out the whole exchange. The product is unchanged |
 
 ## Reading the code
 

@@ -62,3 +62,19 @@ random would be held at a very low concurrency.
 Sending stops at nine tenths of the service's idempotency window. The lease and the deadline are
 checked before each attempt, but a process can be paused between the check and the write, so a
 request can still arrive late. Only the service can close that race.
+
+## Deadlines under uncertain clocks
+
+A deadline counts from the clock's lower bound. With one clock behind and one replica down, that
+bound lags, and `random` seed 7104 expired calls that nobody had sent.
+
+| option | verdict |
+| --- | --- |
+| Count from the upper bound | unsafe: a clock that is ahead extends the attempts beyond the window |
+| Also store a time before which no attempt starts | changes the row, and a clock that is ahead delays calls by its error |
+| Commit a new deadline for a call that expires without an attempt | chosen |
+
+Attempts are not journaled, so only the leader that created a call knows that it had none. That
+leader resubmits the call after the new deadline commits, so the first attempt still follows the
+bound from which the deadline counts. The rule also covers calls that waited behind a rate limit or
+an open circuit. Attempted and inherited calls keep their deadline.

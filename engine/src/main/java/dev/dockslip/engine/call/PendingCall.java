@@ -14,6 +14,7 @@ public final class PendingCall {
   final long deadline;
   final boolean isBacklog;
   final Consumer<AttemptResult> callback;
+  @Nullable Runnable renewalCallback;
   boolean isResumed;
 
   /** The new calls that this one reports: itself or, if it is resumed, those that spilled. */
@@ -44,6 +45,11 @@ public final class PendingCall {
     this.deadline = deadline;
     this.isBacklog = isBacklog;
     this.callback = callback;
+  }
+
+  /** Sets the action that replaces {@code callback} if the deadline passes without an attempt. */
+  public void setRenewalCallback(Runnable renewalCallback) {
+    this.renewalCallback = renewalCallback;
   }
 
   /**

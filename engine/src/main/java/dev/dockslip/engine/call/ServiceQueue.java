@@ -217,7 +217,9 @@ final class ServiceQueue {
       return true;
     }
     boolean isExpired = call.owner.getClockBounds().getEarliestMillis(nowNanos) >= call.deadline;
-    if (isExpired) {
+    if (isExpired && call.attemptCount == 0 && call.renewalCallback != null) {
+      call.renewalCallback.run();
+    } else if (isExpired) {
       call.callback.accept(new AttemptResult.Ambiguous(call.lastFailure, 0));
     }
     return isExpired;

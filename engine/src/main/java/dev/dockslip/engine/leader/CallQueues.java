@@ -37,6 +37,10 @@ final class CallQueues {
   private final Journal journal;
   private final CallResults results;
   private final Map<QueueId, CallQueue> queues = new HashMap<>();
+
+  /** An earlier leader may have attempted the calls up to this sequence. */
+  private final long lastInheritedSequence;
+
   private long committedSequence;
 
   /** Resumes the calls that earlier leaders left open. */
@@ -44,7 +48,8 @@ final class CallQueues {
     this.context = context;
     this.journal = context.journal();
     this.results = results;
-    committedSequence = journal.getHeader().lastCallSequence;
+    lastInheritedSequence = journal.getHeader().lastCallSequence;
+    committedSequence = lastInheritedSequence;
     for (String service : context.application().services().keySet()) {
       for (QueueId id : List.of(new QueueId(service, false), new QueueId(service, true))) {
         CallQueue queue = new CallQueue(id);
@@ -86,12 +91,8 @@ final class CallQueues {
       boolean isAsync,
       boolean isBacklog,
       @Nullable TraceContext traceContext) {
-    ServicePolicy policy =
-        requireNonNull(context.application().services().get(request.service())).policy();
-    long deadline =
-        context.clock().getTime()
-            + TimeUnit.MILLISECONDS.convert(policy.idempotencyWindow()) / 10 * 9;
-    StoredCall call = new StoredCall(keyId, request, isAsync, deadline, traceContext);
+    StoredCall call =
+        new StoredCall(keyId, request, isAsync, computeDeadline(request), traceContext);
     CallQueue queue = requireNonNull(queues.get(new QueueId(request.service(), isBacklog)));
     long sequence = ++journal.getHeader().lastCallSequence;
     journal.putBacklog(queue.createKey(sequence), call.writeTo(new ByteWriter(256)));
@@ -100,6 +101,14 @@ final class CallQueues {
           committedSequence = sequence;
           queue.offerCall(sequence, call);
         });
+  }
+
+  /** No attempt precedes the clock's lower bound, so the window is counted from that bound. */
+  private long computeDeadline(CallRequest request) {
+    ServicePolicy policy =
+        requireNonNull(context.application().services().get(request.service())).policy();
+    return context.clock().getTime()
+        + TimeUnit.MILLISECONDS.convert(policy.idempotencyWindow()) / 10 * 9;
   }
 
   private final class CallQueue {
@@ -163,14 +172,39 @@ final class CallQueues {
       submittedSequence = sequence;
       windowCount++;
       windowBytes += call.request().body().length;
+      return createPendingCall(sequence, call);
+    }
+
+    private PendingCall createPendingCall(long sequence, StoredCall call) {
       LeaderHost host = context.host();
-      return new PendingCall(
-          host,
-          call.request(),
-          call.traceContext(),
-          call.deadline(),
-          isBacklog,
-          result -> host.post(() -> finishCall(sequence, call, result)));
+      PendingCall pendingCall =
+          new PendingCall(
+              host,
+              call.request(),
+              call.traceContext(),
+              call.deadline(),
+              isBacklog,
+              result -> host.post(() -> finishCall(sequence, call, result)));
+      if (sequence > lastInheritedSequence) {
+        pendingCall.setRenewalCallback(() -> host.post(() -> renewDeadline(sequence, call)));
+      }
+      return pendingCall;
+    }
+
+    /**
+     * Gives a call that no node has attempted a new deadline, and resubmits it after the commit.
+     */
+    private void renewDeadline(long sequence, StoredCall call) {
+      StoredCall renewedCall = call.withDeadline(computeDeadline(call.request()));
+      byte[] key = createKey(sequence);
+      journal.removeBacklog(key);
+      journal.putBacklog(key, renewedCall.writeTo(new ByteWriter(256)));
+      journal.afterCommit(
+          () -> {
+            PendingCall pendingCall = createPendingCall(sequence, renewedCall);
+            pendingCall.markResumed(/* spilledCount= */ 0);
+            context.host().submitCall(pendingCall);
+          });
     }
 
     private void finishCall(long sequence, StoredCall call, AttemptResult result) {

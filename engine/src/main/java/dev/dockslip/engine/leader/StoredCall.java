@@ -27,6 +27,10 @@ record StoredCall(
         TraceContext.readNullable(reader));
   }
 
+  StoredCall withDeadline(long newDeadline) {
+    return new StoredCall(keyId, request, isAsync, newDeadline, traceContext);
+  }
+
   ByteWriter writeTo(ByteWriter writer) {
     request.writeTo(keyId.writeTo(writer));
     return TraceContext.writeNullable(

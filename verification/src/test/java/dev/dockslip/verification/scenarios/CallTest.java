@@ -21,9 +21,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A service sees one id and one request per call, and every replay sees one result. */
 class CallTest extends SimulatedScenario {
+  private static final Duration SHORT_WINDOW = Duration.ofSeconds(10);
+
   CallTest() {
     eventHandler = CallTest::placeHold;
   }
@@ -282,6 +286,63 @@ class CallTest extends SimulatedScenario {
     startCluster();
 
     assertThat(processEvent("key", "hold").error()).contains("answer 0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-60, 60})
+  void unattemptedCallIsSentOnceTheClockBoundsConverge(int clockOffsetSeconds) {
+    submitCallWithWrongClockAndReplicaDown(clockOffsetSeconds);
+
+    assertEmits("key", "hold: answer 0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-60, 60})
+  void renewedDeadlineLimitsTheAttemptsOfTheNextLeader(int clockOffsetSeconds) {
+    services.responder = _ -> RecordingServices.UNAVAILABLE;
+    submitCallWithWrongClockAndReplicaDown(clockOffsetSeconds);
+    waitUntil("the call is sent", () -> !services.getAttempts().isEmpty());
+
+    failOver();
+
+    assertThat(waitUntilPaused("key").error()).contains("reached its deadline");
+    var attempts = services.getAttempts();
+    assertThat(Duration.ofNanos(attempts.getLast().nanos() - attempts.getFirst().nanos()))
+        .isBetween(Duration.ofSeconds(1), SHORT_WINDOW);
+  }
+
+  @Test
+  void inheritedCallExpiresWithoutARenewal() {
+    services.responder = _ -> null;
+    startClusterWithShortWindow();
+    var _ = submitEvent("key", "hold");
+    waitUntil("the call is sent", () -> !services.getAttempts().isEmpty());
+
+    restartAllNodes(SHORT_WINDOW);
+
+    assertThat(waitUntilPaused("key").error()).contains("no attempt was made by this leader");
+    assertThat(services.getAttempts()).hasSize(1);
+  }
+
+  private void startClusterWithShortWindow() {
+    paymentPolicy =
+        ServicePolicy.DEFAULT
+            .withTimeout(Duration.ofSeconds(1))
+            .withIdempotencyWindow(SHORT_WINDOW);
+    startCluster();
+  }
+
+  /** Restarts the replica once the call has had no attempt for {@link #SHORT_WINDOW}. */
+  private void submitCallWithWrongClockAndReplicaDown(int clockOffsetSeconds) {
+    startClusterWithShortWindow();
+    SimulatedNode follower = findFollowers().getFirst();
+    follower.losePower();
+    findLeader().setClockOffset(TimeUnit.SECONDS.toNanos(clockOffsetSeconds));
+    runFor(SHORT_WINDOW.multipliedBy(2));
+    var _ = submitEvent("key", "hold");
+    runFor(SHORT_WINDOW);
+    assertThat(services.getAttempts()).isEmpty();
+    follower.start();
   }
 
   private void crashDuringHold(BiConsumer<Context, String> newHandler) {

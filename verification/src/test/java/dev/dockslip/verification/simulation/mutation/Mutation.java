@@ -67,7 +67,7 @@ enum Mutation {
       Rewrite.addToResult("engine.invocation.Invocation.withCallResult", "GETFIELD time", 1),
       "FailuresHaveCause"),
   CALL_DEADLINE_IGNORED(
-      Rewrite.addToResult("engine.leader.CallQueues.add", "getTime", 3_600_000),
+      Rewrite.addToResult("engine.leader.CallQueues.computeDeadline", "getTime", 3_600_000),
       "CallsWithinIdempotencyWindow"),
   TIMER_FIRED_ON_ONE_CLOCK(
       new Rewrite(
