@@ -114,6 +114,10 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
       hasReplayedLog = log.getTerm(commitIndex) == raft.getTerm();
     }
     leaderChoice.tick();
+    // Raft can still start a transfer between the state machine's resignation and its own.
+    if (!raft.isLeader()) {
+      snapshots.retainSenders(List.of());
+    }
     snapshots.tick(raft::getFollowerIndex, checkpointIndex);
     releaseLog();
     isClockUpdateDue = true;
