@@ -96,4 +96,5 @@ nice 8 (`CompilerThreadPriority`) kept the founders cold for longer, and their s
 `rebalance --seed 7201` stalled a partition for 364 ms, five seconds before the new nodes had joined. All
 partitions were slow then, and the kernel used 10 of the 16 cores: both new JVMs were touching their heaps
 on every core, and this host is slow to supply pages. Each now uses four threads. With pages at hand, that
-took 0.5 s instead of 0.23; one start without them took 3 s and 22 s of CPU under the old setting.
+took 0.5 s instead of 0.23; one start without them took 3 s and 22 s of CPU under the old setting. On the
+seeds 7201 to 7203, the longest stall fell from 364, 179 and 377 ms to 94, 100 and 110.

@@ -76,4 +76,6 @@ waited for the whole 10 s that a resend could last, so that limit is now 8 s.
 One of three runs once had a live p99 of 171 ms, from half a second of stalls in most partitions. A second
 scenario shared its disk. On that disk, writing and syncing 2 GB of other files delayed two of 2,600
 small fsyncs by 285 ms, against 4 ms without it. That shows a sufficient cause, not the actual one.
-Scenarios with a limit on latency now have the disk to themselves.
+Scenarios with a limit on latency now have the disk to themselves. Seed 7203 then had a live p99 of
+324 ms, while builds ran on other cores and the host withheld about three. The resend took 8.5 s, and the
+drain's floor of 17,000 firings per partition and second kept the slowest live input near 200 ms.
