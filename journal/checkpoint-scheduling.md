@@ -46,10 +46,16 @@ checkpoints, so compaction used no CPU for 70 s, and then 2.8 of the 8 cores for
 | **a trigger of one file at that checkpoint** | 0.2 to 1.3 | 38 | 13 |
 
 These are single runs of 90 to 100 s, and the last had the JVM's default inlining. The third row is in
-effect the first on a quieter machine, so most of the miss had been other work on the host's cores, and
+effect the first on a quieter machine, so we put most of the miss down to other work on the host, and
 the latencies cannot rank the options. We chose by the peak of all threads, which fell from 7.1 to 6.1
 cores once compilation had ended. The lower priority was dropped because it would starve compaction at
 saturation. The early compaction happens once in a process's life, and later ones keep its phase.
 
 The last two rows also load a checkpoint's rows 32 at a time, so that their cache misses overlap. The
 checkpoint threads went from about 0.85 to 0.65 cores.
+
+That did not meet the goal. A run of 15 minutes, with the other cores almost idle and 1% of steal, had a
+worst window of 323 ms, a p50 of 19 ms and 43.5 µs per event, against 38 ms, 8 ms and 38 µs in the table's
+last row. So other work on this machine does not explain the miss. We did not profile that run. In an
+earlier profile, workers had 56% of a node, checkpoints 16% and the event loop 17%. The nodes need over 80%
+of their cores, and a compaction's output grew by a sixth within the first four minutes.
