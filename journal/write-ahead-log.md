@@ -71,6 +71,10 @@ The next batch overwrites the parity, so the log does not grow and earlier logs 
 write is 4 KiB longer. Damage to two of those blocks still opens as a torn tail, and so does damage to
 one while a torn successor has replaced the parity; only peers then notice.
 
+Three alternating runs of 15 s on an idle machine showed no cost. Saturation was 431, 522 and 479 thousand
+events/s before, and 470, 475 and 502 with the parity and three unrelated fixes. The p50 at 150,000/s was
+4.5 to 5.4 ms, and then 4.4 to 5.2.
+
 Rejected without measuring:
 - Several batches in flight. A later batch would no longer prove that an earlier one was durable.
 - Continuing in the last block. It saves padding, but rewrites synced bytes.
