@@ -204,14 +204,7 @@ class OperatorCommandTest extends SimulatedScenario {
 
   @Test
   void expiredAsynchronousCallPausesItsKeyAndARefusalResolvesIt() {
-    textPolicy =
-        ServicePolicy.DEFAULT
-            .withTimeout(Duration.ofSeconds(1))
-            .withIdempotencyWindow(Duration.ofSeconds(10));
-    services.responder = _ -> null;
-    eventHandler = (context, event) -> context.callAsync("text", TEXTS, event);
-    startCluster();
-    processEvent("key", "text");
+    startUnansweredAsynchronousCall();
     String callId = waitUntilPaused("key").openCallIds().getFirst();
     failOver();
 
@@ -228,14 +221,7 @@ class OperatorCommandTest extends SimulatedScenario {
 
   @Test
   void operatorPauseStaysRecognizableWhenACallExpires() {
-    textPolicy =
-        ServicePolicy.DEFAULT
-            .withTimeout(Duration.ofSeconds(1))
-            .withIdempotencyWindow(Duration.ofSeconds(10));
-    services.responder = _ -> null;
-    eventHandler = (context, event) -> context.callAsync("text", TEXTS, event);
-    startCluster();
-    processEvent("key", "text");
+    startUnansweredAsynchronousCall();
 
     awaitResult(client.getAdmin().pauseKey("item", "key"));
     runFor(Duration.ofSeconds(10));
@@ -300,5 +286,16 @@ class OperatorCommandTest extends SimulatedScenario {
   private void assertConflict(CompletableFuture<Void> command, String expectedText) {
     assertThatThrownBy(() -> awaitResult(command))
         .hasMessageContainingAll("CONFLICT", expectedText);
+  }
+
+  private void startUnansweredAsynchronousCall() {
+    textPolicy =
+        ServicePolicy.DEFAULT
+            .withTimeout(Duration.ofSeconds(1))
+            .withIdempotencyWindow(Duration.ofSeconds(10));
+    services.responder = _ -> null;
+    eventHandler = (context, event) -> context.callAsync("text", TEXTS, event);
+    startCluster();
+    processEvent("key", "text");
   }
 }
