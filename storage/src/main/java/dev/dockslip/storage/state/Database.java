@@ -1,6 +1,8 @@
 package dev.dockslip.storage.state;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -70,7 +73,7 @@ final class Database implements AutoCloseable {
     } catch (IOException e) {
       throw createFailure(directory, "open", e);
     }
-    RocksDbOptions options = new RocksDbOptions(settings, isNew);
+    RocksDbOptions options = new RocksDbOptions(settings, isNew, directory.hasFailedIngestion());
     Database database;
     try {
       database = new Database(directory, options);
@@ -81,6 +84,7 @@ final class Database implements AutoCloseable {
           : createFailure(directory, "open", e);
     }
     try {
+      database.checkTableFiles();
       directory.clearScratch();
       if (isNew) {
         directory.writeFormatVersion();
@@ -88,8 +92,22 @@ final class Database implements AutoCloseable {
     } catch (IOException e) {
       database.close();
       throw createFailure(directory, "open", e);
+    } catch (CorruptStateStoreException e) {
+      database.close();
+      throw e;
     }
     return database;
+  }
+
+  /** With a limit on open files, RocksDB checks only 16 table files on opening. */
+  private void checkTableFiles() throws IOException {
+    for (LiveFileMetaData metadata : rocksDb.getLiveFilesMetaData()) {
+      Path file = Path.of(metadata.path(), metadata.fileName());
+      if (Files.notExists(file) || Files.size(file) != metadata.size()) {
+        throw directory.createCorruptionException(
+            "%s is missing or does not have %d bytes".formatted(file, metadata.size()), null);
+      }
+    }
   }
 
   /**

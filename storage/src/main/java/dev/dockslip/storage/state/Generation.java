@@ -149,7 +149,14 @@ final class Generation {
     List<String> paths = files.stream().map(Path::toString).toList();
     database.run(
         "ingest table files",
-        db -> db.ingestExternalFile(columnFamily, paths, database.options.ingestion));
+        db -> {
+          try {
+            db.ingestExternalFile(columnFamily, paths, database.options.ingestion);
+          } catch (RocksDBException e) {
+            database.directory.recordFailedIngestion();
+            throw e;
+          }
+        });
     checkpoint = newCheckpoint;
   }
 

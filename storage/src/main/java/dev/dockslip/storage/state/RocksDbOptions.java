@@ -35,12 +35,16 @@ final class RocksDbOptions implements AutoCloseable {
   private final LRUCache blockCache;
   private final BloomFilter bloomFilter;
 
-  RocksDbOptions(StateStoreSettings settings, boolean createDatabase) {
+  RocksDbOptions(StateStoreSettings settings, boolean createDatabase, boolean hasFailedIngestion) {
     blockCache = new LRUCache(settings.blockCacheBytes());
     bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
     database =
         new DBOptions()
             .setCreateIfMissing(createDatabase)
+            // If the manifest's fsync fails, RocksDB deletes the files that it was ingesting,
+            // though
+            // the manifest may name them. This returns to the checkpoint before them.
+            .setBestEffortsRecovery(hasFailedIngestion)
             .setMaxBackgroundJobs(BACKGROUND_JOB_COUNT)
             .setMaxOpenFiles(MAX_OPEN_FILE_COUNT)
             .setBytesPerSync(WRITEBACK_INTERVAL_BYTES)

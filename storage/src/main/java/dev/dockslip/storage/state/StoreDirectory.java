@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * FORMAT    the format version, written once the database exists
  * CORRUPT   present if the running store has found corruption, which it describes
  * rocksdb/  the database
- * scratch/  table files being written and the extracted native library; emptied on opening
+ * scratch/  table files being written and the extracted native library; emptied on opening.
+ *           INGESTION_FAILED there means that the manifest may name files that were never added
  * </pre>
  */
 final class StoreDirectory {
@@ -33,6 +34,7 @@ final class StoreDirectory {
   final Path scratch;
   private final Path formatFile;
   private final Path corruptionFile;
+  private final Path failedIngestionFile;
   private final AtomicLong scratchFileCount = new AtomicLong();
 
   StoreDirectory(Path root) {
@@ -41,6 +43,7 @@ final class StoreDirectory {
     scratch = this.root.resolve("scratch");
     formatFile = this.root.resolve("FORMAT");
     corruptionFile = this.root.resolve("CORRUPT");
+    failedIngestionFile = scratch.resolve("INGESTION_FAILED");
   }
 
   /**
@@ -75,6 +78,15 @@ final class StoreDirectory {
   /** Makes every later {@link #prepare} fail, because opening does not read every block. */
   void recordCorruption(String description) throws IOException {
     writeDurably(corruptionFile, description);
+  }
+
+  /** Does not sync, which has probably just failed. Without it, the store may be corrupt. */
+  void recordFailedIngestion() throws IOException {
+    Files.write(failedIngestionFile, new byte[0]);
+  }
+
+  boolean hasFailedIngestion() {
+    return Files.exists(failedIngestionFile);
   }
 
   /** Deletes the leftovers of earlier processes. The caller must hold the database's lock. */

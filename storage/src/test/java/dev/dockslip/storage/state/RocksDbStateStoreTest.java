@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class RocksDbStateStoreTest extends StateStoreContractTest {
+  private static final int MANY_FILES_COUNT = 20;
+
   @TempDir Path directory;
 
   @Override
@@ -59,6 +62,33 @@ final class RocksDbStateStoreTest extends StateStoreContractTest {
     assertThatThrownBy(this::openStore)
         .isInstanceOf(CorruptStateStoreException.class)
         .hasMessageContaining(directory.toString());
+  }
+
+  @Test
+  void missingTableFileIsCorruptionAmongMoreFilesThanRocksDbChecks() throws IOException {
+    Files.delete(writeManyFilesAndFindLast());
+
+    assertThatThrownBy(this::openStore).isInstanceOf(CorruptStateStoreException.class);
+  }
+
+  @Test
+  void failedIngestionThatReachedTheManifestLeavesThePreviousCheckpoint() throws IOException {
+    Path ingestedFile = writeManyFilesAndFindLast();
+    try (Database database =
+        Database.open(new StoreDirectory(directory), StateStoreSettings.DEFAULT)) {
+      Generation generation = Generation.open(database, database.initialColumnFamilies.getLast());
+      List<Path> absentFiles = List.of(directory.resolve("absent"));
+      assertThatThrownBy(() -> generation.ingestFiles(absentFiles, Checkpoint.EMPTY))
+          .isExactlyInstanceOf(StateStoreException.class);
+    }
+    Files.delete(ingestedFile);
+    store = openStore();
+    reopenStore();
+
+    for (int partition = 0; partition < MANY_FILES_COUNT; partition++) {
+      assertThat(store.openPartition(partition).getCheckpoint().index()).isEqualTo(1);
+      assertThat(readAllRows(store.openPartition(partition))).isEqualTo(ROWS);
+    }
   }
 
   @Test
@@ -208,6 +238,16 @@ final class RocksDbStateStoreTest extends StateStoreContractTest {
     writeRows(store.openPartition(0), 1, ROWS);
     store.close();
     return findFiles(glob).getFirst();
+  }
+
+  /** Checkpoints many partitions, the last one twice, and closes the store. */
+  private Path writeManyFilesAndFindLast() throws IOException {
+    for (int partition = 0; partition < MANY_FILES_COUNT; partition++) {
+      writeRows(store.openPartition(partition), 1, ROWS);
+    }
+    writeRows(store.openPartition(MANY_FILES_COUNT - 1), 2, Map.of("new", ""));
+    store.close();
+    return Collections.max(findFiles("rocksdb/*.sst"));
   }
 
   private List<Path> findFiles(String glob) throws IOException {
