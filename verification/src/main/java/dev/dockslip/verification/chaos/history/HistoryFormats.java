@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
 final class HistoryFormats {
   static final Format<Acknowledgement> ACKNOWLEDGEMENT =
       new Format<>(26, HistoryFormats::writeAcknowledgement, HistoryFormats::readAcknowledgement);
+  static final Format<Integer> INPUT_ID =
+      new Format<>(Integer.BYTES, ByteBuffer::putInt, ByteBuffer::getInt);
+  static final Format<Receipt> RECEIPT =
+      new Format<>(45, HistoryFormats::writeReceipt, HistoryFormats::readReceipt);
   static final Format<Delivery> DELIVERY =
       new Format<>(61, HistoryFormats::writeDelivery, HistoryFormats::readDelivery);
 
@@ -97,19 +101,27 @@ final class HistoryFormats {
   }
 
   private static void writeDelivery(ByteBuffer bytes, Delivery delivery) {
-    Invocation invocation = delivery.getInvocation();
+    writeReceipt(bytes, delivery.receipt());
+    bytes.putLong(delivery.invocationId()).putLong(delivery.timeUs());
+  }
+
+  private static Delivery readDelivery(ByteBuffer bytes) {
+    return new Delivery(readReceipt(bytes), bytes.getLong(), bytes.getLong());
+  }
+
+  private static void writeReceipt(ByteBuffer bytes, Receipt receipt) {
+    Invocation invocation = receipt.invocation();
     bytes
-        .putInt(delivery.receipt().key())
+        .putInt(receipt.key())
         .put((byte) invocation.trigger().ordinal())
         .putInt(invocation.inputId())
         .putLong(invocation.nowMs())
         .putLong(invocation.dueTimeMs())
         .putLong(invocation.result());
-    writeLedger(bytes, delivery.receipt().ledger());
-    bytes.putLong(delivery.invocationId()).putLong(delivery.timeUs());
+    writeLedger(bytes, receipt.ledger());
   }
 
-  private static Delivery readDelivery(ByteBuffer bytes) {
+  private static Receipt readReceipt(ByteBuffer bytes) {
     int key = bytes.getInt();
     var invocation =
         new Invocation(
@@ -118,8 +130,7 @@ final class HistoryFormats {
             bytes.getLong(),
             bytes.getLong(),
             bytes.getLong());
-    return new Delivery(
-        new Receipt(key, invocation, readLedger(bytes)), bytes.getLong(), bytes.getLong());
+    return new Receipt(key, invocation, readLedger(bytes));
   }
 
   private static void writeLedger(ByteBuffer bytes, Ledger ledger) {

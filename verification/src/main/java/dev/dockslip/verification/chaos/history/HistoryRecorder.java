@@ -21,12 +21,12 @@ import dev.dockslip.verification.chaos.history.History.Input;
 import dev.dockslip.verification.chaos.history.History.Source;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 
 /** Collects a {@link History}, and tracks which effects are still to come. Thread-safe. */
@@ -35,6 +35,8 @@ public final class HistoryRecorder {
   private final PackedList<Acknowledgement> acknowledgements =
       new PackedList<>(HistoryFormats.ACKNOWLEDGEMENT);
   private final PackedList<Delivery> deliveries = new PackedList<>(HistoryFormats.DELIVERY);
+  private final PackedList<Integer> publishedInputs = new PackedList<>(HistoryFormats.INPUT_ID);
+  private final Map<String, PackedList<Receipt>> subscriptions = new HashMap<>();
 
   /** The other observations. */
   private final History history;
@@ -110,7 +112,7 @@ public final class HistoryRecorder {
   }
 
   public synchronized void recordPublishedInput(Event event) {
-    history.interfaces().publishedInputs().add(event.inputId());
+    publishedInputs.add(event.inputId());
     unfinishedInputs.set(event.inputId());
   }
 
@@ -119,10 +121,8 @@ public final class HistoryRecorder {
   }
 
   public synchronized void recordSubscribedReceipts(String subscription, List<Receipt> receipts) {
-    history
-        .interfaces()
-        .subscriptions()
-        .computeIfAbsent(subscription, _ -> new ArrayList<>())
+    subscriptions
+        .computeIfAbsent(subscription, _ -> new PackedList<>(HistoryFormats.RECEIPT))
         .addAll(receipts);
   }
 
@@ -221,6 +221,9 @@ public final class HistoryRecorder {
   }
 
   public synchronized History copyHistory() {
+    Map<String, List<Receipt>> subscriptionSnapshots = new TreeMap<>();
+    subscriptions.forEach(
+        (name, receipts) -> subscriptionSnapshots.put(name, receipts.createSnapshot()));
     return new History(
         inputs.createSnapshot(),
         acknowledgements.createSnapshot(),
@@ -231,7 +234,11 @@ public final class HistoryRecorder {
         new HashMap<>(history.finalStates()),
         List.copyOf(history.faults()),
         List.copyOf(history.catchUps()),
-        history.interfaces().createCopy(),
+        new InterfaceHistory(
+            publishedInputs.createSnapshot(),
+            List.copyOf(history.interfaces().forbiddenInputs()),
+            subscriptionSnapshots,
+            List.copyOf(history.interfaces().journalPages())),
         Map.copyOf(history.repairs()),
         history.clockToleranceUs());
   }

@@ -33,14 +33,4 @@ public record InterfaceHistory(
     return new InterfaceHistory(
         new ArrayList<>(), new ArrayList<>(), new TreeMap<>(), new ArrayList<>());
   }
-
-  InterfaceHistory createCopy() {
-    Map<String, List<Receipt>> subscriptionCopies = new TreeMap<>();
-    subscriptions.forEach((name, receipts) -> subscriptionCopies.put(name, List.copyOf(receipts)));
-    return new InterfaceHistory(
-        List.copyOf(publishedInputs),
-        List.copyOf(forbiddenInputs),
-        subscriptionCopies,
-        List.copyOf(journalPages));
-  }
 }

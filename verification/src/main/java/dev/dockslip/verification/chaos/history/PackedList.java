@@ -11,8 +11,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /**
- * An append-only list that stores its elements as bytes, so that the garbage collector has nothing
- * to trace or copy while a run measures latency. Each read decodes a new object.
+ * An append-only list that stores its elements as bytes outside the heap, so that the garbage
+ * collector's work does not grow while a run measures latency. Each read decodes a new object.
  */
 final class PackedList<T> extends AbstractList<T> implements RandomAccess {
   private static final int CHUNK_ELEMENT_COUNT = 1 << 14;
@@ -32,7 +32,7 @@ final class PackedList<T> extends AbstractList<T> implements RandomAccess {
   @Override
   public boolean add(T element) {
     if (elementCount % CHUNK_ELEMENT_COUNT == 0) {
-      chunks.add(ByteBuffer.allocate(CHUNK_ELEMENT_COUNT * format.byteCount()));
+      chunks.add(ByteBuffer.allocateDirect(CHUNK_ELEMENT_COUNT * format.byteCount()));
     }
     format.writer().accept(getBytes(elementCount), element);
     elementCount++;

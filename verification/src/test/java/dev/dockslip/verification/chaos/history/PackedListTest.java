@@ -9,6 +9,7 @@ import dev.dockslip.verification.chaos.application.Invocation;
 import dev.dockslip.verification.chaos.application.Ledger;
 import dev.dockslip.verification.chaos.application.Operation;
 import dev.dockslip.verification.chaos.application.Receipt;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
@@ -67,6 +68,15 @@ class PackedListTest {
                     createLedger()),
                 random.nextLong(),
                 random.nextLong()));
+  }
+
+  @Test
+  void storesElementsOutsideHeap() {
+    PackedList<Boolean> list =
+        new PackedList<>(new PackedList.Format<>(1, (_, _) -> {}, ByteBuffer::isDirect));
+    list.add(false);
+
+    assertThat(list.getFirst()).as("whether the element's buffer is direct").isTrue();
   }
 
   private static <T> void assertRoundTrip(PackedList.Format<T> format, Supplier<T> factory) {
