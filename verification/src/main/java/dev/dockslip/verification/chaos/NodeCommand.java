@@ -127,6 +127,10 @@ final class NodeCommand implements Callable<Integer> {
 
   static TcpProxy startProxy(String address, String target) throws IOException {
     return new TcpProxy(
-        TcpProxy.resolveAddress(address), TcpProxy.resolveAddress(target), new Gate(), new Gate());
+        TcpProxy.resolveAddress(address),
+        TcpProxy.resolveAddress(target),
+        new Gate(),
+        new Gate(),
+        Thread.ofVirtual().factory());
   }
 }

@@ -51,7 +51,8 @@ public final class PeerNetwork implements AutoCloseable {
               TcpProxy.resolveAddress(address),
               TcpProxy.resolveAddress(targetAddress),
               getGate(sourceNodeId, targetNodeId),
-              getGate(targetNodeId, sourceNodeId)));
+              getGate(targetNodeId, sourceNodeId),
+              Thread.ofPlatform().name("peer-proxy").daemon().factory()));
     } catch (IOException exception) {
       throw new UncheckedIOException("cannot listen on " + address, exception);
     }

@@ -3,11 +3,14 @@ package dev.dockslip.verification.chaos.fault;
 import dev.dockslip.client.netty.NettyNetwork;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
 
 /**
  * Forwards TCP connections. A closed {@link Gate} delays bytes and the end of the stream without
@@ -16,23 +19,30 @@ import java.util.concurrent.RejectedExecutionException;
 public final class TcpProxy implements AutoCloseable {
   private static final int BUFFER_BYTES = 256 << 10;
 
-  private final ServerSocket listener;
+  private final ServerSocketChannel listener;
   private final InetSocketAddress target;
   private final Gate requestGate;
   private final Gate responseGate;
-  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final ExecutorService threads;
 
-  /** Forwards from {@code listenAddress} to {@code target}. */
+  /**
+   * Forwards from {@code listenAddress} to {@code target}.
+   *
+   * @param threadFactory creates two threads per connection. Platform threads forward without
+   *     allocating, so they continue while the collector stalls this JVM's allocations
+   */
   public TcpProxy(
       InetSocketAddress listenAddress,
       InetSocketAddress target,
       Gate requestGate,
-      Gate responseGate)
+      Gate responseGate,
+      ThreadFactory threadFactory)
       throws IOException {
     this.target = target;
     this.requestGate = requestGate;
     this.responseGate = responseGate;
-    listener = new ServerSocket();
+    threads = Executors.newThreadPerTaskExecutor(threadFactory);
+    listener = ServerSocketChannel.open();
     listener.bind(listenAddress);
     threads.execute(this::acceptConnections);
   }
@@ -43,7 +53,7 @@ public final class TcpProxy implements AutoCloseable {
     return new InetSocketAddress(unresolved.getHostString(), unresolved.getPort());
   }
 
-  /** Closes the listener and all connections: interrupting a virtual thread closes its socket. */
+  /** Closes the listener and all connections: interrupting a thread closes its channel. */
   @Override
   public void close() {
     threads.shutdownNow();
@@ -53,7 +63,7 @@ public final class TcpProxy implements AutoCloseable {
   private void acceptConnections() {
     try (listener) {
       while (true) {
-        Socket source = listener.accept();
+        SocketChannel source = listener.accept();
         threads.execute(() -> forwardConnection(source));
       }
     } catch (IOException | RejectedExecutionException _) {
@@ -61,30 +71,30 @@ public final class TcpProxy implements AutoCloseable {
     }
   }
 
-  private void forwardConnection(Socket source) {
+  private void forwardConnection(SocketChannel source) {
     try (source;
-        Socket destination = new Socket()) {
+        SocketChannel destination = SocketChannel.open()) {
       requestGate.awaitOpen();
       responseGate.awaitOpen();
       destination.connect(target);
-      source.setTcpNoDelay(true);
-      destination.setTcpNoDelay(true);
-      Thread.startVirtualThread(() -> copyStream(destination, source, responseGate));
+      source.setOption(StandardSocketOptions.TCP_NODELAY, true);
+      destination.setOption(StandardSocketOptions.TCP_NODELAY, true);
+      threads.execute(() -> copyStream(destination, source, responseGate));
       copyStream(source, destination, requestGate);
-    } catch (IOException | InterruptedException _) {
+    } catch (IOException | InterruptedException | RejectedExecutionException _) {
       // The target is down or the proxy was closed; the source sees its connection end.
     }
   }
 
-  private static void copyStream(Socket source, Socket destination, Gate gate) {
-    byte[] buffer = new byte[BUFFER_BYTES];
+  private static void copyStream(SocketChannel source, SocketChannel destination, Gate gate) {
+    ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
     try (source;
         destination) {
       int length;
       do {
-        length = source.getInputStream().read(buffer);
+        length = source.read(buffer.clear());
         gate.awaitOpen();
-        destination.getOutputStream().write(buffer, 0, Math.max(0, length));
+        destination.write(buffer.flip());
       } while (length >= 0);
     } catch (IOException | InterruptedException _) {
       // An endpoint or the proxy closed the connection; the other endpoint sees it end.
