@@ -5,8 +5,10 @@ import dev.dockslip.client.Outcome;
 import dev.dockslip.client.Outcome.Status;
 import dev.dockslip.verification.chaos.application.ChaosApplication;
 import dev.dockslip.verification.chaos.application.Receipt;
+import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -16,6 +18,10 @@ record HttpAnswer(int status, JsonNode body) {
       new HttpAnswer(0, JsonMapper.shared().createObjectNode().put("outcome", "unknown"));
 
   private static final String PROBLEM_PREFIX = "urn:dockslip:problem:";
+
+  static HttpAnswer parseResponse(@Nullable HttpResponse<byte[]> response) {
+    return response == null ? NONE : parseResponse(response.statusCode(), response.body());
+  }
 
   static HttpAnswer parseResponse(int status, byte[] body) {
     return new HttpAnswer(status, JsonMapper.shared().readTree(body));
@@ -72,7 +78,7 @@ record HttpAnswer(int status, JsonNode body) {
     return codec.decode(JsonMapper.shared().writeValueAsBytes(value));
   }
 
-  /** Returns the values of the {@code emits} of a page or of a journal record. */
+  /** Returns the values of the {@code emits} of a journal record. */
   static List<Receipt> decodeReceipts(JsonNode parent) {
     return parent
         .required("emits")

@@ -14,6 +14,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Sends each request to a random node, whether or not that node runs. Thread-safe. */
 public final class HttpCluster implements AutoCloseable {
@@ -44,6 +45,12 @@ public final class HttpCluster implements AutoCloseable {
   }
 
   HttpAnswer sendCall(HttpCall call, RandomGenerator random) throws InterruptedException {
+    return HttpAnswer.parseResponse(sendRequest(call, random));
+  }
+
+  /** Returns the unparsed response, or null if the request failed or timed out. */
+  @Nullable HttpResponse<byte[]> sendRequest(HttpCall call, RandomGenerator random)
+      throws InterruptedException {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(chooseUrl(random).resolve(call.path()))
             .method(call.method(), BodyPublishers.ofString(call.body()));
@@ -52,11 +59,9 @@ public final class HttpCluster implements AutoCloseable {
         client.sendAsync(request.build(), BodyHandlers.ofByteArray());
     try {
       // HttpRequest.timeout does not cover the response body.
-      HttpResponse<byte[]> response =
-          exchange.get(chooseTimeout(random).toMillis(), TimeUnit.MILLISECONDS);
-      return HttpAnswer.parseResponse(response.statusCode(), response.body());
+      return exchange.get(chooseTimeout(random).toMillis(), TimeUnit.MILLISECONDS);
     } catch (ExecutionException | TimeoutException _) {
-      return HttpAnswer.NONE;
+      return null;
     } finally {
       exchange.cancel(/* mayInterruptIfRunning= */ true);
     }

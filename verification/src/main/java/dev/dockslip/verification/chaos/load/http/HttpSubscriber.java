@@ -4,6 +4,7 @@ import dev.dockslip.verification.chaos.application.ChaosApplication;
 import dev.dockslip.verification.chaos.history.HistoryRecorder;
 import dev.dockslip.verification.chaos.history.RunClock;
 import dev.dockslip.verification.chaos.load.Workload;
+import java.net.http.HttpResponse;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,7 @@ public final class HttpSubscriber {
   public static void createSubscription(HttpCluster http, String name, RandomGenerator random)
       throws InterruptedException {
     long deadlineUs = RunClock.computeDeadlineUs(Workload.PROGRESS_TIMEOUT);
-    while (!postCursor(http, name, "claim", null, random).checkSuccess()) {
+    while (!http.sendCall(createCall(name, "claim", null), random).checkSuccess()) {
       if (RunClock.getTimeUs() > deadlineUs) {
         throw new IllegalStateException(
             "cannot create subscription " + name + " within " + Workload.PROGRESS_TIMEOUT);
@@ -51,10 +52,16 @@ public final class HttpSubscriber {
       claimSubscription();
       return;
     }
-    HttpAnswer page = postCursor(FETCH_ACTION, cursor);
-    if (checkSuccess(page) && random.nextDouble() >= ROLLBACK_PROBABILITY) {
-      recorder.recordSubscribedReceipts(SUBSCRIPTION, HttpAnswer.decodeReceipts(page.body()));
-      cursor = page.body().required("cursor").asString();
+    HttpResponse<byte[]> response =
+        http.sendRequest(createCall(SUBSCRIPTION, FETCH_ACTION, cursor), random);
+    if (response == null || response.statusCode() != 200) {
+      var _ = checkSuccess(HttpAnswer.parseResponse(response));
+      return;
+    }
+    EmitPage page = EmitPage.CODEC.decode(response.body());
+    if (random.nextDouble() >= ROLLBACK_PROBABILITY) {
+      recorder.recordSubscribedReceipts(SUBSCRIPTION, page.getReceipts());
+      cursor = page.cursor();
       var _ = checkSuccess(postCursor("acknowledge", cursor));
     }
   }
@@ -87,19 +94,15 @@ public final class HttpSubscriber {
 
   private HttpAnswer postCursor(String action, @Nullable String sentCursor)
       throws InterruptedException {
-    return postCursor(http, SUBSCRIPTION, action, sentCursor, random);
+    return http.sendCall(createCall(SUBSCRIPTION, action, sentCursor), random);
   }
 
-  private static HttpAnswer postCursor(
-      HttpCluster http, String name, String action, @Nullable String cursor, RandomGenerator random)
-      throws InterruptedException {
-    return http.sendCall(
-        HttpCall.createPost(
-            "/v1/outputs/%s/subscriptions/%s/%s"
-                .formatted(ChaosApplication.RECEIPTS.name(), name, action),
-            HttpCall.JSON,
-            JsonMapper.shared()
-                .writeValueAsString(cursor == null ? Map.of() : Map.of("cursor", cursor))),
-        random);
+  private static HttpCall createCall(String name, String action, @Nullable String cursor) {
+    return HttpCall.createPost(
+        "/v1/outputs/%s/subscriptions/%s/%s"
+            .formatted(ChaosApplication.RECEIPTS.name(), name, action),
+        HttpCall.JSON,
+        JsonMapper.shared()
+            .writeValueAsString(cursor == null ? Map.of() : Map.of("cursor", cursor)));
   }
 }

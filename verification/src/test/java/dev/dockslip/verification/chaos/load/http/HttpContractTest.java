@@ -102,7 +102,8 @@ class HttpContractTest {
         _ ->
             new Response(
                 200,
-                "{'cursor':'c','emits':[{'value':{'key':1,'invocation':null,'ledger':null}}]}"));
+                "{'cursor':'c','emits':[{'value':{'key':1,'ledger':{'version':1,'checksum':0},"
+                    + "'invocation':{'trigger':'EVENT','inputId':0,'nowMs':0,'dueTimeMs':0,'result':0}}}]}"));
     assertReported(new HttpSubscriber(http, recorder, random)::consumePage, "after the claim");
   }
 
