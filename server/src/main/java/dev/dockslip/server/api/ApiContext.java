@@ -1,15 +1,11 @@
 package dev.dockslip.server.api;
 
 import dev.dockslip.api.Application;
-import dev.dockslip.api.Codec;
-import dev.dockslip.api.Output;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.server.http.ApiRequest;
 import dev.dockslip.server.http.ApiResponse;
-import dev.dockslip.server.http.Json;
 import dev.dockslip.server.http.Problem;
 import dev.dockslip.server.http.ProblemType;
-import dev.dockslip.server.journal.PayloadJson;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -38,11 +34,9 @@ record ApiContext(Application application, CompletableFuture<DockslipClient> con
     return checkName("key type", request.getParameter("type"), application.keyTypes().keySet());
   }
 
-  /** Returns the output that the parameter {@code output} names, with values ready to encode. */
-  Output<Object> getOutput(ApiRequest request) {
-    return new Output<>(
-        checkName("output", request.getParameter("output"), application.outputs().keySet()),
-        Codec.of(Json::encode, PayloadJson::convertToJson));
+  /** Returns the request's parameter {@code output}. */
+  String getOutputName(ApiRequest request) {
+    return checkName("output", request.getParameter("output"), application.outputs().keySet());
   }
 
   static Duration getWait(ApiRequest request, Duration defaultWait) {

@@ -54,12 +54,12 @@ final class OutputRoutes {
             .getClient()
             .getAdmin()
             .deleteSubscription(
-                context.getOutput(request).name(), request.getParameter("subscription")));
+                context.getOutputName(request), request.getParameter("subscription")));
   }
 
   private CompletableFuture<ApiResponse> watchPreviews(ApiRequest request) {
     DockslipClient client = context.getClient();
-    Output<Object> output = context.getOutput(request);
+    Output<Object> output = new Output<>(context.getOutputName(request), PayloadCodecs.SINGLE_LINE);
     String key = request.parameters().get("key");
     if (key != null) {
       Limits.checkKey("key", key);

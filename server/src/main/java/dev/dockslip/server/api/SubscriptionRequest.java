@@ -40,7 +40,7 @@ final class SubscriptionRequest {
 
   SubscriptionRequest(ApiContext context, ApiRequest request) {
     this.request = request;
-    Output<Object> output = context.getOutput(request);
+    Output<Object> output = new Output<>(context.getOutputName(request), PayloadCodecs.VERBATIM);
     String subscription = request.getParameter("subscription");
     placement = context.getClient().getPlacement();
     consumer = context.getClient().getManualConsumer(output, subscription);
