@@ -180,6 +180,33 @@ final class WriteAheadLogFileTest implements LogStore.Listener {
     assertThat(openLog()).isEqualTo(Condition.INTACT);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void repairsABlockOfTheUnsealedLastBatch(int blockIndex) throws Exception {
+    store.close();
+    // Without a spare file, the next batch stays in segment-0.
+    Files.deleteIfExists(directory.resolve("segment-1"));
+    openLog();
+    store.getLog(0).append(createEntry(2, 10_000));
+    flushAndWait();
+    // Restoring the manifests undoes the seal that close() writes.
+    runShell("cp data/log/manifest-? .");
+    store.close();
+    runShell("cp manifest-? data/log");
+    Path segment = directory.resolve("segment-0");
+    byte[] original = Files.readAllBytes(segment);
+    byte[] damaged = original.clone();
+    // The file ends with the batch's three blocks and their parity.
+    int offset = damaged.length - (4 - blockIndex) * 4096;
+    Arrays.fill(damaged, offset, offset + 4096, (byte) 0);
+    Files.write(segment, damaged);
+
+    assertThat(openLog()).isEqualTo(Condition.INTACT);
+
+    checkEntries(0, 2, 2, 10_000);
+    assertThat(segment).hasBinaryContent(original);
+  }
+
   @Test
   void reportsATruncatedSegmentAndKeepsIt() throws Exception {
     store.close();
