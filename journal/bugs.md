@@ -37,7 +37,7 @@ Bugs of the product, by the method that found them, and then a review of the cha
 | Pipelined HTTP events of a key ran out of order, although all answered 200 | `BenchCommandTest` on saturated cores | The benchmark relied on an order that concurrent events do not have, probably across a change of leader ([HTTP](http-api.md)) | The manual says so, and the test waits for each key's response. The server is unchanged |
 | A pipelined batch got status 503, which means "not applied", although its outcome was unknown | `interfaces`, seed 9021 | After a fenced attempt, its retry joined a batch that was then refused, and kept that refusal's status | It gets 504 |
 | An acknowledged input was lost | simulator seed 7,116,132 | A corrupt last batch opened as a torn tail, while the only peer that knew of it was down | [A parity block](write-ahead-log.md#torn-tail-or-corruption) repairs it |
-| A former leader kept its log for two more minutes | simulator seed 7,163,205 | A snapshot transfer began after the resignation had dropped the senders, and waited for progress that only a leader sees | A replica that does not lead drops them at each tick |
+| A former leader kept its log for two more minutes | simulator seed 7,163,205 | A snapshot transfer began after the resignation had dropped the senders, and waited for progress that only a leader sees | A replica that has resigned starts no transfer |
 | Partitions stalled for up to 377 ms before new nodes joined | `rebalance`, seeds 7201 and 7203 | The new JVMs touched their heaps on all shared cores | [Four threads](handover.md#a-node-that-starts-beside-others) each |
 | 27 inputs overtook timers that were due after a recovery | `disk`, seed 2202 | A high input rate extended the grace period | The rate only delays a large drain ([timers after an outage](timer-storm.md)) |
 | Calls without an attempt expired early and paused their keys | `random`, seed 7104 | With one clock 15 s behind and one replica down, the lower bound gave deadlines in the past | The leader that created such a call commits a new deadline. Attempted and inherited calls can still expire early ([call intents](call-intents.md#deadlines-under-uncertain-clocks)) |

@@ -114,10 +114,6 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
       hasReplayedLog = log.getTerm(commitIndex) == raft.getTerm();
     }
     leaderChoice.tick();
-    // Raft can still start a transfer between the state machine's resignation and its own.
-    if (!raft.isLeader()) {
-      snapshots.retainSenders(List.of());
-    }
     snapshots.tick(raft::getFollowerIndex, checkpointIndex);
     releaseLog();
     isClockUpdateDue = true;
@@ -237,8 +233,11 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
 
   /** Starts to send the current checkpoint to {@code followerId}, unless a limit forbids it. */
   void sendSnapshot(int followerId) {
-    snapshots.startSender(partition, raft.getTerm(), followerId, store);
-    releaseLog();
+    // Raft still leads after a resignation, but announceRole has dropped that term's senders.
+    if (announcedTerm != 0) {
+      snapshots.startSender(partition, raft.getTerm(), followerId, store);
+      releaseLog();
+    }
   }
 
   long countOutgoingSnapshots() {

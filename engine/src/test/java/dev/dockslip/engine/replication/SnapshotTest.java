@@ -100,6 +100,23 @@ final class SnapshotTest extends ClusterScenario {
     assertThat(getNode(1).logStore.getLog(0).getBaseIndex()).isEqualTo(15);
   }
 
+  @Test
+  void logIsReleasedWhenFollowerNeedsSnapshotDuringHandover() {
+    RecordingListener formerLeader = getNode(1).getListener();
+    formerLeader.drainAction = _ -> {};
+    getNode(1).host.transferLeadership(0, 2);
+    clock.runUntil("node 1 resigns", 100, () -> formerLeader.leadingTerm == 0);
+    follower.start();
+    clock.runFor(2_000);
+    assertThat(findLeader()).contains(getNode(2));
+    awaitCommands(commandIds);
+
+    formerLeader.writeCheckpoint();
+    clock.runFor(1_000);
+
+    assertThat(getNode(1).logStore.getLog(0).getBaseIndex()).isEqualTo(14);
+  }
+
   private void commitAndCheckpoint(int byteCount) {
     commandIds.add(commandIds.size());
     commitCommand(commandIds.getLast(), byteCount);
