@@ -16,6 +16,9 @@ import java.util.function.IntFunction;
  *
  * <p>A command fails with {@code CONFLICT} if its target is gone. That includes a command which
  * took effect just before a failover and was then retried; the message says when this is possible.
+ *
+ * <p>A pause, retry or skip takes effect at most once, and no delayed attempt of it undoes a later
+ * one. Commands that are in progress at the same time have no guaranteed order.
  */
 public final class Admin {
   private static final long NO_INVOCATION = 0;
@@ -113,7 +116,11 @@ public final class Admin {
   public CompletableFuture<Void> deleteSubscription(String output, String subscription) {
     Limits.checkKey("subscription name", subscription);
     return callAllPartitions(
-        partition -> sendCommand(new Request.DeleteSubscription(partition, output, subscription)));
+        partition ->
+            ConditionalCommand.start(
+                router,
+                (commandId, version) ->
+                    new Request.DeleteSubscription(partition, output, subscription, version)));
   }
 
   /** Lets every partition make calls again after a forced recovery. */
@@ -136,8 +143,12 @@ public final class Admin {
 
   private CompletableFuture<Void> controlKey(
       String keyType, String key, Request.KeyAction action, long invocationId) {
-    return sendCommand(
-        new Request.ControlKey(router.findPartition(key), keyType, key, action, invocationId));
+    int partition = router.findPartition(key);
+    return ConditionalCommand.start(
+        router,
+        (commandId, version) ->
+            new Request.ControlKey(
+                partition, keyType, key, action, invocationId, commandId, version));
   }
 
   private CompletableFuture<Void> sendResolution(

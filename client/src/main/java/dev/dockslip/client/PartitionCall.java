@@ -15,6 +15,10 @@ final class PartitionCall<R extends Response> implements Route.Observer, ClientL
   /** A timeout for requests that are retried for as long as their owner exists. */
   static final Duration NO_TIMEOUT = Duration.ofNanos(Long.MAX_VALUE);
 
+  /** Ends the message of a command's refusal if {@link #hasUnansweredAttempt}. */
+  static final String UNANSWERED_ATTEMPT_SUFFIX =
+      " (an earlier attempt was not answered, and may have taken effect)";
+
   private final ClientLoop loop;
   private final Route route;
   private final Request.ToPartition request;
@@ -131,9 +135,7 @@ final class PartitionCall<R extends Response> implements Route.Observer, ClientL
         request instanceof Request.ControlKey || request instanceof Request.ResolveCall;
     return command && hasUnansweredAttempt()
         ? new DockslipException(
-            refusal.getReason(),
-            refusal.getMessage()
-                + " (an earlier attempt was not answered, and may have taken effect)")
+            refusal.getReason(), refusal.getMessage() + UNANSWERED_ATTEMPT_SUFFIX)
         : refusal;
   }
 

@@ -53,6 +53,7 @@ public final class TestRuntime {
 
   private final VirtualCluster cluster;
   private int eventCount;
+  private long lastCommandId;
 
   TestRuntime(VirtualCluster cluster) {
     this.cluster = cluster;
@@ -262,7 +263,14 @@ public final class TestRuntime {
   }
 
   private void controlKey(String keyType, String key, Request.KeyAction action, long invocationId) {
-    cluster.runRequest(
-        new Request.ControlKey(PARTITION, keyType, key, action, invocationId), Response.Done.class);
+    long commandId = ++lastCommandId;
+    var result = new Response.CommandResult(/* applied= */ false, Request.UNKNOWN_VERSION);
+    while (!result.applied()) {
+      result =
+          cluster.runRequest(
+              new Request.ControlKey(
+                  PARTITION, keyType, key, action, invocationId, commandId, result.version()),
+              Response.CommandResult.class);
+    }
   }
 }

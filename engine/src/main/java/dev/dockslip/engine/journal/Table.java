@@ -34,7 +34,10 @@ public enum Table {
   EXPIRED_CALL(12),
   /** Key, invocation id: a failed invocation that can be redriven. */
   DEAD_LETTER(13),
-  /** Day, key, idempotency key: the payload hash and outcome of a single event. */
+  /**
+   * Day, key, idempotency key: the payload hash and outcome of a single event. With an empty last
+   * field: the id of the last command that paused or resumed the key.
+   */
   IDEMPOTENCY_KEY(14);
 
   private final int tag;

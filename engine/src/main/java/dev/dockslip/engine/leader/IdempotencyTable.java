@@ -26,11 +26,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Deduplicates single events by the idempotency keys of their senders. An event's row is kept while
  * the event waits. It then moves to the day of the outcome, and days are dropped whole, so it is
- * kept for another 24 to 48 hours.
+ * kept for another 24 to 48 hours. The id of a key's last command is kept for as long.
  */
 final class IdempotencyTable implements InputOutcomes {
   /** Such an event's producer id is this prefix and its idempotency key. Its position is 0. */
   private static final String PRODUCER_PREFIX = "i";
+
+  /** Replaces the producer id in the row key of a command's id. No event has it. */
+  private static final String COMMAND_PRODUCER_ID = "";
 
   /** The day in the row keys of events that are accepted and not processed. It is never dropped. */
   private static final long WAITING_DAY = 0;
@@ -78,10 +81,7 @@ final class IdempotencyTable implements InputOutcomes {
       return null;
     }
     checkPredecessor(key, request.previousIdempotencyKey());
-    PartitionHeader header = journal.getHeader();
-    if (header.firstIdempotencyDay == 0) {
-      header.firstIdempotencyDay = getToday();
-    }
+    initializeFirstDay();
     submitter = waiter;
     return new Trigger.Event(producerId, 0, request.payload(), request.traceContext());
   }
@@ -107,6 +107,19 @@ final class IdempotencyTable implements InputOutcomes {
       waiterCount -= finished.size();
       finished.forEach(waiter -> context.respondAfterCommit(waiter.caller(), response));
     }
+  }
+
+  /** Returns the id of the last command that paused or resumed {@code key}, or 0. */
+  long findLastCommandId(KeyRow key) {
+    byte[] value = findRow(key, COMMAND_PRODUCER_ID);
+    return value == null ? 0 : new ByteReader(value).readLong();
+  }
+
+  void putLastCommandId(KeyId keyId, long commandId) {
+    initializeFirstDay();
+    journal.put(
+        createKey(getToday(), keyId, COMMAND_PRODUCER_ID),
+        new ByteWriter().writeLong(commandId).toByteArray());
   }
 
   /** Answers the senders that have waited long enough, and drops the rows of expired days. */
@@ -199,6 +212,13 @@ final class IdempotencyTable implements InputOutcomes {
             .writeEnum(status)
             .writeBytes(detail)
             .toByteArray());
+  }
+
+  private void initializeFirstDay() {
+    PartitionHeader header = journal.getHeader();
+    if (header.firstIdempotencyDay == 0) {
+      header.firstIdempotencyDay = getToday();
+    }
   }
 
   private long getToday() {

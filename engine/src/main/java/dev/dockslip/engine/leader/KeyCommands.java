@@ -4,6 +4,7 @@ import dev.dockslip.engine.invocation.Invocation;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response.CommandResult;
 
 /** Carries out operators' commands on keys. They commit like any other write. */
 final class KeyCommands {
@@ -12,22 +13,41 @@ final class KeyCommands {
   private final RunQueue runQueue;
   private final InvocationRecorder recorder;
   private final DeadLetters deadLetters;
+  private final IdempotencyTable idempotencyKeys;
 
   KeyCommands(
       LeaderClock clock,
       KeyStore keys,
       RunQueue runQueue,
       InvocationRecorder recorder,
-      DeadLetters deadLetters) {
+      DeadLetters deadLetters,
+      IdempotencyTable idempotencyKeys) {
     this.clock = clock;
     this.keys = keys;
     this.runQueue = runQueue;
     this.recorder = recorder;
     this.deadLetters = deadLetters;
+    this.idempotencyKeys = idempotencyKeys;
   }
 
-  void controlKey(KeyId keyId, Request.ControlKey request) {
+  CommandResult controlKey(KeyId keyId, Request.ControlKey request) {
+    if (request.commandId() <= 0) {
+      throw new RequestException(
+          ErrorCode.INVALID_REQUEST, "commandId " + request.commandId() + " is not positive");
+    }
     KeyRow row = keys.load(keyId);
+    boolean isConditional =
+        request.action() != Request.KeyAction.REDRIVE
+            && request.action() != Request.KeyAction.DISCARD;
+    if (isConditional) {
+      long version = idempotencyKeys.findLastCommandId(row);
+      if (version == request.commandId()) {
+        return CommandResult.APPLIED;
+      }
+      if (version != request.expectedVersion()) {
+        return new CommandResult(/* applied= */ false, version);
+      }
+    }
     switch (request.action()) {
       case PAUSE -> pauseKey(row);
       case RETRY -> retryKey(row);
@@ -35,6 +55,10 @@ final class KeyCommands {
       case REDRIVE -> redriveDeadLetter(row, request.invocationId());
       case DISCARD -> deadLetters.remove(keyId, request.invocationId());
     }
+    if (isConditional) {
+      idempotencyKeys.putLastCommandId(keyId, request.commandId());
+    }
+    return CommandResult.APPLIED;
   }
 
   private void pauseKey(KeyRow row) {

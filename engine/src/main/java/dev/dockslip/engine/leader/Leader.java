@@ -94,7 +94,7 @@ public final class Leader {
             admission,
             subscriptions,
             new KeyQueries(journal, keys, callResults),
-            new KeyCommands(clock, keys, runQueue, recorder, deadLetters),
+            new KeyCommands(clock, keys, runQueue, recorder, deadLetters, idempotencyKeys),
             callResults,
             this::getStatus);
     TimerIndex.Cursor current = timers.getCurrentCursor();

@@ -55,7 +55,7 @@ final class RequestRouter {
         case Request.Acknowledge acknowledge ->
             runCommand(caller, () -> subscriptions.acknowledgeEmits(acknowledge));
         case Request.DeleteSubscription delete ->
-            runCommand(caller, () -> subscriptions.deleteSubscription(delete));
+            context.respondAfterCommit(caller, subscriptions.deleteSubscription(delete));
         case Request.ReadKey read ->
             context.respondAfterCommit(caller, queries.readKey(getKeyId(read), read.valueName()));
         case Request.ReadMapEntries read ->
@@ -67,7 +67,7 @@ final class RequestRouter {
         case Request.ListFailures list ->
             context.respondAfterCommit(caller, queries.listFailures(list));
         case Request.ControlKey control ->
-            runCommand(caller, () -> commands.controlKey(getKeyId(control), control));
+            context.respondAfterCommit(caller, commands.controlKey(getKeyId(control), control));
         case Request.ResolveCall resolve ->
             runCommand(caller, () -> callResults.resolveCall(getKeyId(resolve), resolve));
         case Request.EnableCalls _ -> runCommand(caller, this::enableCalls);

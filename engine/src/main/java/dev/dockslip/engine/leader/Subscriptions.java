@@ -107,7 +107,7 @@ final class Subscriptions {
     output.advanceCursor(request.subscription(), request.sequence());
   }
 
-  void deleteSubscription(Request.DeleteSubscription request) {
+  Response.CommandResult deleteSubscription(Request.DeleteSubscription request) {
     if (context
         .application()
         .outputs()
@@ -119,8 +119,14 @@ final class Subscriptions {
               + request.subscription()
               + "' is declared by the application; remove it there first");
     }
-    streams.getOutput(request.output()).removeCursor(request.subscription());
+    EmitStream output = streams.getOutput(request.output());
+    EmitStream.Cursor cursor = output.getCursors().get(request.subscription());
+    if (cursor != null && cursor.epoch() != request.expectedVersion()) {
+      return new Response.CommandResult(/* applied= */ false, cursor.epoch());
+    }
+    output.removeCursor(request.subscription());
     endWaitingFetch(request);
+    return Response.CommandResult.APPLIED;
   }
 
   /** Answers the fetches that have emits or have waited long enough. */

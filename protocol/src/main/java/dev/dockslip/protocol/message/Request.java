@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * committed state only.
  */
 public sealed interface Request extends Message {
+  /** An {@code expectedVersion} that never matches, so that the answer has the current one. */
+  long UNKNOWN_VERSION = -1;
+
   /** Answered at once by {@link Response.Done}, to show that the node is alive. */
   record Ping() implements Request {}
 
@@ -144,12 +147,22 @@ public sealed interface Request extends Message {
   record ListRecentKeys(int partition, int limit) implements ToPartition {}
 
   /**
-   * An operator's command. Answered by {@link Response.Done}, or by {@code CONFLICT} if the target
-   * is gone, which includes a retry of a command that took effect.
+   * An operator's command. Answered by {@link Response.CommandResult}, or by {@code CONFLICT} if
+   * the target is gone, which can include a retry of a command that took effect.
    *
    * @param invocationId the target of {@code SKIP}, {@code REDRIVE} and {@code DISCARD}
+   * @param commandId positive, unique, and the same in every attempt
+   * @param expectedVersion the condition of {@code PAUSE}, {@code RETRY} and {@code SKIP}: the id
+   *     of the key's last such command, which is kept for 24 to 48 hours, or else 0
    */
-  record ControlKey(int partition, String keyType, String key, KeyAction action, long invocationId)
+  record ControlKey(
+      int partition,
+      String keyType,
+      String key,
+      KeyAction action,
+      long invocationId,
+      long commandId,
+      long expectedVersion)
       implements ToKey {}
 
   /** The commands of {@link ControlKey}. */
@@ -167,8 +180,8 @@ public sealed interface Request extends Message {
   }
 
   /**
-   * Records the result of a call whose deadline has passed, and resumes the key. Answered like
-   * {@link ControlKey}.
+   * Records the result of a call whose deadline has passed, and resumes the key. Answered by {@link
+   * Response.Done}, or by {@code CONFLICT} like {@link ControlKey}.
    *
    * @param refusalStatus the status of a refusal, or 0 if {@code body} is a response
    */
@@ -245,7 +258,11 @@ public sealed interface Request extends Message {
       int partition, String output, String subscription, long epoch, long sequence, long historyId)
       implements ToSubscription {}
 
-  /** Removes the subscription from a partition. Answered by {@link Response.Done}. */
-  record DeleteSubscription(int partition, String output, String subscription)
+  /**
+   * Removes the subscription from a partition. Answered by {@link Response.CommandResult}.
+   *
+   * @param expectedVersion the epoch of its last claim; ignored if it does not exist
+   */
+  record DeleteSubscription(int partition, String output, String subscription, long expectedVersion)
       implements ToSubscription {}
 }

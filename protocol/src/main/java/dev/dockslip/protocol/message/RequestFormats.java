@@ -98,14 +98,18 @@ final class RequestFormats {
               (request, writer) ->
                   writeKey(request, writer)
                       .writeEnum(request.action())
-                      .writeVarint(request.invocationId()),
+                      .writeVarint(request.invocationId())
+                      .writeLong(request.commandId())
+                      .writeLong(request.expectedVersion()),
               reader ->
                   new Request.ControlKey(
                       reader.readVarintAsInt(),
                       reader.readString(),
                       reader.readString(),
                       reader.readEnum(Request.KeyAction.values()),
-                      reader.readVarint())),
+                      reader.readVarint(),
+                      reader.readLong(),
+                      reader.readLong())),
           new MessageFormat<>(
               9,
               Request.ResolveCall.class,
@@ -215,10 +219,14 @@ final class RequestFormats {
           new MessageFormat<>(
               16,
               Request.DeleteSubscription.class,
-              RequestFormats::writeSubscription,
+              (request, writer) ->
+                  writeSubscription(request, writer).writeLong(request.expectedVersion()),
               reader ->
                   new Request.DeleteSubscription(
-                      reader.readVarintAsInt(), reader.readString(), reader.readString())));
+                      reader.readVarintAsInt(),
+                      reader.readString(),
+                      reader.readString(),
+                      reader.readLong())));
 
   private RequestFormats() {}
 

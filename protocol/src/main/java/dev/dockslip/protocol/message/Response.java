@@ -9,6 +9,16 @@ public sealed interface Response extends Message {
   record Done() implements Response {}
 
   /**
+   * The result of a command that has an {@code expectedVersion}.
+   *
+   * @param applied whether this attempt or an earlier one has taken effect
+   * @param version if not, the target's current version, which differs from the expected one
+   */
+  record CommandResult(boolean applied, long version) implements Response {
+    public static final CommandResult APPLIED = new CommandResult(true, 0);
+  }
+
+  /**
    * The request was refused, and this attempt changed nothing.
    *
    * @param leaderId for {@code NOT_LEADER}, the node believed to lead, or 0

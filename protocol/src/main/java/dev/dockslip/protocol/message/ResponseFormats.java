@@ -134,6 +134,12 @@ final class ResponseFormats {
                   new Response.Claimed(
                       reader.readVarint(), reader.readVarint(), reader.readLong())),
           new MessageFormat<>(
+              144,
+              Response.CommandResult.class,
+              (response, writer) ->
+                  writer.writeBoolean(response.applied()).writeLong(response.version()),
+              reader -> new Response.CommandResult(reader.readBoolean(), reader.readLong())),
+          new MessageFormat<>(
               143,
               Response.Submitted.class,
               (response, writer) ->

@@ -120,19 +120,23 @@ class InvalidRequestTest extends SimulatedScenario {
     connection.assertRefused(
         new Request.Claim(0, "log", LONG_NAME), INVALID_REQUEST, "subscription name has 513 bytes");
     connection.assertRefused(
-        new Request.DeleteSubscription(0, "log", SUBSCRIPTION),
+        new Request.DeleteSubscription(0, "log", SUBSCRIPTION, 0),
         CONFLICT,
         "declared by the application");
     connection.assertRefused(
         new Request.WatchPreviews("missing", "", true), INVALID_REQUEST, "no output 'missing'");
     connection.assertRefused(
-        new Request.ControlKey(0, "item", key, Request.KeyAction.SKIP, -1),
+        new Request.ControlKey(0, "item", key, Request.KeyAction.SKIP, -1, 1, 0),
         CONFLICT,
         "invocation -1 is not the open invocation");
     connection.assertRefused(
-        new Request.ControlKey(0, "item", key, Request.KeyAction.REDRIVE, 1),
+        new Request.ControlKey(0, "item", key, Request.KeyAction.REDRIVE, 1, 1, 0),
         CONFLICT,
         "no dead letter");
+    connection.assertRefused(
+        new Request.ControlKey(0, "item", key, Request.KeyAction.PAUSE, 0, 0, 0),
+        INVALID_REQUEST,
+        "commandId 0 is not positive");
     connection.assertRefused(
         new Request.ResolveCall(0, "item", key, "id", 0, PAYLOAD),
         CONFLICT,
@@ -213,6 +217,8 @@ class InvalidRequestTest extends SimulatedScenario {
             "item",
             drawText(),
             simulator.drawElement(List.of(Request.KeyAction.values())),
+            drawLong(),
+            drawLong(),
             drawLong()),
         new Request.ResolveCall(0, "item", drawText(), drawText(), drawInt(), bytes),
         new Request.ListFailures(0, simulator.drawChance(0.5), bytes),
@@ -228,7 +234,7 @@ class InvalidRequestTest extends SimulatedScenario {
             drawInt(),
             Math.min(drawLong(), 10)),
         new Request.Acknowledge(0, "log", drawText(), drawLong(), drawLong(), drawLong()),
-        new Request.DeleteSubscription(0, drawText(), drawText()),
+        new Request.DeleteSubscription(0, drawText(), drawText(), drawLong()),
         new Request.WatchPreviews("log", drawText(), simulator.drawChance(0.5)));
   }
 

@@ -295,7 +295,7 @@ abstract class SimulatedScenario {
     }
   }
 
-  private DockslipClient connectClient(SimulatedClient process) {
+  DockslipClient connectClient(SimulatedClient process) {
     CompletableFuture<DockslipClient> connected = new CompletableFuture<>();
     process.connect(ClientSettings.DEFAULTS, connected::complete);
     return awaitResult(connected);
