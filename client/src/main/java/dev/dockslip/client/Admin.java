@@ -74,12 +74,17 @@ public final class Admin {
 
   /** Lists up to {@code limit} paused keys, partition by partition. */
   public CompletableFuture<List<Response.FailedInvocation>> listPausedKeys(int limit) {
-    return new FailureListing(/* deadLetters= */ false, limit).readPage(0, new byte[0]);
+    return new FailureListing(Request.FailureKind.PAUSED_KEY, limit).readPage(0, new byte[0]);
+  }
+
+  /** Like {@link #listPausedKeys}, without the keys that {@link #pauseKey} has paused. */
+  public CompletableFuture<List<Response.FailedInvocation>> listFailedKeys(int limit) {
+    return new FailureListing(Request.FailureKind.FAILED_KEY, limit).readPage(0, new byte[0]);
   }
 
   /** Lists up to {@code limit} dead letters, partition by partition. */
   public CompletableFuture<List<Response.FailedInvocation>> listDeadLetters(int limit) {
-    return new FailureListing(/* deadLetters= */ true, limit).readPage(0, new byte[0]);
+    return new FailureListing(Request.FailureKind.DEAD_LETTER, limit).readPage(0, new byte[0]);
   }
 
   /** Reads the backlog, timer lag and subscription lags of {@code partition}. */
@@ -178,12 +183,12 @@ public final class Admin {
   private final class FailureListing {
     private final List<Placement.Partition> partitions = router.getPlacement().partitions();
     private final List<Response.FailedInvocation> failures = new ArrayList<>();
-    private final boolean deadLetters;
+    private final Request.FailureKind kind;
     private final int limit;
 
-    FailureListing(boolean deadLetters, int limit) {
+    FailureListing(Request.FailureKind kind, int limit) {
       Ranges.checkRange("limit", limit, 1, Integer.MAX_VALUE);
-      this.deadLetters = deadLetters;
+      this.kind = kind;
       this.limit = limit;
     }
 
@@ -192,8 +197,7 @@ public final class Admin {
       if (partitionIndex == partitions.size() || failures.size() >= limit) {
         return CompletableFuture.completedFuture(failures.stream().limit(limit).toList());
       }
-      var request =
-          new Request.ListFailures(partitions.get(partitionIndex).id(), deadLetters, pageToken);
+      var request = new Request.ListFailures(partitions.get(partitionIndex).id(), kind, pageToken);
       return router
           .call(request, Response.Failures.class)
           .thenCompose(

@@ -141,6 +141,8 @@ class DataFormatTest {
     Response.KeyState state = awaitResult(client.getStateReader().readKey(KEYS.name(), key));
     assertThat(state.paused()).isTrue();
     assertThat(state.inboxSize()).isEqualTo(2);
+    assertThat(awaitResult(client.getAdmin().listFailedKeys(10)))
+        .noneMatch(failure -> failure.key().equals(key));
 
     awaitResult(client.getAdmin().retryKey(KEYS.name(), key));
 

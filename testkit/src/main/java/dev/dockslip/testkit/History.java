@@ -34,7 +34,8 @@ record History(SortedMap<String, List<String>> linesBySubject) {
     History history = new History(new TreeMap<>());
     history.addRecords(cluster.getLog());
     Request.ListFailures listing =
-        new Request.ListFailures(VirtualNode.PARTITION, /* deadLetters= */ false, new byte[0]);
+        new Request.ListFailures(
+            VirtualNode.PARTITION, Request.FailureKind.PAUSED_KEY, new byte[0]);
     for (Response.FailedInvocation paused :
         cluster.runRequest(listing, Response.Failures.class).failures()) {
       history.addLine(

@@ -50,7 +50,7 @@ final class CallResults {
                 KeyLogging.addKey(LOGGER.atWarn(), call.keyId())
                     .log("Paused key {}: {}", call.keyId(), error));
         row.expiredCallCount++;
-        row.recordError(error);
+        row.error = error;
       }
     }
     keys.save(row);

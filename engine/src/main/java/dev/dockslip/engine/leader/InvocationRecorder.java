@@ -210,7 +210,7 @@ final class InvocationRecorder {
       return;
     }
     KeyRow row = pinInvocation(run, invocation.withFailureCount(failureCount));
-    row.recordError(failure.error());
+    row.error = failure.error();
     if (recovery == RunResult.Recovery.PAUSE) {
       row.isSuspended = true;
       journal.afterCommit(

@@ -63,7 +63,7 @@ final class KeyCommands {
 
   private void pauseKey(KeyRow row) {
     row.isSuspended = true;
-    row.markOperatorPause();
+    row.isPausedByOperator = true;
     keys.save(row);
   }
 
@@ -77,6 +77,7 @@ final class KeyCommands {
       keys.putOpenInvocation(row, keys.getOpenInvocation(row).withFailureCount(0));
     }
     row.isSuspended = false;
+    row.isPausedByOperator = false;
     row.error = "";
     runQueue.cancelBackoff(row.id);
     keys.save(row);
@@ -103,12 +104,14 @@ final class KeyCommands {
       detachedRun.abandon();
     }
     runQueue.cancelBackoff(row.id);
+    String error = row.describeError();
     row.isSuspended = false;
+    row.isPausedByOperator = false;
     recorder.recordFailure(
         row,
         invocation,
         Execution.Source.OPEN_INVOCATION,
-        StoredRecord.SKIP_PREFIX + (row.error.isEmpty() ? "" : ": " + row.error));
+        StoredRecord.SKIP_PREFIX + (error.isEmpty() ? "" : ": " + error));
   }
 
   private void redriveDeadLetter(KeyRow row, long invocationId) {

@@ -49,7 +49,7 @@ final class KeyQueries {
         row.getInboxSize(),
         getOpenInvocationId(row),
         callResults.listOpenCallIds(row),
-        row.error);
+        row.describeError());
   }
 
   Response.MapEntries readMapEntries(KeyId keyId, Request.ReadMapEntries request) {
@@ -69,7 +69,8 @@ final class KeyQueries {
   }
 
   Response.Failures listFailures(Request.ListFailures request) {
-    byte[] prefix = (request.deadLetters() ? Table.DEAD_LETTER : Table.PAUSED_KEY).getPrefix();
+    boolean listsDeadLetters = request.kind() == Request.FailureKind.DEAD_LETTER;
+    byte[] prefix = (listsDeadLetters ? Table.DEAD_LETTER : Table.PAUSED_KEY).getPrefix();
     List<byte[]> rowKeys = new ArrayList<>();
     journal.scan(
         prefix,
@@ -77,21 +78,24 @@ final class KeyQueries {
         (key, _) -> rowKeys.add(key) && rowKeys.size() <= FAILURE_PAGE_SIZE);
     byte[] nextKey = rowKeys.size() > FAILURE_PAGE_SIZE ? rowKeys.removeLast() : prefix;
     List<Response.FailedInvocation> failures =
-        rowKeys.stream()
-            .map(
-                key ->
-                    request.deadLetters()
-                        ? DeadLetters.describeRow(key, journal.getExisting(key))
-                        : describePausedKey(key))
-            .toList();
+        listsDeadLetters
+            ? rowKeys.stream()
+                .map(key -> DeadLetters.describeRow(key, journal.getExisting(key)))
+                .toList()
+            : rowKeys.stream()
+                .map(key -> keys.load(KeyId.readFrom(Table.readFields(key))))
+                .filter(
+                    row ->
+                        request.kind() == Request.FailureKind.PAUSED_KEY || !row.isPausedByOperator)
+                .map(this::describePausedKey)
+                .toList();
     return new Response.Failures(
         failures, Arrays.copyOfRange(nextKey, prefix.length, nextKey.length));
   }
 
-  private Response.FailedInvocation describePausedKey(byte[] indexKey) {
-    KeyRow row = keys.load(KeyId.readFrom(Table.readFields(indexKey)));
+  private Response.FailedInvocation describePausedKey(KeyRow row) {
     return new Response.FailedInvocation(
-        row.id.getKeyType(), row.id.getKey(), getOpenInvocationId(row), row.error);
+        row.id.getKeyType(), row.id.getKey(), getOpenInvocationId(row), row.describeError());
   }
 
   private long getOpenInvocationId(KeyRow row) {

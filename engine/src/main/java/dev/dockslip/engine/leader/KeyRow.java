@@ -1,7 +1,5 @@
 package dev.dockslip.engine.leader;
 
-import static dev.dockslip.protocol.message.Response.FailedInvocation.OPERATOR_PAUSE;
-
 import dev.dockslip.engine.invocation.KeyData;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.Table;
@@ -15,6 +13,7 @@ final class KeyRow {
   private static final int HAS_OPEN_INVOCATION = 1;
   private static final int WAITING_FOR_CALL = 1 << 1;
   private static final int SUSPENDED = 1 << 2;
+  private static final int PAUSED_BY_OPERATOR = 1 << 3;
 
   /** The bits of the flags from here on hold {@link #skipLength}. */
   private static final int SKIP_LENGTH_SHIFT = 4;
@@ -53,6 +52,9 @@ final class KeyRow {
   /** Whether an operator or a failure has paused the key. */
   boolean isSuspended;
 
+  /** Implies {@link #isSuspended}. */
+  boolean isPausedByOperator;
+
   int expiredCallCount;
   String error = "";
 
@@ -71,6 +73,7 @@ final class KeyRow {
       hasOpenInvocation = (flags & HAS_OPEN_INVOCATION) != 0;
       isWaitingForCall = (flags & WAITING_FOR_CALL) != 0;
       isSuspended = (flags & SUSPENDED) != 0;
+      isPausedByOperator = (flags & PAUSED_BY_OPERATOR) != 0;
       inboxHead = reader.readVarint();
       inboxTail = reader.readVarint();
       expiredCallCount = reader.readVarintAsInt();
@@ -92,6 +95,7 @@ final class KeyRow {
         (hasOpenInvocation ? HAS_OPEN_INVOCATION : 0)
             | (isWaitingForCall ? WAITING_FOR_CALL : 0)
             | (isSuspended ? SUSPENDED : 0)
+            | (isPausedByOperator ? PAUSED_BY_OPERATOR : 0)
             | (skipLength << SKIP_LENGTH_SHIFT);
     writer.writeVarint(lastRecordIndex).writeVarint(hintTime).writeByte(flags);
     if (skipLength > 0) {
@@ -106,20 +110,11 @@ final class KeyRow {
     return writer;
   }
 
-  /** Prefixes {@link #error} with the text that excludes the key from {@code key retry-all}. */
-  void markOperatorPause() {
-    if (!error.startsWith(OPERATOR_PAUSE)) {
-      error = error.isEmpty() ? OPERATOR_PAUSE : OPERATOR_PAUSE + "; last error: " + error;
-    }
-  }
-
-  /** Replaces {@link #error} by {@code newError}, and keeps the prefix of an operator's pause. */
-  void recordError(String newError) {
-    boolean isPausedByOperator = isSuspended && error.startsWith(OPERATOR_PAUSE);
-    error = newError;
-    if (isPausedByOperator) {
-      markOperatorPause();
-    }
+  /** Returns why the key is paused or its last run failed, or an empty string. */
+  String describeError() {
+    return isPausedByOperator
+        ? "paused by an operator" + (error.isEmpty() ? "" : "; last error: " + error)
+        : error;
   }
 
   /** Makes the entry with {@code estimatedIndex} the head of the key's journal. */

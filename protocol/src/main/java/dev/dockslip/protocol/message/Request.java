@@ -194,8 +194,15 @@ public sealed interface Request extends Message {
    *
    * @param pageToken empty, or the previous page's {@code nextPageToken}
    */
-  record ListFailures(int partition, boolean deadLetters, byte[] pageToken)
-      implements ToPartition {}
+  record ListFailures(int partition, FailureKind kind, byte[] pageToken) implements ToPartition {}
+
+  /** What {@link ListFailures} lists. */
+  enum FailureKind {
+    PAUSED_KEY,
+    DEAD_LETTER,
+    /** A paused key that no operator has paused. A page before the last one may be empty. */
+    FAILED_KEY
+  }
 
   /**
    * Lets a partition make calls again after a forced recovery. Answered by {@link Response.Done}.

@@ -132,11 +132,13 @@ final class RequestFormats {
               (request, writer) ->
                   writer
                       .writeVarint(request.partition())
-                      .writeBoolean(request.deadLetters())
+                      .writeEnum(request.kind())
                       .writeBytes(request.pageToken()),
               reader ->
                   new Request.ListFailures(
-                      reader.readVarintAsInt(), reader.readBoolean(), reader.readBytes())),
+                      reader.readVarintAsInt(),
+                      reader.readEnum(Request.FailureKind.values()),
+                      reader.readBytes())),
           new MessageFormat<>(
               11,
               Request.GetPartitionStatus.class,

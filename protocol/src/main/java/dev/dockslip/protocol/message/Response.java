@@ -130,10 +130,7 @@ public sealed interface Response extends Message {
   record Failures(List<FailedInvocation> failures, byte[] nextPageToken) implements Response {}
 
   /** A paused key or dead letter. {@code invocationId} is 0 if no invocation is open. */
-  record FailedInvocation(String keyType, String key, long invocationId, String error) {
-    /** The start of the {@code error} of a key that was paused on request. */
-    public static final String OPERATOR_PAUSE = "paused by an operator";
-  }
+  record FailedInvocation(String keyType, String key, long invocationId, String error) {}
 
   /**
    * A partition's load, as its leader sees it.

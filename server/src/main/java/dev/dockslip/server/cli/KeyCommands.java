@@ -59,13 +59,7 @@ final class KeyCommands {
   static final class RetryAll extends BulkRepairCommand {
     @Override
     List<Response.FailedInvocation> listFailures(Admin admin, int maxCount) {
-      return admin.listPausedKeys(maxCount).join();
-    }
-
-    @Override
-    boolean isSelected(Response.FailedInvocation failure) {
-      return !failure.error().startsWith(Response.FailedInvocation.OPERATOR_PAUSE)
-          && super.isSelected(failure);
+      return admin.listFailedKeys(maxCount).join();
     }
 
     @Override

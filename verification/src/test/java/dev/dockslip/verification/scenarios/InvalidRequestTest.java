@@ -221,7 +221,8 @@ class InvalidRequestTest extends SimulatedScenario {
             drawLong(),
             drawLong()),
         new Request.ResolveCall(0, "item", drawText(), drawText(), drawInt(), bytes),
-        new Request.ListFailures(0, simulator.drawChance(0.5), bytes),
+        new Request.ListFailures(
+            0, simulator.drawElement(List.of(Request.FailureKind.values())), bytes),
         new Request.JoinSubscription(0, drawText(), drawText(), drawText(), drawLong()),
         new Request.Claim(0, "log", drawText()),
         new Request.Fetch(

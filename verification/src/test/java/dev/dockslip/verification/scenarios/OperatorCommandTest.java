@@ -34,6 +34,16 @@ class OperatorCommandTest extends SimulatedScenario {
   @JsonIgnoreProperties("stopCount")
   record RolledBackShipment(@JsonAlias("location") String city) {}
 
+  @SuppressWarnings("OverrideThrowableToString")
+  private static final class CustomTextException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public String toString() {
+      return "paused by an operator of the carrier";
+    }
+  }
+
   private boolean isFixed;
   private int failureCount;
 
@@ -227,8 +237,31 @@ class OperatorCommandTest extends SimulatedScenario {
     runFor(Duration.ofSeconds(10));
 
     assertThat(readKey("key").error())
-        .startsWith(Response.FailedInvocation.OPERATOR_PAUSE)
+        .startsWith("paused by an operator")
         .contains("reached its deadline");
+    assertThat(awaitResult(client.getAdmin().listFailedKeys(10))).isEmpty();
+  }
+
+  @Test
+  void errorTextIsNotMistakenForAnOperatorPause() {
+    eventHandler =
+        (_, _) -> {
+          throw new CustomTextException();
+        };
+    startCluster();
+    Admin admin = client.getAdmin();
+    var _ = submitEvent("key", "event");
+    assertThat(waitUntilPaused("key").error()).startsWith("paused by an operator");
+    assertThat(awaitResult(admin.listFailedKeys(10))).hasSize(1);
+
+    awaitResult(admin.pauseKey("item", "key"));
+    failOver();
+    assertThat(awaitResult(admin.listFailedKeys(10))).isEmpty();
+    assertThat(awaitResult(admin.listPausedKeys(10))).hasSize(1);
+
+    awaitResult(admin.retryKey("item", "key"));
+    waitUntilPaused("key");
+    assertThat(awaitResult(admin.listFailedKeys(10))).hasSize(1);
   }
 
   /** Report 12: a change of the state's fields makes it unreadable, and it is reset. */
