@@ -62,6 +62,28 @@ or error were checked for a wrong result, a loss or a leak under default setting
 | Not stated anywhere: a key without state keeps its main row until `deleteKey` | Now documented, and left. The row points to the key's journal, and dropping it once the log has passed that entry needs a sweep of all keys |
 | Named producers are kept for good | Left: forgetting one would apply its inputs twice |
 
+### Delayed commands
+
+The guarantees warned that a delayed `pause` or `retry` could undo a later command.
+
+| option | verdict |
+| --- | --- |
+| Deduplicate by a command id | An attempt of a command that timed out is no duplicate, and would still apply after a later command |
+| A version in the leader's memory | After a failover, the client cannot tell whether its attempt took effect |
+| A version in the key's row | An empty key's row is deleted, so the version would either repeat or leak |
+| **A compare-and-set on the id of the key's last command, in the idempotency table** | Chosen. It covers both cases and expires by itself. A command takes two commits instead of one |
+
+`subscription delete` had the same flaw without a warning, and uses its epoch as the version. With the
+checks removed, 7 of the 10 cases of `DelayedCommandTest` fail; with only the comparisons removed, 4 fail,
+among them two of the other three.
+
+Left as they are:
+- An HTTP request that its sender has abandoned starts its command when a node reads it. Closing that
+  needs a precondition from the sender, such as `If-Match`.
+- `redrive` and `discard` are unconditional. A repeat commits no input twice, and n concurrent
+  conditional commands on one key would take n²/2 requests.
+- A delayed `node drain` or `node activate` can undo a later one. That moves replicas, and changes no result.
+
 ## Design
 
 The path of an event changes threads six times, and each hop is a lambda, so a stack trace shows
@@ -89,6 +111,16 @@ The fix that reports a recovery until its end is durable was reviewed by followi
 every message. Acknowledgements and campaigns use the corrected health, and votes and recovery responses
 wait for the fsync. Only a pre-vote leaves earlier, and it binds nobody. An acknowledgement that did not
 count is repeated at the next heartbeat. No defect was found.
+
+## The last five fixes
+
+| fix | result |
+| --- | --- |
+| The log's parity block | No defect. A repair is accepted only with the batch's address, nonce and checksums, and is synced before the manifest seals it. It had run only on the simulated disk, and now has a test with direct I/O. The search verifies the batch once per block, so it is quadratic in the size of the one torn batch; not measured |
+| A new deadline for a call without an attempt | No attempt can leave outside the window. The count rises before the send, only the leader that created the call renews it, no call id is queued twice, and the call is resubmitted after the commit, so its first attempt follows the lower bound from which the deadline counts |
+| Dropping snapshot senders at each tick | Correct, but it treated the symptom. A replica that has resigned now starts no transfer, and `SnapshotTest` has the case |
+| Four threads touch the heap | The option also applies when a heap grows: 256 MiB got one thread instead of eight. The manual's example raised only `-Xmx`, and now raises `-Xms` too |
+| The harness's HTTP timeout | [As strict](bugs.md#review-of-changes-to-the-tests) for every answer that arrives |
 
 ## The stored data directory
 

@@ -94,7 +94,9 @@ Each was found by reading, and reproduced by a test before its fix.
 
 | symptom | root cause | fix |
 | --- | --- | --- |
-| `key retry-all` resumed a key that an operator had paused | The pause was recognized by the key's error, which an earlier or later failure replaced | Its text stays as a prefix |
+| `key retry-all` resumed a key that an operator had paused | The pause was recognized by the key's error, which an earlier or later failure replaced | A flag in the key's row. The first fix kept the text as a prefix, which an exception's `toString()` could imitate |
+| A delayed or repeated `pause` or `retry` undid a later command | Commands were unconditional | They are [conditional on the key's last command](audit.md#delayed-commands). The tests came with the fix, and fail without it |
+| A delayed `subscription delete` removed a subscription that had been created again, with its cursor | The same | It is conditional on the subscription's epoch; tested likewise |
 | A postponed timer that was due after a recovery fired 7.4 s late | Its old hint was overdue, and waited with a storm of 33,000 others | Preloading moves such hints. Those that it does not reach still wait, as the guarantees say |
 
 ## Review of changes to the tests
@@ -118,4 +120,5 @@ The reviewer wrote none of the changes. The two corrections are the reviewer's o
 | `ResendDetectorTest` replaces `GracePeriodTest` | As strict. Four of five values are unchanged, the grace period no longer depends on the rate, and no checker changed |
 | `RefoundedClusterTest` replaces a case of `InvalidRequestTest` | Stricter. It founds a real cluster again, and lets another consumer fetch first |
 | Two cases of `ControllerTest` run for 85 s instead of 75 | As strict. A node now receives one partition per sample, on purpose, and the cases require the same leaders |
+| `HttpCluster` times out the whole exchange | As strict for every answer that arrives: the timeouts, random draws and checkers are unchanged. A body that never ends now counts as no answer, as missing headers always did, so a healthy node that stalled within a body would be retried instead of hanging the run |
 | `OutputConsumerTest` limits a batch to one byte; `ProposalBatcherTest` pads its commands | As strict. Each keeps its old case at the new threshold, and has a new case for the other side |
