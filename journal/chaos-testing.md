@@ -104,6 +104,59 @@ With both changes, twelve runs of 2.5 to 12.4 million inputs took 2.7 to 3.8 s p
 before. The earlier figure is one run on cores that other work shared, and the changes were not timed
 separately.
 
+## The `interfaces` scenario at 50,000 events/s
+
+With `--operator-commands` on 8 cores, three of three seeds failed. No checker, limit or rate was changed
+to fix them.
+
+**Seed 7201 exhausted the recorder's 8 GB heap.** The receipts of the HTTP and Kafka subscriptions were not
+packed. After 10 million inputs they were 68 million objects, and 2.4 of 4.7 GB. Above its soft limit of
+4 GB, ZGC collects continuously: in the failed run it had used 515 CPU seconds after 470 s. These receipts
+are now packed, and all packed lists are outside the heap, where they take about 240 bytes per input. The
+heap then held under 2 GB after a collection. The JVM limits that memory to the maximum heap size.
+
+**Seed 7202 never caught up after its warm-up, and its HTTP subscriber lagged.** These have two causes:
+
+- The scenario uses about 9 cores once the JVMs are warm, before Kafka's share, and 12 while it catches up:
+  3.3 for the recorder, 2.2 per node, 1.5 for the connector and 0.9 for the broker. HTTP is a tenth of a
+  node's time, and the profiles showed no retry storm. It still fails on 8 cores, so the manual asks for 16.
+- The load emits about 72,000 receipts/s, and the subscriber read 74,000/s from an otherwise idle cluster.
+  It spent 49% of its time waiting for the node, and 47% building a JSON tree and converting its values.
+  The node also built a tree per payload. Validating and copying instead takes 2.0 to 2.4 µs per emit,
+  against 3.4 to 4.4 (four alternating rounds in one JVM). With both trees gone, the subscriber read
+  160,000/s on 16 cores; the earlier rate is from 8, and the harness's part was not timed alone. On 16
+  cores, the wait for the last effects fell from 82 s to between 12 and 24 s.
+
+**Seed 7203 lost all 13 leaderships at once without an injected fault,** and then reported `TIMER_ORDER` and
+`RESOLVED_CALL`. The peer proxies and the mock services run in the recorder's JVM. That run has no GC log,
+so both symptoms were reproduced, at 20,000 events/s with the unpacked history and a 1.6 GB heap:
+
+| proxies | longest allocation stall | leaderships lost in the last two minutes, without a fault | attempts logged after the window | of those, during a stall of a mock service's thread |
+| --- | ---: | ---: | ---: | ---: |
+| virtual threads | 3.0 s | 478, often 13 at once | 189 | 189 |
+| platform threads | 2.4 s | 0 | 1,321 | 1,317 |
+
+A virtual thread allocates when it blocks, so an allocation stall cut every link. The new leaders then
+began the documented grace period, in which inputs precede timers. The proxies now use platform threads and
+allocate nothing per message. A stalled service logs a request later than it arrived. The other four late
+attempts were 2 to 18 ms late, in the first 2 s of load on cold JVMs; where they waited is not known.
+In the three runs after the fixes, none of 201,265 attempts was logged 1.25 s or more after its call's first.
+
+Moving the proxies and services to another process would also isolate them from safepoints, which had
+reached 411 ms. It was not built: after the fixes, no allocation stall and no safepoint of 100 ms occurred
+under load on 16 cores.
+
+| version | cores | maximum heap | seed | acknowledged | result |
+| --- | ---: | ---: | ---: | ---: | --- |
+| before | 16 | 31 GB | 7201 | 9.2 M | passed |
+| before | 8 | 8 GB | 7203 | 7.5 M | **`PROGRESS`**: the warm-up's backlog outlasted 90 s |
+| after | 16 | 8 GB | 7201 | 11.2 M | passed; the last fault and its backlog took 73 s |
+| after | 16 | 8 GB | 7202 | 8.3 M | passed; 23 GiB resident in all |
+| after | 16 | 8 GB | 7203 | 7.9 M | passed |
+| after | 8 | 8 GB | 7203 | 8.2 M | **`PROGRESS`**, as before |
+
+Benchmarks ran on the machine's other cores, and low-priority work on some of the 16.
+
 ## What `timer-storm` counts as live latency
 
 The requirement is a p99 of 100 ms for live input while the timers drain. `live_p99_ms` covers the
