@@ -97,7 +97,8 @@ final class KeyCommands {
     if (failure == null) {
       return Answer.SUCCEEDED;
     }
-    if (failure.getCause() instanceof DockslipException exception
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    if (cause instanceof DockslipException exception
         && exception.getReason() == DockslipException.Reason.CONFLICT) {
       return String.valueOf(exception.getMessage()).contains("may have taken effect")
           ? Answer.UNKNOWN
