@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
  * Point rows that are already checkpointed, kept so that a leader rarely reads the store.
  *
  * <p>The table of each checkpoint is merged into one long-lived table, a few rows at a time, and is
- * then reused. A long-lived table that outgrows its limit is replaced by the latest checkpoint's,
- * which holds the recently written rows.
+ * then reused. At its limit, the long-lived table evicts its oldest rows. Those of active keys
+ * return with the next checkpoint.
  */
 final class CleanRowCache {
   /** Each step merges at most this many rows, whose cache misses overlap. */
@@ -24,6 +24,7 @@ final class CleanRowCache {
   private @Nullable PointRowTable mergingTable;
 
   private @Nullable PointRowTable spareTable;
+  private long maxBytes;
   private int mergeIndex;
   private int putCount;
 
@@ -31,9 +32,11 @@ final class CleanRowCache {
    * Takes the rows of a checkpoint. The previous merge must have ended in {@link #takeSpareTable}.
    */
   void addTable(PointRowTable table, long maxBytes) {
-    if (mergedTable == null || mergedTable.getUsedBytes() > maxBytes) {
+    this.maxBytes = maxBytes;
+    if (mergedTable == null) {
       mergedTable = table;
     } else {
+      mergedTable.evictOldestRows(maxBytes);
       mergedTable.reserveSlots(table);
       mergingTable = table;
       mergeIndex = 0;
@@ -89,6 +92,7 @@ final class CleanRowCache {
   private void mergeRows(PointRowTable source) {
     boolean hasMore =
         source.copySlotsTo(requireNonNull(mergedTable), mergeIndex, MERGE_STEP_SLOT_COUNT);
+    mergedTable.evictOldestRows(maxBytes);
     mergeIndex += MERGE_STEP_SLOT_COUNT;
     if (!hasMore) {
       spareTable = source;

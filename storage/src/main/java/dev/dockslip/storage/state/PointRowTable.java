@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Changed point rows: a linear-probing hash table over a {@link RowArena}.
  *
  * <p>A slot holds a key's 32-bit hash above its row address, so a probe reads no row but the one it
- * finds, and a resize reads none. A deletion is a tombstone row, so slots are never removed.
+ * finds, and a resize reads none. A deletion is a tombstone row, which keeps its slot.
  */
 final class PointRowTable {
   /** The result of {@link #findRow} for an unchanged key. */
@@ -142,8 +142,28 @@ final class PointRowTable {
     return endIndex < slots.length;
   }
 
+  /** Removes the rows that were added or moved first, until about {@code maxBytes} remain. */
+  void evictOldestRows(long maxBytes) {
+    if (!arena.freeOldestSlabs(maxBytes - getSlotBytes())) {
+      return;
+    }
+    // No probe sequence passes an empty slot, so the rows after one can be reinserted in order.
+    int emptyIndex = findEmptySlotIndex(0);
+    for (int index = getNextIndex(emptyIndex); index != emptyIndex; index = getNextIndex(index)) {
+      long slot = slots[index];
+      if (slot != EMPTY_SLOT) {
+        slots[index] = EMPTY_SLOT;
+        if (arena.isFreed(getAddress(slot))) {
+          rowCount--;
+        } else {
+          insertSlot(slot);
+        }
+      }
+    }
+  }
+
   long getUsedBytes() {
-    return arena.getUsedBytes() + (long) rowCount * MIN_SLOTS_PER_ROW * Long.BYTES;
+    return arena.getUsedBytes() + getSlotBytes();
   }
 
   /** Removes all rows, and keeps about as much memory as they needed. */
@@ -225,13 +245,25 @@ final class PointRowTable {
     slots = new long[oldSlots.length * 2];
     for (long slot : oldSlots) {
       if (slot != EMPTY_SLOT) {
-        int index = getHomeIndex(getHighHalf(slot));
-        while (slots[index] != EMPTY_SLOT) {
-          index = getNextIndex(index);
-        }
-        slots[index] = slot;
+        insertSlot(slot);
       }
     }
+  }
+
+  private void insertSlot(long slot) {
+    slots[findEmptySlotIndex(getHomeIndex(getHighHalf(slot)))] = slot;
+  }
+
+  private int findEmptySlotIndex(int startIndex) {
+    int index = startIndex;
+    while (slots[index] != EMPTY_SLOT) {
+      index = getNextIndex(index);
+    }
+    return index;
+  }
+
+  private long getSlotBytes() {
+    return (long) rowCount * MIN_SLOTS_PER_ROW * Long.BYTES;
   }
 
   private int getHomeIndex(int hash) {

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>Slabs start small, so that an almost empty arena is cheap, and grow quickly to a size that G1
- * and ZGC allocate outside the regions they evacuate. {@link #clear} keeps them for reuse.
+ * and ZGC allocate outside the regions they evacuate. {@link #clear} keeps them for reuse. They
+ * form a queue, whose indexes wrap around, and from which {@link #freeOldestSlabs} removes.
  */
 final class RowArena {
   /** The value length of a deleted row. */
@@ -44,7 +45,10 @@ final class RowArena {
   /** Subtracted from each slab's power-of-two size, so that it fills whole heap regions. */
   private static final int ARRAY_HEADER_BYTES = 64;
 
+  private static final byte[] FREE_SLAB = {};
+
   private byte[][] slabs = {};
+  private int firstSlabIndex;
   private int usedSlabCount;
   private int position;
   private long usedBytes;
@@ -57,12 +61,12 @@ final class RowArena {
     if (!hasRoomFor(rowBytes)) {
       startSlab(rowBytes);
     }
-    byte[] slab = slabs[usedSlabCount - 1];
+    byte[] slab = slabs[getLastSlabIndex()];
     INT.set(slab, position, keyLength);
     INT.set(slab, position + VALUE_LENGTH_OFFSET, TOMBSTONE_LENGTH);
     INT.set(slab, position + VALUE_CAPACITY_OFFSET, rowBytes - HEADER_BYTES - keyLength);
     System.arraycopy(keySource, keyOffset, slab, position + HEADER_BYTES, keyLength);
-    int address = ((usedSlabCount - 1) << OFFSET_BITS) | (position >>> ALIGNMENT_BITS);
+    int address = (getLastSlabIndex() << OFFSET_BITS) | (position >>> ALIGNMENT_BITS);
     position += rowBytes;
     usedBytes += rowBytes;
     return address;
@@ -162,9 +166,26 @@ final class RowArena {
     return usedBytes;
   }
 
+  /** Frees the oldest slabs, but not the last, while the rows exceed {@code maxBytes}. */
+  boolean freeOldestSlabs(long maxBytes) {
+    int initialSlabCount = usedSlabCount;
+    for (; usedBytes > maxBytes && usedSlabCount > 1; usedSlabCount--) {
+      usedBytes -= slabs[firstSlabIndex].length;
+      slabs[firstSlabIndex] = FREE_SLAB;
+      firstSlabIndex = (firstSlabIndex + 1) % MAX_SLAB_COUNT;
+    }
+    return usedSlabCount < initialSlabCount;
+  }
+
+  /** Returns whether {@link #freeOldestSlabs} has just removed the row at {@code address}. */
+  boolean isFreed(int address) {
+    return getSlab(address).length == 0;
+  }
+
   /** Removes all rows. Keeps the slabs that held them and frees the rest. */
   void clear() {
     slabs = Arrays.copyOf(slabs, usedSlabCount);
+    firstSlabIndex = 0;
     usedSlabCount = 0;
     usedBytes = 0;
   }
@@ -172,21 +193,30 @@ final class RowArena {
   private boolean hasRoomFor(int rowBytes) {
     return usedSlabCount > 0
         && position < 1 << MAX_SLAB_BITS
-        && rowBytes <= slabs[usedSlabCount - 1].length - position;
+        && rowBytes <= slabs[getLastSlabIndex()].length - position;
+  }
+
+  private int getLastSlabIndex() {
+    return (firstSlabIndex + usedSlabCount - 1) % MAX_SLAB_COUNT;
   }
 
   private void startSlab(int rowBytes) {
-    int index = usedSlabCount;
-    if (index == MAX_SLAB_COUNT) {
+    if (usedSlabCount == MAX_SLAB_COUNT) {
       throw new IllegalStateException(
-          "uncheckpointed point rows exceed %d slabs (%d bytes)".formatted(index, usedBytes));
+          "uncheckpointed point rows exceed %d slabs (%d bytes)"
+              .formatted(usedSlabCount, usedBytes));
     }
-    int sizeBits = Math.min(MIN_SLAB_BITS + index * SLAB_GROWTH_BITS, MAX_SLAB_BITS);
+    if (usedSlabCount > 0) {
+      usedBytes += slabs[getLastSlabIndex()].length - position;
+    }
+    int index = (firstSlabIndex + usedSlabCount) % MAX_SLAB_COUNT;
+    int sizeBits = Math.min(MIN_SLAB_BITS + usedSlabCount * SLAB_GROWTH_BITS, MAX_SLAB_BITS);
     int slabBytes = Math.max((1 << sizeBits) - ARRAY_HEADER_BYTES, rowBytes);
     if (index == slabs.length) {
       slabs = Arrays.copyOf(slabs, index + 1);
+      slabs[index] = FREE_SLAB;
     }
-    if (slabs[index] == null || slabs[index].length < slabBytes) {
+    if (slabs[index].length < slabBytes) {
       slabs[index] = new byte[slabBytes];
     }
     usedSlabCount++;

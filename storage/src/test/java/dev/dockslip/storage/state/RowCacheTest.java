@@ -45,7 +45,7 @@ final class RowCacheTest {
   }
 
   @Test
-  void keptRowsAreReadWithoutTheStoreUntilTheNextCheckpoint() {
+  void keptRowsAreReadWithoutTheStoreUntilACheckpointIsNotKept() {
     cache.put(toBytes(POINT + "a"), toBytes("1"));
     checkpointChanges(true);
     RowChanges changes = cache.freezeChanges();
@@ -53,7 +53,7 @@ final class RowCacheTest {
     store.close();
 
     assertThat(getValue(cache, POINT + "a")).isEqualTo("1");
-    cache.releaseFrozenChanges(true);
+    cache.releaseFrozenChanges(false);
     assertThatIllegalStateException().isThrownBy(() -> getValue(cache, POINT + "a"));
   }
 
