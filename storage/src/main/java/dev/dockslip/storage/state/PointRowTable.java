@@ -207,7 +207,7 @@ final class PointRowTable {
   private void sortByKey(long[] rows) {
     record Run(int start, int end, int depth) {}
     Deque<Run> unsortedRuns = new ArrayDeque<>();
-    unsortedRuns.push(new Run(0, rows.length, 0));
+    unsortedRuns.push(new Run(0, rows.length, findCommonPrefixLength(rows)));
     while (!unsortedRuns.isEmpty()) {
       Run run = unsortedRuns.pop();
       for (int index = run.start(); index < run.end(); index++) {
@@ -225,6 +225,15 @@ final class PointRowTable {
         }
       }
     }
+  }
+
+  /** Keys mostly share their type and more, which would cost the sort a pass for each digit. */
+  private int findCommonPrefixLength(long[] rows) {
+    return Arrays.stream(rows)
+        .skip(1)
+        .mapToInt(row -> arena.getCommonPrefixLength(getAddress(rows[0]), getAddress(row)))
+        .min()
+        .orElse(0);
   }
 
   /** Returns the index of the key's slot, or of the empty slot that it would occupy. */

@@ -133,6 +133,21 @@ final class RowArena {
     return digit;
   }
 
+  /** Returns the length of the longest prefix that the keys of two different rows share. */
+  int getCommonPrefixLength(int firstAddress, int secondAddress) {
+    byte[] firstSlab = getSlab(firstAddress);
+    byte[] secondSlab = getSlab(secondAddress);
+    int firstRow = getRowOffset(firstAddress);
+    int secondRow = getRowOffset(secondAddress);
+    return Arrays.mismatch(
+        firstSlab,
+        firstRow + HEADER_BYTES,
+        getValueOffset(firstSlab, firstRow),
+        secondSlab,
+        secondRow + HEADER_BYTES,
+        getValueOffset(secondSlab, secondRow));
+  }
+
   /** Passes the row at {@code address} to {@code sink}, without copying its value. */
   void writeRow(int address, RowSink sink) {
     byte[] slab = getSlab(address);
