@@ -1,5 +1,7 @@
 package dev.dockslip.storage.state;
 
+import org.rocksdb.RateLimiterMode;
+import org.rocksdb.RateLimiter;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyOptions;
@@ -18,6 +20,14 @@ final class RocksDbOptions implements AutoCloseable {
   /** One flush thread, which stays idle, and at most two compaction threads. */
   private static final int BACKGROUND_JOB_COUNT = 3;
 
+  /**
+   * RocksDB adjusts its limit between a twentieth of this and all of it, by 5% in 100 periods, so
+   * that compactions run slowly most of the time instead of taking whole cores in bursts.
+   */
+  private static final long MAX_COMPACTION_BYTES_PER_SECOND = 256L << 20;
+
+  private static final long RATE_LIMIT_PERIOD_MICROS = 5000;
+
   private static final int MAX_OPEN_FILE_COUNT = 4096;
   private static final int BLOOM_BITS_PER_KEY = 10;
 
@@ -34,10 +44,12 @@ final class RocksDbOptions implements AutoCloseable {
   final IngestExternalFileOptions ingestion;
   private final LRUCache blockCache;
   private final BloomFilter bloomFilter;
+  private final RateLimiter rateLimiter;
 
   RocksDbOptions(StateStoreSettings settings, boolean createDatabase, boolean hasFailedIngestion) {
     blockCache = new LRUCache(settings.blockCacheBytes());
     bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
+    rateLimiter = new RateLimiter(MAX_COMPACTION_BYTES_PER_SECOND, RATE_LIMIT_PERIOD_MICROS, RateLimiter.DEFAULT_FAIRNESS, RateLimiterMode.WRITES_ONLY, /* autoTune= */ true);
     database =
         new DBOptions()
             .setCreateIfMissing(createDatabase)
@@ -46,14 +58,14 @@ final class RocksDbOptions implements AutoCloseable {
             // the manifest may name them. This returns to the checkpoint before them.
             .setBestEffortsRecovery(hasFailedIngestion)
             .setMaxBackgroundJobs(BACKGROUND_JOB_COUNT)
+            .setRateLimiter(rateLimiter)
             .setMaxOpenFiles(MAX_OPEN_FILE_COUNT)
             .setBytesPerSync(WRITEBACK_INTERVAL_BYTES)
             .setAvoidUnnecessaryBlockingIO(true)
             .setMaxLogFileSize(MAX_INFO_LOG_BYTES)
             .setKeepLogFileNum(MAX_INFO_LOG_COUNT);
     // An open file holds its index and filter, about 1% of its rows' size, outside the cache.
-    // Paging
-    // them through the cache made a read half as expensive again.
+    // Paging them through the cache made a read half as expensive again.
     BlockBasedTableConfig tableFormat =
         new BlockBasedTableConfig().setBlockCache(blockCache).setFilterPolicy(bloomFilter);
     columnFamily =
@@ -73,6 +85,7 @@ final class RocksDbOptions implements AutoCloseable {
     tableFile.close();
     columnFamily.close();
     database.close();
+    rateLimiter.close();
     bloomFilter.close();
     blockCache.close();
   }
