@@ -224,11 +224,18 @@ final class Generation {
             .build());
   }
 
+  private int countLevel0Files(RocksDB db) throws RocksDBException {
+    return Integer.parseInt(db.getProperty(columnFamily, "rocksdb.num-files-at-level0"));
+  }
+
   /** Stops waiting after a compaction error, which the following ingestion reports. */
   private void waitForCompaction(RocksDB db) throws RocksDBException {
-    while (Integer.parseInt(db.getProperty(columnFamily, "rocksdb.num-files-at-level0"))
-            >= MAX_LEVEL0_FILE_COUNT
+    if (countLevel0Files(db) > RocksDbOptions.LEVEL0_COMPACTION_FILE_COUNT) {
+      database.options.raiseCompactionRate();
+    }
+    while (countLevel0Files(db) >= MAX_LEVEL0_FILE_COUNT
         && db.getLongProperty("rocksdb.background-errors") == 0) {
+      database.options.raiseCompactionRate();
       LockSupport.parkNanos(COMPACTION_POLL_INTERVAL.toNanos());
     }
   }

@@ -78,6 +78,11 @@ final class RocksDbOptions implements AutoCloseable {
     ingestion = new IngestExternalFileOptions().setMoveFiles(true).setWriteGlobalSeqno(false);
   }
 
+  /** Lets compaction run at its highest rate, until RocksDB finds that it needs less. */
+  void raiseCompactionRate() {
+    rateLimiter.setBytesPerSecond(MAX_COMPACTION_BYTES_PER_SECOND);
+  }
+
   @Override
   public void close() {
     ingestion.close();
