@@ -15,7 +15,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -27,6 +26,10 @@ import org.rocksdb.Slice;
  * {@code <partition>-<number>}. The column family is dropped with the last reference.
  */
 final class Generation {
+  /** With this many files, compaction has fallen behind, and its rate limit is raised. */
+  private static final int LAGGING_LEVEL0_FILE_COUNT =
+      2 * RocksDbOptions.LEVEL0_COMPACTION_FILE_COUNT;
+
   /** Ingestion ignores RocksDB's write stalls, so checkpoints wait for compaction at this bound. */
   private static final int MAX_LEVEL0_FILE_COUNT = 3 * RocksDbOptions.LEVEL0_COMPACTION_FILE_COUNT;
 
@@ -38,9 +41,6 @@ final class Generation {
   private final ColumnFamilyHandle columnFamily;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private volatile Checkpoint checkpoint = Checkpoint.EMPTY;
-
-  /** The checkpoints that this process has written. */
-  private long checkpointCount;
 
   private Generation(
       Database database, ColumnFamilyHandle columnFamily, int partition, long number) {
@@ -136,7 +136,6 @@ final class Generation {
             ingestFiles(List.of(file), newCheckpoint);
           }
           deleteObsoleteFiles(db);
-          staggerCompactions(db);
         });
   }
 
@@ -201,36 +200,13 @@ final class Generation {
     return row;
   }
 
-  /**
-   * Starts one compaction early, at a checkpoint that differs between generations. Partitions fill
-   * at the same rate, and would otherwise all reach the compaction trigger at the same time. See
-   * journal/checkpoint-scheduling.md.
-   */
-  private void staggerCompactions(RocksDB db) throws RocksDBException {
-    long earlyCheckpointCount = 2 + number % RocksDbOptions.LEVEL0_COMPACTION_FILE_COUNT;
-    checkpointCount++;
-    if (checkpointCount == earlyCheckpointCount) {
-      setCompactionTrigger(db, 1);
-    } else if (checkpointCount == earlyCheckpointCount + 1) {
-      setCompactionTrigger(db, RocksDbOptions.LEVEL0_COMPACTION_FILE_COUNT);
-    }
-  }
-
-  private void setCompactionTrigger(RocksDB db, int level0FileCount) throws RocksDBException {
-    db.setOptions(
-        columnFamily,
-        MutableColumnFamilyOptions.builder()
-            .setLevel0FileNumCompactionTrigger(level0FileCount)
-            .build());
-  }
-
   private int countLevel0Files(RocksDB db) throws RocksDBException {
     return Integer.parseInt(db.getProperty(columnFamily, "rocksdb.num-files-at-level0"));
   }
 
   /** Stops waiting after a compaction error, which the following ingestion reports. */
   private void waitForCompaction(RocksDB db) throws RocksDBException {
-    if (countLevel0Files(db) > RocksDbOptions.LEVEL0_COMPACTION_FILE_COUNT) {
+    if (countLevel0Files(db) >= LAGGING_LEVEL0_FILE_COUNT) {
       database.options.raiseCompactionRate();
     }
     while (countLevel0Files(db) >= MAX_LEVEL0_FILE_COUNT

@@ -1,7 +1,5 @@
 package dev.dockslip.storage.state;
 
-import org.rocksdb.RateLimiterMode;
-import org.rocksdb.RateLimiter;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyOptions;
@@ -11,6 +9,8 @@ import org.rocksdb.EnvOptions;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
+import org.rocksdb.RateLimiter;
+import org.rocksdb.RateLimiterMode;
 
 /** RocksDB's configuration and its native objects. journal/state-store.md has the measurements. */
 final class RocksDbOptions implements AutoCloseable {
@@ -49,7 +49,13 @@ final class RocksDbOptions implements AutoCloseable {
   RocksDbOptions(StateStoreSettings settings, boolean createDatabase, boolean hasFailedIngestion) {
     blockCache = new LRUCache(settings.blockCacheBytes());
     bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
-    rateLimiter = new RateLimiter(MAX_COMPACTION_BYTES_PER_SECOND, RATE_LIMIT_PERIOD_MICROS, RateLimiter.DEFAULT_FAIRNESS, RateLimiterMode.WRITES_ONLY, /* autoTune= */ true);
+    rateLimiter =
+        new RateLimiter(
+            MAX_COMPACTION_BYTES_PER_SECOND,
+            RATE_LIMIT_PERIOD_MICROS,
+            RateLimiter.DEFAULT_FAIRNESS,
+            RateLimiterMode.WRITES_ONLY,
+            /* autoTune= */ true);
     database =
         new DBOptions()
             .setCreateIfMissing(createDatabase)

@@ -173,20 +173,6 @@ final class RocksDbStateStoreTest extends StateStoreContractTest {
   }
 
   @Test
-  void partitionsThatFillTogetherCompactAtDifferentCheckpoints() throws Exception {
-    PartitionStore first = store.openPartition(0);
-    PartitionStore second = store.openPartition(1);
-    int checkpointCount = 3;
-    for (int index = 1; index <= checkpointCount; index++) {
-      writeRows(second, index, ROWS);
-      writeRows(first, index, ROWS);
-    }
-
-    waitUntilTableFileCountIsAtMost(1 + checkpointCount);
-    assertThat(findFiles("rocksdb/*.sst")).hasSize(1 + checkpointCount);
-  }
-
-  @Test
   void readsRowsThatExceedTheBlockCache() {
     Map<String, String> rows = createRandomRows(20_000, 500);
     PartitionStore partition = store.openPartition(0);
