@@ -59,3 +59,34 @@ worst window of 323 ms, a p50 of 19 ms and 43.5 µs per event, against 38 ms, 8 
 last row. So other work on this machine does not explain the miss. We did not profile that run. In an
 earlier profile, workers had 56% of a node, checkpoints 16% and the event loop 17%. The nodes need over 80%
 of their cores, and a compaction's output grew by a sixth within the first four minutes.
+
+## What the long run showed
+
+We then watched a whole run, second by second: slow commits, pauses, fsyncs and CPU by thread. Pauses
+stayed below 40 ms. Two things explained the slow windows.
+
+- **The read cache emptied itself.** Rows grow and move, so after about five minutes the leaders' caches
+  passed their limit, and each was replaced by its last checkpoint's rows. `RocksDB.get` went from under 1% to
+  8% of a node, and the workers from 3.2 to 4.3 cores. No run of 100 s could show that.
+- **Slow commits came in the seconds in which checkpoints and compactions took about three cores.**
+  Staggering had removed the herd, but a compaction still took a whole core for 1.5 s, and chance lined them up.
+
+Single runs on an EPYC whose other 16 cores ran fault scenarios. Each row adds to the one before.
+
+| change | seconds | p50 | p99 | worst 10 s p99, ms |
+| --- | --- | --- | --- | --- |
+| before | 600 | 14 | 71 | 237 |
+| The cache frees its oldest slab; a checkpoint's sort skips the keys' common prefix | 400 | 13 | 60 | 94 |
+| RocksDB's self-tuning rate limit, from 12.8 to 256 MiB/s | 170 | about 9 | not read | 52 |
+
+The sort had been 3.6% of a node; its change was not measured apart from the cache's.
+
+- **A lower priority** (nice 12 for both kinds of thread, in the first row's last 150 s) left the slow
+  seconds in place. We had expected it to remove them, and did not find out why.
+- **Limiting a checkpoint to half a core** was built but never run, since the rate limit left nothing to gain.
+- **The limiter alone starved compaction** where that is the bottleneck. With state ten times the caches,
+  82,000 events/s fell to 68,000 and the p99 doubled. It gains only 5% per step, and returns to its minimum
+  after one step without demand. A checkpoint that finds too many files now sets the highest rate: 98, 91 and
+  93 thousand against 94 and 85 without any limit, with a threshold of 9 files. It is 16 now, so that
+  partitions that are due together can wait for their turn.
+- **The early compaction is gone.** The limiter does its job, and it ran after every start, when CPU is scarcest.

@@ -79,3 +79,17 @@ small fsyncs by 285 ms, against 4 ms without it. That shows a sufficient cause, 
 Scenarios with a limit on latency now have the disk to themselves. Seed 7203 then had a live p99 of
 324 ms, while builds ran on other cores and the host withheld about three. The resend took 8.5 s, and the
 drain's floor of 17,000 firings per partition and second kept the slowest live input near 200 ms.
+
+## Slack
+
+A profile of that seed showed why three cores mattered: during the drain, the nodes and the recorder use
+14 of the 16. Single runs, beside another scenario on the other cores:
+
+| change | compaction's cores in the drain | drain, s | live p99, ms |
+| --- | --- | --- | --- |
+| before, with compaction's new rate limit | 0.2 to 1.9 | 16.8 | 83 |
+| No early compaction after a start (`checkpoint-scheduling.md`) | 0.7 to 1.2 | 17.6 | 53 |
+
+The second run also cached the first stored hint after a cursor, to save a RocksDB seek in every round
+(4% of a node). The seeks stayed at 6%, we think because stored hints keep coming due, so that was removed.
+The scenario still has little slack, and needs 16 cores that it really gets.
