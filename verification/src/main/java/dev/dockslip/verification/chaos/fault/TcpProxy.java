@@ -94,7 +94,11 @@ public final class TcpProxy implements AutoCloseable {
       do {
         length = source.read(buffer.clear());
         gate.awaitOpen();
-        destination.write(buffer.flip());
+        // On a virtual thread, even a blocking channel writes only what its send buffer takes.
+        buffer.flip();
+        while (buffer.hasRemaining()) {
+          destination.write(buffer);
+        }
       } while (length >= 0);
     } catch (IOException | InterruptedException _) {
       // An endpoint or the proxy closed the connection; the other endpoint sees it end.
