@@ -144,7 +144,7 @@ In the three runs after the fixes, none of 201,265 attempts was logged 1.25 s or
 
 Moving the proxies and services to another process would also isolate them from safepoints, which had
 reached 411 ms. It was not built: after the fixes, no allocation stall and no safepoint of 100 ms occurred
-under load on 16 cores.
+under load on 16 cores, except one safepoint of 114 ms in the last run below.
 
 | version | cores | maximum heap | seed | acknowledged | result |
 | --- | ---: | ---: | ---: | ---: | --- |
@@ -154,8 +154,16 @@ under load on 16 cores.
 | after | 16 | 8 GB | 7202 | 8.3 M | passed; 23 GiB resident in all |
 | after | 16 | 8 GB | 7203 | 7.9 M | passed |
 | after | 8 | 8 GB | 7203 | 8.2 M | **`PROGRESS`**, as before |
+| `bdc8420` | 16 | 8 GB | 7201 | 8.1 M | passed |
+| `bdc8420` | 16 | 8 GB | 7202 | 9.3 M | passed |
+| `bdc8420` | 16, shared | 8 GB | 7203 | | **`PROGRESS`**: the last fault did not end in time |
 
-Benchmarks ran on the machine's other cores, and low-priority work on some of the 16.
+Benchmarks ran on the machine's other cores, and low-priority work on some of the 16. The last run shared
+its cores with a full build at normal priority, at a load average of 77.
+
+The runs marked "after" precede conditional key commands. With those, a refusal reached the harness without
+a `CompletionException` around it, and ended its operator. The short `operator` run failed, and the harness
+now accepts both forms.
 
 ## What `timer-storm` counts as live latency
 
