@@ -89,7 +89,7 @@ final class Database implements AutoCloseable {
       if (isNew) {
         directory.writeFormatVersion();
       }
-    } catch (IOException e) {
+    } catch (IOException | RocksDBException e) {
       database.close();
       throw createFailure(directory, "open", e);
     } catch (CorruptStateStoreException e) {
@@ -100,7 +100,8 @@ final class Database implements AutoCloseable {
   }
 
   /** With a limit on open files, RocksDB checks only 16 table files on opening. */
-  private void checkTableFiles() throws IOException {
+  private void checkTableFiles() throws IOException, RocksDBException {
+    rocksDb.disableFileDeletions(); // Compaction has already started.
     for (LiveFileMetaData metadata : rocksDb.getLiveFilesMetaData()) {
       Path file = Path.of(metadata.path(), metadata.fileName());
       if (Files.notExists(file) || Files.size(file) != metadata.size()) {
@@ -108,6 +109,7 @@ final class Database implements AutoCloseable {
             "%s is missing or does not have %d bytes".formatted(file, metadata.size()), null);
       }
     }
+    rocksDb.enableFileDeletions();
   }
 
   /**

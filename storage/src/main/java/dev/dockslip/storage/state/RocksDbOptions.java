@@ -60,8 +60,7 @@ final class RocksDbOptions implements AutoCloseable {
         new DBOptions()
             .setCreateIfMissing(createDatabase)
             // If the manifest's fsync fails, RocksDB deletes the files that it was ingesting,
-            // though
-            // the manifest may name them. This returns to the checkpoint before them.
+            // though the manifest may name them. This returns to the checkpoint before them.
             .setBestEffortsRecovery(hasFailedIngestion)
             .setMaxBackgroundJobs(BACKGROUND_JOB_COUNT)
             .setRateLimiter(rateLimiter)
