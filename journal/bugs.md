@@ -102,7 +102,7 @@ Each was found by reading, and reproduced by a test before its fix.
 
 ## Review of changes to the tests
 
-The reviewer wrote none of the changes. The two corrections are the reviewer's own.
+The reviewer wrote none of the changes. The corrections of `HealthMonitor`, of a fault's duration and of `TcpProxy` are the reviewer's own.
 
 | change | verdict |
 | --- | --- |
@@ -123,3 +123,9 @@ The reviewer wrote none of the changes. The two corrections are the reviewer's o
 | Two cases of `ControllerTest` run for 85 s instead of 75 | As strict. A node now receives one partition per sample, on purpose, and the cases require the same leaders |
 | `HttpCluster` times out the whole exchange | As strict for every answer that arrives: the timeouts, random draws and checkers are unchanged. A body that never ends now counts as no answer, as missing headers always did, so a healthy node that stalled within a body would be retried instead of hanging the run |
 | `OutputConsumerTest` limits a batch to one byte; `ProposalBatcherTest` pads its commands | As strict. Each keeps its old case at the new threshold, and has a new case for the other side |
+| The recorder packs subscribed receipts outside its heap | As strict. Every field of a receipt is stored, in the format that the Java consumer's receipts already had, and no checker changed. `HttpContractTest` needs a complete receipt for that, and expects the same report |
+| `TcpProxy` forwards through channels, on platform threads between peers | The gates and faults are unchanged, but it was **wrong** on virtual threads, which `chaos node` uses. There a blocking `SocketChannel.write` can be partial, and the proxy dropped the rest. Consumers stopped at the malformed frames, which failed the power-loss runs of seeds 8120 and 8121. It now writes in a loop, and both pass. `TcpProxyTest` fails without the loop |
+| `HttpSubscriber` decodes pages without a JSON tree | As strict. It records the same receipts with the same random draws, and still requires `emits`, `value` and `cursor`. It now also decodes the pages that it discards |
+| The chaos operator accepts an unwrapped conflict | As strict. Only `CONFLICT` is classified, by the same message, and any other failure still ends the run |
+| `RowCacheTest` drops its rows with a checkpoint that is not kept | As strict for today's behaviour. The old assertion described the replacement of a full cache, which is gone. `CleanRowCacheTest` checks the limit, the order of eviction and the remaining values |
+| The test of staggered compactions is removed | Its subject is gone, and `compactionMergesCheckpoints` still bounds the files. The rate limit that replaced the staggering has no test; only benchmarks would show its loss |
