@@ -32,7 +32,7 @@ public final class RowCache implements RowReader {
   private final int[] prefetchHashes = new int[PREFETCH_BATCH_SIZE];
   private int prefetchCount;
   private final PartitionStore store;
-  private final EmptyRangeCache storedRows;
+  private final ScanCache storedRows;
   private RowChanges active = new RowChanges(new PointRowTable());
   private @Nullable RowChanges frozen;
   private final CleanRowCache cleanRows = new CleanRowCache();
@@ -40,7 +40,7 @@ public final class RowCache implements RowReader {
 
   public RowCache(PartitionStore store) {
     this.store = store;
-    storedRows = new EmptyRangeCache(store);
+    storedRows = new ScanCache(store::scan);
   }
 
   @Override
@@ -183,7 +183,7 @@ public final class RowCache implements RowReader {
     frozen = null;
   }
 
-  /** Sets the size above which checkpointed rows are dropped, except the latest checkpoint's. */
+  /** Sets the size above which the oldest checkpointed rows are evicted. */
   public void setMaxCleanBytes(long maxCleanBytes) {
     this.maxCleanBytes = maxCleanBytes;
   }

@@ -64,7 +64,7 @@ final class RowCacheModel {
 
   private void putRow() {
     String key = createKey();
-    String value = createText(0, random.nextInt(20) == 0 ? 3000 : 60);
+    String value = random.nextBoolean() ? "" : createText(0, random.nextInt(20) == 0 ? 3000 : 60);
     if (key.charAt(0) != RowCache.POINT_ROW_TAG
         && !expectedRows.containsKey(key)
         && random.nextBoolean()) {
