@@ -11,8 +11,11 @@ import org.jspecify.annotations.Nullable;
  * live input. See journal/timer-storm.md.
  */
 final class OverdueTimers {
-  /** The firings per second that pacing always allows: 2 million in 10 s, on 12 partitions. */
-  private static final double MIN_DRAIN_RATE = 17_000;
+  /** Pacing always lets this many timers fire in time: 2 million on 12 partitions. */
+  private static final double GUARANTEED_FIRING_COUNT = 170_000;
+
+  /** That time, after the deadline of the resend. */
+  private static final double DRAIN_SECONDS = 10;
 
   /** Fewer timers drain within 2 s, and are not worth delaying their keys' later timers for. */
   private static final int MIN_STORM_SIZE = 32_000;
@@ -25,6 +28,7 @@ final class OverdueTimers {
   private final TimerIndex.Cursor preloadCursor;
   private final BacklogPacer pacer;
   private boolean isCacheFull;
+  private boolean hasFired;
 
   /** Counted only when it matters, which spares most elections the scan. */
   private @Nullable Boolean isStorm;
@@ -38,7 +42,7 @@ final class OverdueTimers {
     preloadCursor = timers.createOverdueLookahead();
     pacer =
         new BacklogPacer(
-            context.host().getMetrics(), MIN_DRAIN_RATE, context.clock().getNanoTime());
+            context.host().getMetrics(), computeMinDrainRate(), context.clock().getNanoTime());
   }
 
   boolean canPreload() {
@@ -66,13 +70,22 @@ final class OverdueTimers {
   @Nullable Execution fireNext() {
     Execution run = starter.startTimer(cursor);
     if (run != null) {
+      hasFired = true;
       pacer.takeToken();
     }
     return run;
   }
 
   void tick(long nowNanos) {
+    if (!hasFired) {
+      pacer.setMinDrainRate(computeMinDrainRate());
+    }
     pacer.tick(nowNanos);
+  }
+
+  /** A drain that starts early may be slower, which leaves more CPU for live input. */
+  private double computeMinDrainRate() {
+    return GUARANTEED_FIRING_COUNT / (DRAIN_SECONDS + resendDetector.getRemainingMillis() / 1000.0);
   }
 
   private boolean isStormDeferred() {

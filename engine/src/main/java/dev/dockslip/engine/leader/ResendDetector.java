@@ -42,6 +42,11 @@ final class ResendDetector {
     return header.time < Math.min(highRateTime + HOLD_MILLIS, header.resendDeadline);
   }
 
+  /** Returns the time until a resend no longer counts as likely, whatever the rate. */
+  long getRemainingMillis() {
+    return Math.max(0, header.resendDeadline - header.time);
+  }
+
   boolean wasLastRateHigh() {
     return highRateTime == sampleTime;
   }

@@ -24,7 +24,7 @@ public final class BacklogPacer {
   private static final double INCREASE_FACTOR = 1.04;
 
   private final EngineMetrics metrics;
-  private final double minDrainRate;
+  private double minDrainRate;
   private double drainRate = MAX_DRAIN_RATE;
   private double tokenCount = MAX_TOKEN_COUNT;
   private long refillNanos;
@@ -55,6 +55,10 @@ public final class BacklogPacer {
   public void takeToken() {
     tokenCount = Math.max(0, tokenCount - 1);
     windowItemCount++;
+  }
+
+  public void setMinDrainRate(double minDrainRate) {
+    this.minDrainRate = minDrainRate;
   }
 
   /** Makes the drain start again from its minimum rate. */
