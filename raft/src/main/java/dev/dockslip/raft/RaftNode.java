@@ -161,10 +161,10 @@ public final class RaftNode {
     }
   }
 
-  /** Sets the node that should lead whenever it can, once it has been in sync for a delay. */
-  public void setPreferredLeader(int nodeId, long delayNanos) {
+  /** Sets the node that should lead whenever it can, and how much longer than usual it waits. */
+  public void setPreferredLeader(int nodeId, long extraDelayNanos) {
     context.preferredLeaderId = nodeId;
-    context.preferredLeaderDelay = delayNanos;
+    context.preferredLeaderDelay = Timeouts.PREFERRED_LEADER_DELAY + extraDelayNanos;
   }
 
   /** Returns the voters that respond and keep up, with this one first, or none unless it leads. */

@@ -29,7 +29,7 @@ public final class Timeouts {
   static final long MAX_FOLLOWER_LAG = 500 * MILLISECOND;
 
   /** The preferred leader must be healthy and caught up for this long before it takes over. */
-  public static final long PREFERRED_LEADER_DELAY = 3_000 * MILLISECOND;
+  static final long PREFERRED_LEADER_DELAY = 3_000 * MILLISECOND;
 
   /** A leadership transfer is abandoned if its target has not caught up after this long. */
   static final long TRANSFER = 1_000 * MILLISECOND;

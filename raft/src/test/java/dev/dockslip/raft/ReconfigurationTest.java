@@ -12,7 +12,7 @@ final class ReconfigurationTest extends GroupScenario {
   @Test
   void moveOfAllReplicasChangesTheLeaderOnce() {
     long term = startGroup(6, 3).raft.getTerm();
-    group.nodes.forEach(node -> node.raft.setPreferredLeader(6, Timeouts.PREFERRED_LEADER_DELAY));
+    group.nodes.forEach(node -> node.raft.setPreferredLeader(6, 0));
 
     runMove(List.of(4, 5, 6), 200);
 
@@ -24,7 +24,7 @@ final class ReconfigurationTest extends GroupScenario {
   @Test
   void moveDoesNotWaitForAPreferredLeaderThatLags() {
     SimulatedNode leader = startGroup(6, 3);
-    group.nodes.forEach(node -> node.raft.setPreferredLeader(6, Timeouts.PREFERRED_LEADER_DELAY));
+    group.nodes.forEach(node -> node.raft.setPreferredLeader(6, 0));
     runMove(List.of(4, 5, 6), 40);
     assertThat(leader.raft.getMembership().voters()).containsOnly(leader.id, 4, 5, 6);
 

@@ -24,7 +24,6 @@ final class HostContext {
   final ReplicationHost.Environment environment;
   final LogStore logStore;
   final HostLoop loop;
-  final long creationNanos;
   final PeerConnections connections;
   final ProposalBatcher proposals;
   final NodeMetadata metadata;
@@ -66,7 +65,6 @@ final class HostContext {
     this.environment = environment;
     this.logStore = environment.logStore();
     this.loop = new HostLoop(environment, this::closeConnections);
-    this.creationNanos = loop.getNanoTime();
     this.connections = new PeerConnections(loop, environment.network(), acceptor);
     this.proposals = new ProposalBatcher(loop);
     this.metadata = new NodeMetadata(logStore);

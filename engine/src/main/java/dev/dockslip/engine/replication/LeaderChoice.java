@@ -2,7 +2,6 @@ package dev.dockslip.engine.replication;
 
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.raft.RaftNode;
-import dev.dockslip.raft.Timeouts;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -16,20 +15,12 @@ import java.util.concurrent.TimeUnit;
 final class LeaderChoice {
   private static final long LEADERSHIP_RAMP_NANOS = TimeUnit.SECONDS.toNanos(6);
 
-  /** For this long after its start, a node's code is no warmer than any other's. */
-  private static final long COLD_START_NANOS = TimeUnit.SECONDS.toNanos(10);
-
-  /** Long enough for a replica that still replays its log to report that it lags. */
-  private static final long COLD_RETURN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
-
   /** How long a transfer waits for the last proposals, and for the target to be sent them. */
   private static final long RESIGNATION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final HostContext host;
   private final int group;
   private final RaftNode raft;
-  private int preferredId;
-  private long returnDelayNanos;
   private boolean hasStartedHandover;
   private long resignedTerm;
   private long resignationDeadlineNanos;
@@ -45,25 +36,15 @@ final class LeaderChoice {
 
   /** A node that has just started runs cold code, so it takes its partitions one after another. */
   void setAssignment(Placement.Partition assignment) {
-    preferredId = assignment.replicas().getFirst();
+    int preferredId = assignment.replicas().getFirst();
     List<Integer> preferredPartitions =
         host.placement.partitions().stream()
             .filter(other -> other.replicas().getFirst() == preferredId)
             .map(Placement.Partition::id)
             .toList();
     int rank = preferredPartitions.indexOf(group);
-    long rampNanos = rank < 0 ? 0 : LEADERSHIP_RAMP_NANOS * rank / preferredPartitions.size();
-    returnDelayNanos = Timeouts.PREFERRED_LEADER_DELAY + rampNanos;
-    updatePreferredLeader();
-  }
-
-  /**
-   * After an outage, the first node to start can win every election. It returns those partitions at
-   * once, so that all nodes warm up together, before overdue timers fire (journal/timer-storm.md).
-   */
-  private void updatePreferredLeader() {
-    boolean isCold = host.loop.getNanoTime() - host.creationNanos < COLD_START_NANOS;
-    raft.setPreferredLeader(preferredId, isCold ? COLD_RETURN_DELAY_NANOS : returnDelayNanos);
+    raft.setPreferredLeader(
+        preferredId, rank < 0 ? 0 : LEADERSHIP_RAMP_NANOS * rank / preferredPartitions.size());
   }
 
   boolean avoidsLeadership() {
@@ -71,7 +52,6 @@ final class LeaderChoice {
   }
 
   void tick() {
-    updatePreferredLeader();
     if (avoidsLeadership() && !raft.listSuccessors().isEmpty()) {
       List<Integer> successors = raft.listSuccessors();
       raft.transferLeadership(successors.get(group % successors.size()));

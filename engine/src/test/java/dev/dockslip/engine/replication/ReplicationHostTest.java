@@ -30,7 +30,6 @@ final class ReplicationHostTest extends ClusterScenario {
   void balancesLeadersInitiallyAndAfterRestart() {
     startCluster(3, 6);
     assertThat(getLeaderIds()).containsExactly(1, 2, 3, 1, 2, 3);
-    clock.runFor(10_000);
     getNode(2).crash();
     clock.runFor(700);
     assertThat(getLeaderIds()).doesNotContain(0, 2);
@@ -38,20 +37,6 @@ final class ReplicationHostTest extends ClusterScenario {
     clock.runFor(4_000);
     assertThat(getLeaderIds()).containsOnlyOnce(2);
     clock.runFor(3_000);
-    assertThat(getLeaderIds()).containsExactly(1, 2, 3, 1, 2, 3);
-  }
-
-  @Test
-  void nodesThatHaveJustStartedReturnPartitionsAtOnce() {
-    startCluster(3, 6);
-    clock.runFor(10_000);
-    nodes.forEach(TestNode::crash);
-    getNode(1).start();
-    getNode(2).start();
-    clock.runFor(2_500);
-    assertThat(getLeaderIds()).doesNotContain(0, 3);
-    getNode(3).start();
-    clock.runFor(1_500);
     assertThat(getLeaderIds()).containsExactly(1, 2, 3, 1, 2, 3);
   }
 

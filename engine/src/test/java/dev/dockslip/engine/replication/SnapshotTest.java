@@ -102,7 +102,6 @@ final class SnapshotTest extends ClusterScenario {
 
   @Test
   void logIsReleasedWhenFollowerNeedsSnapshotDuringHandover() {
-    clock.runFor(10_000); // A node that has just started would return the partition at once.
     RecordingListener formerLeader = getNode(1).getListener();
     formerLeader.drainAction = _ -> {};
     getNode(1).host.transferLeadership(0, 2);
