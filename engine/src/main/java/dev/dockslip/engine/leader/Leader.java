@@ -67,6 +67,9 @@ public final class Leader {
     journal.getHeader().recordRecoveries(host.getRecoveryCount());
     host.setCallsSuspended(journal.getHeader().areCallsSuspended);
     clock = new LeaderClock(host, journal.getHeader(), settings.timerGracePeriod());
+    if (clock.isInGracePeriod(clock.getTime())) {
+      journal.afterCommit(() -> {}); // Opens an entry, whose header passes the period on.
+    }
     context = new LeaderContext(partition, placement, settings, invocations, host, journal, clock);
     timers = new TimerIndex(journal);
     runQueue = new RunQueue(journal);
@@ -109,6 +112,7 @@ public final class Leader {
                     () -> starter.startWaitingInput(runQueue.removeFirst())),
                 new WorkShares.Share(64, admission::hasWork, admission::admitNext),
                 new WorkShares.Share(64, current::hasHint, () -> starter.startTimer(current)),
+                new WorkShares.Share(256, overdueTimers::needsCounting, overdueTimers::countNext),
                 new WorkShares.Share(32, overdueTimers::canFire, overdueTimers::fireNext),
                 new WorkShares.Share(
                     32,

@@ -59,7 +59,8 @@ public interface LeaderHost extends CallOwner {
   long getMaxCleanBytes();
 
   /**
-   * Returns how long this replica has seen no leader, or {@link Long#MAX_VALUE} if it never has.
+   * Returns how long this replica has seen no leader serve, or {@link Long#MAX_VALUE} if it never
+   * has.
    */
   long getLeaderlessNanos();
 

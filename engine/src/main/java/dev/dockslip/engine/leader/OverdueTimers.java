@@ -17,32 +17,46 @@ final class OverdueTimers {
   /** That time, after the deadline of the resend. */
   private static final double DRAIN_SECONDS = 10;
 
-  /** Fewer timers drain within 2 s, and are not worth delaying their keys' later timers for. */
+  /** Fewer timers drain within 4 s, and are not worth delaying their keys' later timers for. */
   private static final int MIN_STORM_SIZE = 32_000;
 
   private final LeaderContext context;
-  private final TimerIndex timers;
   private final ResendDetector resendDetector;
   private final InvocationStarter starter;
   private final TimerIndex.Cursor cursor;
   private final TimerIndex.Cursor preloadCursor;
+  private final TimerIndex.Cursor countingCursor;
   private final BacklogPacer pacer;
   private boolean isCacheFull;
   private boolean hasFired;
 
-  /** Counted only when it matters, which spares most elections the scan. */
-  private @Nullable Boolean isStorm;
+  /** The hints that {@link #countingCursor} has passed. */
+  private int hintCount;
 
   OverdueTimers(LeaderContext context, TimerIndex timers, InvocationStarter starter) {
     this.context = context;
-    this.timers = timers;
     this.starter = starter;
     resendDetector = context.clock().getResendDetector();
     cursor = timers.getOverdueCursor();
     preloadCursor = timers.createOverdueLookahead();
+    countingCursor = timers.createOverdueLookahead();
     pacer =
         new BacklogPacer(
             context.host().getMetrics(), computeMinDrainRate(), context.clock().getNanoTime());
+  }
+
+  /** Returns whether it matters, and is still unknown, if the timers are a storm. */
+  boolean needsCounting() {
+    return resendDetector.isResendLikely()
+        && hintCount < MIN_STORM_SIZE
+        && countingCursor.hasHintUpTo(Long.MAX_VALUE);
+  }
+
+  /** Counts one hint. Counting all at once would stall the partition, above all on a cold JVM. */
+  @Nullable Execution countNext() {
+    countingCursor.advance();
+    hintCount++;
+    return null;
   }
 
   boolean canPreload() {
@@ -89,12 +103,6 @@ final class OverdueTimers {
   }
 
   private boolean isStormDeferred() {
-    if (!resendDetector.isResendLikely()) {
-      return false;
-    }
-    if (isStorm == null) {
-      isStorm = timers.countOverdueHints(MIN_STORM_SIZE) == MIN_STORM_SIZE;
-    }
-    return isStorm;
+    return needsCounting() || (hintCount == MIN_STORM_SIZE && resendDetector.isResendLikely());
   }
 }

@@ -48,17 +48,6 @@ final class TimerIndex {
     return new Cursor(overdueCursor.nextTime, overdueCursor.lastTime);
   }
 
-  /** Returns the number of hints that the overdue cursor has yet to read, up to {@code limit}. */
-  int countOverdueHints(int limit) {
-    int[] count = {0};
-    journal.scan(
-        Table.TIMER_HINT.getPrefix(),
-        overdueCursor.nextKey,
-        (key, _) ->
-            Table.readFields(key).readLong() <= overdueCursor.lastTime && ++count[0] < limit);
-    return count[0];
-  }
-
   Cursor getCurrentCursor() {
     return currentCursor;
   }

@@ -41,6 +41,10 @@ public final class Partition implements ReplicaListener {
   private @Nullable PartitionStore store;
   private boolean isElected;
   private boolean isServing;
+
+  /** The latest term with a committed command. A leader that still replays its log has none. */
+  private long servedTerm;
+
   private volatile @Nullable Long leaderSeenNanos;
   private volatile @Nullable ClockBounds clockBounds;
   private volatile List<Integer> lowDiskNodeIds = List.of();
@@ -89,7 +93,7 @@ public final class Partition implements ReplicaListener {
   public void tick(long nowNanos, List<Integer> lowDiskNodeIds) {
     this.lowDiskNodeIds = lowDiskNodeIds;
     loadSampler.tick(nowNanos);
-    if (isReady()) {
+    if (isReady() && servedTerm == replica.getTerm()) {
       leaderSeenNanos = nowNanos;
     }
     if (isElected) {
@@ -132,11 +136,17 @@ public final class Partition implements ReplicaListener {
   @Override
   public void onStoreOpened(PartitionStore newStore) {
     store = newStore;
+    servedTerm = newStore.getCheckpoint().term();
     engine.post(() -> engine.replaceStore(newStore));
   }
 
   @Override
   public void onCommitted(List<Entry> entries) {
+    for (Entry entry : entries) {
+      if (entry.type() == Entry.Type.COMMAND) {
+        servedTerm = entry.term();
+      }
+    }
     engine.post(() -> engine.applyEntries(entries));
   }
 

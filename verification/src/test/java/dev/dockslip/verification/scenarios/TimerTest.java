@@ -152,6 +152,27 @@ class TimerTest extends SimulatedScenario {
   }
 
   @Test
+  void gracePeriodOutlastsALeaderThatHasServedNothing() {
+    startCluster();
+    processEvents(List.of("resent", "silent"), "ping");
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    runFor(Duration.ofSeconds(30));
+    cluster.getNodes().forEach(SimulatedNode::start);
+    while (cluster.findLeader(0).isEmpty()) {
+      runFor(Duration.ofNanos(50_000));
+    }
+    cluster.getNodes().forEach(node -> node.stallDisk(TimeUnit.MILLISECONDS.toNanos(200)));
+    runFor(Duration.ofMillis(100));
+
+    failOver();
+    runFor(Duration.ofSeconds(2));
+    processEvent("resent", "cancel");
+
+    assertEmits("silent", "fired");
+    assertEmits("resent");
+  }
+
+  @Test
   void longResendDoesNotLetInputsOvertakeTimersOfTheRecoveredCluster() {
     startCluster();
     processEvent("silent", "ping");
