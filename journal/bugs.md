@@ -129,5 +129,4 @@ The reviewer wrote none of the changes. The corrections of `HealthMonitor`, of a
 | The chaos operator accepts an unwrapped conflict | As strict. Only `CONFLICT` is classified, by the same message, and any other failure still ends the run |
 | `RowCacheTest` drops its rows with a checkpoint that is not kept | As strict for today's behaviour. The old assertion described the replacement of a full cache, which is gone. `CleanRowCacheTest` checks the limit, the order of eviction and the remaining values |
 | The test of staggered compactions is removed | Its subject is gone, and `compactionMergesCheckpoints` still bounds the files. The rate limit that replaced the staggering has no test; only benchmarks would show its loss |
-| Two replication tests first run for 10 s; `ReconfigurationTest` passes the whole delay | As strict. Their assertions and intervals are unchanged, and a new test covers nodes that have just started. The case of `SnapshotTest` still fails without its fix |
 | Half of `RowCacheModel`'s values are empty | As strict. It compares with the same model, and now reaches the read-ahead of index rows |
