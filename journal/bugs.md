@@ -44,6 +44,7 @@ Bugs of the product, by the method that found them, and then a review of the cha
 | The harness's HTTP subscriber hung after a power loss | `external`, seed 7120 | Probably `HttpRequest.timeout`, which does not cover the response body: reproduced on a mock server, but the run has no thread dump | The harness times out the whole exchange. The product is unchanged |
 | An HTTP subscriber fell millions of emits behind | `interfaces`, seed 7202 | The node and the harness each built a JSON tree of every page ([details](chaos-testing.md#the-interfaces-scenario-at-50000-eventss)) | The node validates and copies each payload, and the harness decodes a page once |
 | After a failed fsync, a node could not start: a table file was missing | `disk --short`, in CI | If its manifest's fsync fails, RocksDB deletes the file that it was ingesting, though the manifest names it. With a limit on open files it checks only 16 files on opening, so the store did not count as corrupt either | After a failed ingestion, the store opens at its last complete checkpoint. Opening checks every file. Failing the second of an ingestion's two manifest syncs reproduces the error, and no longer does with the fix |
+| After an outage, overdue timers fired 1 s after the recovery, before the inputs that were being resent | `timer-storm`, seeds 8202 and 8204, on a build that handed partitions over early | A leader ended while it still replayed its log. Its followers had seen a leader, so its successor took the outage for 1 s | A leader counts once it has committed a command, and commits its grace period at once |
 
 ## Reading the code
 

@@ -90,3 +90,7 @@ The sort had been 3.6% of a node; its change was not measured apart from the cac
   93 thousand against 94 and 85 without any limit, with a threshold of 9 files. It is 16 now, so that
   partitions that are due together can wait for their turn.
 - **The early compaction is gone.** The limiter does its job, and it ran after every start, when CPU is scarcest.
+
+A run of 15 minutes with all of this had a p99 of 69 ms, but a worst window of 389 ms. A fault scenario and
+then the test suite used the same disk. In each second with over 100 slow commits, fsyncs of over 25 ms hit
+two or three nodes, and 1.6 cores or more were idle. That points to the disk; a run that has it to itself is missing.
