@@ -92,4 +92,24 @@ A profile of that seed showed why three cores mattered: during the drain, the no
 
 The second run also cached the first stored hint after a cursor, to save a RocksDB seek in every round
 (4% of a node). The seeks stayed at 6%, we think because stored hints keep coming due, so that was removed.
-The scenario still has little slack, and needs 16 cores that it really gets.
+
+## Still marginal
+
+Seed 8202 then missed on a quiet machine, with 124 ms. One node had won every election, and returned
+partitions to a cold node after the first timers had fired; two of them stalled for 230 ms. Live p99 in
+ms, each run alone on 16 cores:
+
+| commit | change | 8201 | 8202 | 8203 | 8204 |
+| --- | --- | --- | --- | --- | --- |
+| `f3c976d` | | 73 | **124** | 47 | |
+| `baea8a5` | Return partitions at once after an outage; read stored hints ahead; a lower floor for a drain that starts early | **1,063** | **7,065** | 71 | **4,291** |
+| `2d8ec4a` | The gradual return again; the grace period survives an early handover; count a storm in steps | **1,784** | 62 | 51 | 34 |
+
+- **Returning at once was a mistake, and a useful one.** Leaders handed over before they had served, which
+  lost the grace period ([bugs](bugs.md)). In the two worst runs, timers fired after 1.4 and 2.1 s.
+- **We blamed it for the slow resend too, wrongly.** Seed 8201 still needed 9 s without it, at 80,000 to
+  175,000 inputs/s. The first row's 8202 had reached 270,000, with one JVM leading everything. Whether the
+  read-ahead or the other changes slow a cold node is not known; none of them was measured alone.
+- **The two limits conflict once the resend takes over 8 s,** because the drain needs 10 of its 20 s.
+  No pacing can fix that. Of the 13 s that producers have to resend, 7 are the nodes' start, and the JIT
+  compilers take 3 to 7 cores during the resend. The JDK's ahead-of-time cache is the next thing to try.
