@@ -83,7 +83,7 @@ The sort had been 3.6% of a node; its change was not measured apart from the cac
 
 - **A lower priority** (nice 12 for both kinds of thread, in the first row's last 150 s) left the slow
   seconds in place. We had expected it to remove them, and did not find out why.
-- **Limiting a checkpoint to half a core** was built but never run, since the rate limit left nothing to gain.
+- **Limiting a checkpoint to half a core** was built but never run, since the rate limit seemed to leave nothing to gain.
 - **The limiter alone starved compaction** where that is the bottleneck. With state ten times the caches,
   82,000 events/s fell to 68,000 and the p99 doubled. It gains only 5% per step, and returns to its minimum
   after one step without demand. A checkpoint that finds too many files now sets the highest rate: 98, 91 and
@@ -93,4 +93,10 @@ The sort had been 3.6% of a node; its change was not measured apart from the cac
 
 A run of 15 minutes with all of this had a p99 of 69 ms, but a worst window of 389 ms. A fault scenario and
 then the test suite used the same disk. In each second with over 100 slow commits, fsyncs of over 25 ms hit
-two or three nodes, and 1.6 cores or more were idle. That points to the disk; a run that has it to itself is missing.
+two or three nodes, and 1.6 cores or more were idle. That pointed to the disk.
+
+It was not the whole cause. With the disk to itself, and the simulator on the other 16 cores, commit `2d8ec4a`
+had a p50 of 22 ms, a p99 of 105 ms and a worst window of 192 ms, at 44.7 µs per event. Compaction stayed near
+0.9 cores, except for 1.8 during the first round, when all partitions were due together. Most slow seconds
+were now those in which checkpoints took 1.5 to 2.4 cores. So the run of 170 s had misled us, and limiting
+a checkpoint to half a core is the next thing to try.
