@@ -34,6 +34,7 @@ public final class Journal implements RowReader, RowWriter {
   private List<Runnable> effects = new ArrayList<>();
   private long uncommittedBytes;
   private long committedIndex;
+  private boolean isHeaderDirty;
 
   /** Continues after the entry at {@code appliedIndex}, which {@code rows} reflect. */
   public Journal(RowCache rows, long appliedIndex) {
@@ -148,6 +149,11 @@ public final class Journal implements RowReader, RowWriter {
     effects.add(effect);
   }
 
+  /** Opens an entry even if the round writes no row, so that the header is replicated. */
+  public void markHeaderDirty() {
+    isHeaderDirty = true;
+  }
+
   /** Returns the log index of the open entry, or a lower one if a membership entry precedes it. */
   public long estimateOpenIndex() {
     return committedIndex + uncommittedEntries.size() + 1;
@@ -159,7 +165,7 @@ public final class Journal implements RowReader, RowWriter {
   }
 
   public boolean hasOpenEntry() {
-    return operations.getSize() > 0 || !effects.isEmpty();
+    return operations.getSize() > 0 || !effects.isEmpty() || isHeaderDirty;
   }
 
   /** Returns whether so much is uncommitted that no new invocation should start. */
@@ -175,6 +181,7 @@ public final class Journal implements RowReader, RowWriter {
    */
   public Supplier<byte[]> sealEntry() {
     header.save(this);
+    isHeaderDirty = false;
     int length = operations.getSize();
     Supplier<byte[]> command;
     if (length < MIN_DEFERRED_COMPRESSION_BYTES) {

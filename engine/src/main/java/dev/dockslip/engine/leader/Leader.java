@@ -68,7 +68,7 @@ public final class Leader {
     host.setCallsSuspended(journal.getHeader().areCallsSuspended);
     clock = new LeaderClock(host, journal.getHeader(), settings.timerGracePeriod());
     if (clock.isInGracePeriod(clock.getTime())) {
-      journal.afterCommit(() -> {}); // Opens an entry, whose header passes the period on.
+      journal.markHeaderDirty(); // Passes the grace period on to the next leader.
     }
     context = new LeaderContext(partition, placement, settings, invocations, host, journal, clock);
     timers = new TimerIndex(journal);
