@@ -28,11 +28,15 @@ final class CleanRowCache {
   private int mergeIndex;
   private int putCount;
 
+  /** Sets the size to which merges reduce the long-lived table. */
+  void setMaxBytes(long maxBytes) {
+    this.maxBytes = maxBytes;
+  }
+
   /**
    * Takes the rows of a checkpoint. The previous merge must have ended in {@link #takeSpareTable}.
    */
-  void addTable(PointRowTable table, long maxBytes) {
-    this.maxBytes = maxBytes;
+  void addTable(PointRowTable table) {
     if (mergedTable == null) {
       mergedTable = table;
     } else {

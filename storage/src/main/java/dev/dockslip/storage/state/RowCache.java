@@ -36,7 +36,6 @@ public final class RowCache implements RowReader {
   private RowChanges active = new RowChanges(new PointRowTable());
   private @Nullable RowChanges frozen;
   private final CleanRowCache cleanRows = new CleanRowCache();
-  private long maxCleanBytes;
 
   public RowCache(PartitionStore store) {
     this.store = store;
@@ -176,7 +175,7 @@ public final class RowCache implements RowReader {
     frozen.release();
     storedRows.clear();
     if (keepForReads) {
-      cleanRows.addTable(frozen.pointRows, maxCleanBytes);
+      cleanRows.addTable(frozen.pointRows);
     } else {
       cleanRows.invalidate(frozen.pointRows);
     }
@@ -185,7 +184,7 @@ public final class RowCache implements RowReader {
 
   /** Sets the size above which the oldest checkpointed rows are evicted. */
   public void setMaxCleanBytes(long maxCleanBytes) {
-    this.maxCleanBytes = maxCleanBytes;
+    cleanRows.setMaxBytes(maxCleanBytes);
   }
 
   private byte @Nullable [] getPointRow(

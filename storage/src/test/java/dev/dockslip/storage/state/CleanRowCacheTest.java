@@ -45,7 +45,8 @@ final class CleanRowCacheTest {
       byte[] key = toBytes(POINT + index);
       table.put(key, 0, key.length, createValue(index), 0, VALUE_BYTES);
     }
-    cache.addTable(table, maxBytes);
+    cache.setMaxBytes(maxBytes);
+    cache.addTable(table);
     cache.takeSpareTable();
   }
 
