@@ -64,43 +64,51 @@ final class Database implements AutoCloseable {
   }
 
   static Database open(StoreDirectory directory, StateStoreSettings settings) {
-    boolean isNew;
     try {
-      isNew = directory.prepare();
+      boolean isNew = directory.prepare();
       // Given a directory, RocksDB extracts its library under a fixed name. By default it uses a
       // new temporary file, which every killed process would leave behind.
       NativeLibraryLoader.getInstance().loadLibrary(directory.scratch.toString());
-    } catch (IOException e) {
+      Database database = openRocksDb(directory, settings, isNew);
+      database.finishOpening(isNew);
+      return database;
+    } catch (IOException | RocksDBException e) {
       throw createFailure(directory, "open", e);
     }
+  }
+
+  private static Database openRocksDb(
+      StoreDirectory directory, StateStoreSettings settings, boolean isNew)
+      throws RocksDBException {
     RocksDbOptions options = new RocksDbOptions(settings, isNew, directory.hasFailedIngestion());
-    Database database;
     try {
-      database = new Database(directory, options);
+      return new Database(directory, options);
     } catch (RocksDBException e) {
       options.close();
-      throw isCorruption(e) || isMissingFile(e)
-          ? directory.createCorruptionException(e.toString(), e)
-          : createFailure(directory, "open", e);
+      if (isCorruption(e) || isMissingFile(e)) {
+        throw directory.createCorruptionException(e.toString(), e);
+      }
+      throw e;
     }
+  }
+
+  /** Runs the steps that need the database's lock, and closes the database if one fails. */
+  private void finishOpening(boolean isNew) throws IOException, RocksDBException {
     try {
-      database.checkTableFiles();
+      checkTableFiles(rocksDb, directory);
       directory.clearScratch();
       if (isNew) {
         directory.writeFormatVersion();
       }
-    } catch (IOException | RocksDBException e) {
-      database.close();
-      throw createFailure(directory, "open", e);
-    } catch (CorruptStateStoreException e) {
-      database.close();
+    } catch (IOException | RocksDBException | RuntimeException e) {
+      close();
       throw e;
     }
-    return database;
   }
 
   /** With a limit on open files, RocksDB checks only 16 table files on opening. */
-  private void checkTableFiles() throws IOException, RocksDBException {
+  static void checkTableFiles(RocksDB rocksDb, StoreDirectory directory)
+      throws IOException, RocksDBException {
     rocksDb.disableFileDeletions(); // Compaction has already started.
     for (LiveFileMetaData metadata : rocksDb.getLiveFilesMetaData()) {
       Path file = Path.of(metadata.path(), metadata.fileName());
@@ -189,6 +197,15 @@ final class Database implements AutoCloseable {
 
   StateStoreException translateFailure(String description, RocksDBException e) {
     return isCorruption(e) ? recordCorruption(e) : createFailure(directory, description, e);
+  }
+
+  /** Prepares the next opening for recovery. A failure to do so is suppressed by {@code cause}. */
+  void recordFailedIngestion(RocksDBException cause) {
+    try {
+      directory.recordFailedIngestion();
+    } catch (IOException e) {
+      cause.addSuppressed(e);
+    }
   }
 
   private CorruptStateStoreException recordCorruption(RocksDBException cause) {

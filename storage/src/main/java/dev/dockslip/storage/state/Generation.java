@@ -152,7 +152,7 @@ final class Generation {
           try {
             db.ingestExternalFile(columnFamily, paths, database.options.ingestion);
           } catch (RocksDBException e) {
-            database.directory.recordFailedIngestion();
+            database.recordFailedIngestion(e);
             throw e;
           }
         });

@@ -27,6 +27,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 final class RocksDbStateStoreTest extends StateStoreContractTest {
   private static final int MANY_FILES_COUNT = 20;
@@ -74,8 +78,7 @@ final class RocksDbStateStoreTest extends StateStoreContractTest {
   @Test
   void failedIngestionThatReachedTheManifestLeavesThePreviousCheckpoint() throws IOException {
     Path ingestedFile = writeManyFilesAndFindLast();
-    try (Database database =
-        Database.open(new StoreDirectory(directory), StateStoreSettings.DEFAULT)) {
+    try (Database database = openDatabase()) {
       Generation generation = Generation.open(database, database.initialColumnFamilies.getLast());
       List<Path> absentFiles = List.of(directory.resolve("absent"));
       assertThatThrownBy(() -> generation.ingestFiles(absentFiles, Checkpoint.EMPTY))
@@ -88,6 +91,46 @@ final class RocksDbStateStoreTest extends StateStoreContractTest {
     for (int partition = 0; partition < MANY_FILES_COUNT; partition++) {
       assertThat(store.openPartition(partition).getCheckpoint().index()).isEqualTo(1);
       assertThat(readAllRows(store.openPartition(partition))).isEqualTo(ROWS);
+    }
+  }
+
+  @Test
+  void failedIngestionReportsItsCauseIfTheMarkerCannotBeWritten() throws IOException {
+    store.close();
+    try (Database database = openDatabase()) {
+      Path marker = Files.createDirectory(directory.resolve("scratch/INGESTION_FAILED"));
+      Generation generation = Generation.create(database, 0, 1);
+      Path absentFile = directory.resolve("absent");
+
+      assertThatThrownBy(() -> generation.ingestFiles(List.of(absentFile), Checkpoint.EMPTY))
+          .isExactlyInstanceOf(StateStoreException.class)
+          .hasMessageContaining(absentFile.toString())
+          .cause()
+          .isInstanceOf(RocksDBException.class)
+          .satisfies(
+              cause ->
+                  assertThat(cause.getSuppressed())
+                      .singleElement()
+                      .asString()
+                      .contains(marker.toString()));
+    }
+  }
+
+  @Test
+  void compactionDuringTheCheckOfTableFilesDeletesItsInputsOnlyAfterwards() throws Exception {
+    writeRows(store.openPartition(0), 1, ROWS);
+    writeRows(store.openPartition(0), 2, ROWS);
+    store.close();
+    List<Path> inputFiles = findFiles("rocksdb/*.sst");
+
+    try (Database database = openDatabase()) {
+      ColumnFamilyHandle columnFamily = database.initialColumnFamilies.getFirst();
+      database.run(
+          "check table files",
+          db -> Database.checkTableFiles(new CompactingView(db, columnFamily), database.directory));
+
+      waitUntilTableFileCountIsAtMost(1);
+      assertThat(findFiles("rocksdb/*.sst")).hasSize(1).doesNotContainAnyElementsOf(inputFiles);
     }
   }
 
@@ -218,6 +261,35 @@ final class RocksDbStateStoreTest extends StateStoreContractTest {
       assertThatIllegalStateException().isThrownBy(() -> reader.readChunk(1));
       assertThatIllegalStateException().isThrownBy(() -> writer.writeChunk(chunks.get(1)));
     }
+  }
+
+  /** An open database that finishes a compaction as soon as its table files have been listed. */
+  private static final class CompactingView extends RocksDB {
+    private final ColumnFamilyHandle columnFamily;
+
+    CompactingView(RocksDB owner, ColumnFamilyHandle columnFamily) {
+      super(owner.getNativeHandle());
+      disOwnNativeHandle();
+      this.columnFamily = columnFamily;
+    }
+
+    @Override
+    public List<LiveFileMetaData> getLiveFilesMetaData() {
+      List<LiveFileMetaData> files = super.getLiveFilesMetaData();
+      try {
+        compactRange(columnFamily);
+        // These calls nest, so they delete obsolete files unless the caller has disabled that.
+        disableFileDeletions();
+        enableFileDeletions();
+      } catch (RocksDBException e) {
+        throw new AssertionError("compaction failed", e);
+      }
+      return files;
+    }
+  }
+
+  private Database openDatabase() {
+    return Database.open(new StoreDirectory(directory), StateStoreSettings.DEFAULT);
   }
 
   private Path writeRowsAndFindFile(String glob) throws IOException {
