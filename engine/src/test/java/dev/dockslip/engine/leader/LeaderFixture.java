@@ -1,0 +1,191 @@
+package dev.dockslip.engine.leader;
+
+import dev.dockslip.api.Application;
+import dev.dockslip.api.Codec;
+import dev.dockslip.api.KeyType;
+import dev.dockslip.api.KeyedHandler;
+import dev.dockslip.engine.NodeSettings;
+import dev.dockslip.engine.call.PendingCall;
+import dev.dockslip.engine.invocation.InvocationEnvironment;
+import dev.dockslip.engine.journal.Journal;
+import dev.dockslip.engine.metrics.EngineMetrics;
+import dev.dockslip.engine.replication.ClockBounds;
+import dev.dockslip.engine.spi.OptionalTask;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.Frame;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import dev.dockslip.storage.state.InMemoryStateStore;
+import dev.dockslip.storage.state.RowCache;
+import dev.dockslip.storage.state.RowReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** Hosts the successive leaders of one partition, in virtual time and without replication. */
+final class LeaderFixture {
+  final List<byte[]> proposals = new ArrayList<>();
+  final EngineMetrics metrics = new EngineMetrics();
+  long nowNanos;
+  long leaderlessNanos;
+
+  private final Journal journal =
+      new Journal(new RowCache(new InMemoryStateStore().openPartition(0)), 0);
+  private int committedCount;
+
+  void submitEvent(Leader leader, String key, String idempotencyKey, byte[] event) {
+    leader.handleRequest(
+        new Caller(new ClosedSession(), 1),
+        new Request.SubmitEvent(0, "item", key, idempotencyKey, event, 0),
+        nowNanos,
+        event.length);
+  }
+
+  void finishRound(Leader leader) {
+    leader.proposeEntry();
+    while (committedCount < proposals.size()) {
+      leader.onEntryCommitted(++committedCount);
+    }
+  }
+
+  Leader createLeader(KeyedHandler<byte[]> handler) {
+    Placement placement = new Host().getPlacement();
+    Application application =
+        Application.builder().addKeyType(new KeyType<>("item", Codec.bytes()), handler).build();
+    Host host = new Host();
+    return new Leader(
+        0,
+        placement,
+        NodeSettings.DEFAULT,
+        new InvocationEnvironment(placement.clusterId(), application, host),
+        host,
+        journal);
+  }
+
+  private static final class ClosedSession implements Session {
+    @Override
+    public void sendFrame(byte[] frame) {}
+
+    @Override
+    public boolean isOpen() {
+      return false;
+    }
+
+    @Override
+    public boolean isPeer() {
+      return false;
+    }
+  }
+
+  /** Records proposals, and drops every other effect. */
+  private final class Host implements LeaderHost, InvocationEnvironment.PreviewSink {
+    @Override
+    public Placement getPlacement() {
+      return Placement.createUniform(
+          new UUID(1, 1), List.of(new Placement.Member(1, "node:1", "node:2")), 1, 1);
+    }
+
+    @Override
+    public int getRecoveryCount() {
+      return 0;
+    }
+
+    @Override
+    public void setCallsSuspended(boolean areSuspended) {}
+
+    @Override
+    public boolean areCallsSuspended() {
+      return false;
+    }
+
+    @Override
+    public void propose(Supplier<byte[]> commandSupplier) {
+      byte[] command = commandSupplier.get();
+      proposals.add(command);
+    }
+
+    @Override
+    public Runnable prepareResponse(Caller caller, Response response) {
+      return () -> {};
+    }
+
+    @Override
+    public long getUnsentResponseBytes() {
+      return 0;
+    }
+
+    @Override
+    public void scanLog(Caller caller, LogScan scan) {
+      throw new UnsupportedOperationException("this host keeps no log");
+    }
+
+    @Override
+    public void sendToNode(int nodeId, Frame frame) {}
+
+    @Override
+    public void submitCall(PendingCall call) {}
+
+    @Override
+    public void post(Runnable task) {}
+
+    @Override
+    public RowReader getSynchronizedRows() {
+      return journal;
+    }
+
+    @Override
+    public long getNanoTime() {
+      return nowNanos;
+    }
+
+    @Override
+    public List<Integer> getLowDiskNodeIds() {
+      return List.of();
+    }
+
+    @Override
+    public EngineMetrics getMetrics() {
+      return metrics;
+    }
+
+    @Override
+    public boolean isLeading() {
+      return true;
+    }
+
+    @Override
+    public boolean hasLease() {
+      return true;
+    }
+
+    @Override
+    public long getLeaderlessNanos() {
+      return leaderlessNanos;
+    }
+
+    @Override
+    public boolean offerOptionalTask(OptionalTask task) {
+      return false;
+    }
+
+    @Override
+    public long getMaxCleanBytes() {
+      return Long.MAX_VALUE;
+    }
+
+    @Override
+    public ClockBounds getClockBounds() {
+      return new ClockBounds(TimeUnit.DAYS.toNanos(20_000), TimeUnit.DAYS.toNanos(20_000));
+    }
+
+    @Override
+    public boolean isWatched(String output) {
+      return false;
+    }
+
+    @Override
+    public void publishPreview(Response.Preview preview) {}
+  }
+}
