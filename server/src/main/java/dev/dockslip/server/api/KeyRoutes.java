@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** Linearizable reads of one key. */
 final class KeyRoutes {
@@ -23,7 +24,7 @@ final class KeyRoutes {
   private static final int MAX_PAGE_SIZE = 1000;
 
   private record KeyState(
-      Map<String, Object> values,
+      Map<String, JsonNode> values,
       List<Timer> timers,
       boolean paused,
       long inboxSize,
@@ -105,12 +106,8 @@ final class KeyRoutes {
   }
 
   private static KeyState convertState(Response.KeyState state) {
-    Map<String, Object> values = new LinkedHashMap<>();
-    state
-        .values()
-        .forEach(value -> values.put(value.name(), PayloadJson.convertToJson(value.value())));
     return new KeyState(
-        values,
+        PayloadJson.convertValues(state.values()),
         convertTimers(state),
         state.paused(),
         state.inboxSize(),

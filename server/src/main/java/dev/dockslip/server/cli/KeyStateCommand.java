@@ -26,10 +26,7 @@ final class KeyStateCommand extends SingleKeyCommand {
   @Override
   void execute(DockslipClient client) {
     Response.KeyState state = client.getStateReader().readKey(keyType, key).join();
-    Map<String, JsonNode> values = new LinkedHashMap<>();
-    state
-        .values()
-        .forEach(value -> values.put(value.name(), PayloadJson.convertToJson(value.value())));
+    Map<String, JsonNode> values = PayloadJson.convertValues(state.values());
     Map<String, String> timers = new LinkedHashMap<>();
     state
         .timers()

@@ -1,6 +1,10 @@
 package dev.dockslip.server.journal;
 
+import dev.dockslip.protocol.message.Response;
 import java.util.Base64;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
@@ -24,5 +28,12 @@ public final class PayloadJson {
     } catch (JacksonException _) {
       return JSON.createObjectNode().put("base64", Base64.getEncoder().encodeToString(payload));
     }
+  }
+
+  /** Converts each of {@code values} with {@link #convertToJson}, and keeps their order. */
+  public static Map<String, JsonNode> convertValues(List<Response.NamedValue> values) {
+    Map<String, JsonNode> valuesByName = new LinkedHashMap<>();
+    values.forEach(value -> valuesByName.put(value.name(), convertToJson(value.value())));
+    return valuesByName;
   }
 }
