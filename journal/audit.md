@@ -79,7 +79,11 @@ among them two of the other three.
 
 Left as they are:
 - An HTTP request that its sender has abandoned starts its command when a node reads it. Closing that
-  needs a precondition from the sender, such as `If-Match`.
+  needs a precondition from the sender, such as `If-Match`. An `ETag` on `GET /v1/keys/{type}/{key}` was
+  considered and not built. `If-Match` needs a strong validator, but the last command's id stays the
+  same while the state changes, and reading it adds up to three row lookups to every read of a key. The
+  id needs a resource of its own, and `Admin` methods that take a version. A subscription has one
+  version per partition and is deleted in each separately, so a 412 could follow a partial deletion.
 - `redrive` and `discard` are unconditional. A repeat commits no input twice, and n concurrent
   conditional commands on one key would take n²/2 requests.
 - A delayed `node drain` or `node activate` can undo a later one. That moves replicas, and changes no result.
