@@ -66,8 +66,8 @@ public final class DockslipServer implements AutoCloseable {
 
   private static final int LOG_THREAD_COUNT = 2;
 
-  /** A page of 100 journal records is read in 10 sections, which mostly wait for the disk. */
-  private static final int SCAN_THREAD_COUNT = 10;
+  /** The entries of a journal page are read in parallel, mostly waiting for the disk. */
+  private static final int SCAN_THREAD_COUNT = 32;
 
   private final ServerConfiguration configuration;
   private final InstantSource wallClock;

@@ -44,6 +44,7 @@ final class InvocationRecorder {
   private final Streams streams;
   private final CallQueues calls;
   private final DeadLetters deadLetters;
+  private final RecentRecordIndex recentRecords;
   private final InvocationCounter counter;
   private final ByteWriter scratch = new ByteWriter();
 
@@ -54,7 +55,8 @@ final class InvocationRecorder {
       Function<Trigger.Event, InputOutcomes> outcomes,
       Streams streams,
       CallQueues calls,
-      DeadLetters deadLetters) {
+      DeadLetters deadLetters,
+      RecentRecordIndex recentRecords) {
     this.context = context;
     this.journal = context.journal();
     this.keys = keys;
@@ -63,6 +65,7 @@ final class InvocationRecorder {
     this.streams = streams;
     this.calls = calls;
     this.deadLetters = deadLetters;
+    this.recentRecords = recentRecords;
     counter = new InvocationCounter(context);
   }
 
@@ -255,6 +258,7 @@ final class InvocationRecorder {
             .writeString(error);
     journal.beginRecord(reply == null ? description : description.writeBytes(reply));
     row.extendJournal(journal.estimateOpenIndex());
+    recentRecords.addRecord(row.id, row.lastRecordIndex);
     if (source == Execution.Source.INBOX) {
       keys.removeInboxHead(row);
     } else if (source == Execution.Source.OPEN_INVOCATION) {

@@ -3,17 +3,20 @@ package dev.dockslip.engine.leader;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.raft.Entry;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the entries that one {@link JournalScan} is going to need, in parallel. Skip pointers
- * divide a key's chain into sections, and each section gets a scan of its own. Nothing waits for
- * those: the journal scan reads whatever it does not find here. Thread-safe.
+ * Reads the entries that one {@link JournalScan} is going to need, in parallel. It divides a key's
+ * chain into sections, and each section gets a scan of its own. Each entry in the {@link
+ * RecentRecordIndex} is a section, and skip pointers divide the older part of the chain. Nothing
+ * waits for those: the journal scan reads whatever it does not find here. Thread-safe.
  */
 final class JournalReadAhead {
   private final KeyId keyId;
@@ -27,6 +30,27 @@ final class JournalReadAhead {
     remainingBytes = new AtomicLong(maxBytes);
   }
 
+  /** Returns scans for the key's {@code recordCount} records from {@code lastIndex} backward. */
+  List<LogScan> createPrefetchScans(
+      RecentRecordIndex recentRecords, long lastIndex, int recordCount) {
+    SequencedMap<Long, Integer> recordCountsByIndex =
+        recentRecords.findRecords(keyId, lastIndex, recordCount);
+    if (recordCountsByIndex.isEmpty()) {
+      recordCountsByIndex.put(lastIndex, 1);
+    }
+    long oldestIndex = recordCountsByIndex.sequencedKeySet().getLast();
+    List<LogScan> scans = new ArrayList<>();
+    int remainingRecordCount = recordCount;
+    for (Map.Entry<Long, Integer> entry : recordCountsByIndex.entrySet()) {
+      long index = entry.getKey();
+      if (sectionStartIndexes.add(index)) {
+        scans.add(new SectionScan(index, 1, index == oldestIndex ? remainingRecordCount : 0));
+      }
+      remainingRecordCount -= entry.getValue();
+    }
+    return scans;
+  }
+
   /**
    * Returns a scan of the section that {@code row} points to, unless it has one or is not needed.
    *
@@ -36,7 +60,7 @@ final class JournalReadAhead {
     return row.skipLength > 0
             && row.skipLength <= entryCount
             && sectionStartIndexes.add(row.skipIndex)
-        ? new SectionScan(row.skipIndex, entryCount - row.skipLength + 1)
+        ? new SectionScan(row.skipIndex, entryCount - row.skipLength + 1, 0)
         : null;
   }
 
@@ -53,11 +77,22 @@ final class JournalReadAhead {
     private final RecordParser parser = new RecordParser(keyId);
     private long nextIndex;
     private int remainingEntryCount;
+    private int minRecordCount;
     private @Nullable LogScan nextSectionScan;
 
-    SectionScan(long startIndex, int entryCount) {
+    /**
+     * Together with the sections that follow, covers {@code entryCount} entries, or more if the
+     * first one suggests that {@code minRecordCount} records need more.
+     */
+    SectionScan(long startIndex, int entryCount, int minRecordCount) {
+      this.minRecordCount = minRecordCount;
       nextIndex = startIndex;
       remainingEntryCount = entryCount;
+    }
+
+    @Override
+    public @Nullable Response advanceWithoutReading() {
+      return remainingBytes.get() <= 0 ? new Response.Done() : null;
     }
 
     @Override
@@ -67,7 +102,7 @@ final class JournalReadAhead {
 
     @Override
     public @Nullable Response visitEntry(@Nullable Entry entry) {
-      if (entry == null || entry.type() != Entry.Type.COMMAND || remainingBytes.get() <= 0) {
+      if (entry == null || entry.type() != Entry.Type.COMMAND) {
         return new Response.Done();
       }
       List<StoredRecord> records = parser.parseRecords(entry.payload(), nextIndex);
@@ -75,8 +110,14 @@ final class JournalReadAhead {
         // A membership entry has displaced the entry, which is rare.
         return new Response.Done();
       }
-      records.forEach(record -> remainingBytes.addAndGet(-record.encode().length));
+      long byteCount = records.stream().mapToLong(record -> record.encode().length).sum();
+      if (remainingBytes.getAndAdd(-byteCount) <= 0) {
+        return new Response.Done();
+      }
       recordsByIndex.put(nextIndex, records);
+      remainingEntryCount =
+          Math.max(remainingEntryCount, Math.ceilDiv(minRecordCount, records.size()));
+      minRecordCount = 0;
       nextSectionScan = createSectionScan(parser.getLastRow(), --remainingEntryCount);
       nextIndex = records.getFirst().previousIndex();
       return remainingEntryCount == 0 || nextIndex == 0 || sectionStartIndexes.contains(nextIndex)

@@ -28,6 +28,9 @@ final class JournalScan implements LogScan {
   private final KeyId keyId;
   private final RecordParser parser;
   private final JournalReadAhead readAhead;
+  private final RecentRecordIndex recentRecords;
+  private final long startIndex;
+  private final int prefetchRecordCount;
   private final int limit;
   private final boolean isForReplay;
   private final long firstInvocationTime;
@@ -42,7 +45,12 @@ final class JournalScan implements LogScan {
 
   /** {@code lastRecordIndex} is that of the key's main row. */
   JournalScan(
-      KeyId keyId, Request.ReadJournal request, long lastRecordIndex, long firstInvocationTime) {
+      KeyId keyId,
+      Request.ReadJournal request,
+      long lastRecordIndex,
+      long firstInvocationTime,
+      RecentRecordIndex recentRecords) {
+    this.recentRecords = recentRecords;
     this.firstInvocationTime = firstInvocationTime;
     this.keyId = keyId;
     parser = new RecordParser(keyId);
@@ -54,6 +62,25 @@ final class JournalScan implements LogScan {
       readPageToken(request.pageToken());
     }
     nextIndex = estimatedIndex;
+    startIndex = estimatedIndex;
+    prefetchRecordCount = limit + 1 + Math.min(skipCount, MAX_RECORD_COUNT);
+  }
+
+  @Override
+  public List<LogScan> createPrefetchScans() {
+    return startIndex == 0
+        ? List.of()
+        : readAhead.createPrefetchScans(recentRecords, startIndex, prefetchRecordCount);
+  }
+
+  @Override
+  public @Nullable Response advanceWithoutReading() {
+    Response page = null;
+    List<StoredRecord> found;
+    while (page == null && (found = readAhead.takeRecords(estimatedIndex)) != null) {
+      page = found.size() <= skipCount ? createTokenException().toFailure() : addRecords(found);
+    }
+    return page;
   }
 
   @Override
@@ -81,9 +108,6 @@ final class JournalScan implements LogScan {
       int remainingEntryCount =
           Math.ceilDiv((limit + 1 - records.size()) * entryCount, records.size());
       sectionScan = readAhead.createSectionScan(parser.getLastRow(), remainingEntryCount);
-    }
-    while (page == null && (found = readAhead.takeRecords(estimatedIndex)) != null) {
-      page = addRecords(found);
     }
     return page;
   }

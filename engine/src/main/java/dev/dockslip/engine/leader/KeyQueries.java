@@ -23,11 +23,14 @@ final class KeyQueries {
   private final Journal journal;
   private final KeyStore keys;
   private final CallResults callResults;
+  private final RecentRecordIndex recentRecords;
 
-  KeyQueries(Journal journal, KeyStore keys, CallResults callResults) {
+  KeyQueries(
+      Journal journal, KeyStore keys, CallResults callResults, RecentRecordIndex recentRecords) {
     this.journal = journal;
     this.keys = keys;
     this.callResults = callResults;
+    this.recentRecords = recentRecords;
   }
 
   Response.KeyState readKey(KeyId keyId, String valueName) {
@@ -64,8 +67,13 @@ final class KeyQueries {
   }
 
   LogScan createJournalScan(KeyId keyId, Request.ReadJournal request) {
+    recentRecords.publishRecords();
     return new JournalScan(
-        keyId, request, keys.load(keyId).lastRecordIndex, journal.getHeader().firstInvocationTime);
+        keyId,
+        request,
+        keys.load(keyId).lastRecordIndex,
+        journal.getHeader().firstInvocationTime,
+        recentRecords);
   }
 
   Response.Failures listFailures(Request.ListFailures request) {

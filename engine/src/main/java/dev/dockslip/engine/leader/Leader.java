@@ -31,6 +31,7 @@ public final class Leader {
 
   private static final long MAX_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final int MAX_DETACHED_RUN_COUNT = 1024;
+  private static final int CLEAN_BYTES_PER_RECORD_INDEX_BYTE = 32;
   private static final long BUSY_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long IDLE_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -80,6 +81,8 @@ public final class Leader {
     CallResults callResults = new CallResults(context, keys);
     DeadLetters deadLetters = new DeadLetters(journal, streams);
     InvocationStarter starter = new InvocationStarter(context, keys, timers, this::getOutcomes);
+    RecentRecordIndex recentRecords =
+        new RecentRecordIndex(() -> host.getMaxCleanBytes() / CLEAN_BYTES_PER_RECORD_INDEX_BYTE);
     recorder =
         new InvocationRecorder(
             context,
@@ -88,7 +91,8 @@ public final class Leader {
             this::getOutcomes,
             streams,
             new CallQueues(context, callResults),
-            deadLetters);
+            deadLetters,
+            recentRecords);
     admission = new InputAdmission(context, producers, idempotencyKeys, keys, starter, streams);
     subscriptions = new Subscriptions(context, streams);
     router =
@@ -96,7 +100,7 @@ public final class Leader {
             context,
             admission,
             subscriptions,
-            new KeyQueries(journal, keys, callResults),
+            new KeyQueries(journal, keys, callResults, recentRecords),
             new KeyCommands(clock, keys, runQueue, recorder, deadLetters, idempotencyKeys),
             callResults,
             this::getStatus);

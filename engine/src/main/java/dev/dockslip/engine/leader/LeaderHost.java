@@ -27,6 +27,9 @@ public interface LeaderHost extends CallOwner {
   /** Returns the size of the prepared responses that have not reached their connections. */
   long getUnsentResponseBytes();
 
+  /** Starts to read committed entries that {@code scan} is going to need. It is only a hint. */
+  default void prefetchLog(LogScan scan) {}
+
   /** Runs {@code scan} outside the partition, and sends its answer to {@code caller}. */
   void scanLog(Caller caller, LogScan scan);
 

@@ -2,10 +2,24 @@ package dev.dockslip.engine.leader;
 
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.raft.Entry;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A read that visits committed log entries, one at a time. It never touches a leader's state. */
 public interface LogScan {
+  /**
+   * Returns scans that read ahead for this one, by descending index. They may run before it starts
+   * or concurrently with it, and their answers are discarded. Thread-safe.
+   */
+  default List<LogScan> createPrefetchScans() {
+    return List.of();
+  }
+
+  /** Advances as far as it needs no entry. Returns the answer, or null if the scan continues. */
+  default @Nullable Response advanceWithoutReading() {
+    return null;
+  }
+
   /** Returns the index of the entry to visit next. */
   long getNextIndex();
 

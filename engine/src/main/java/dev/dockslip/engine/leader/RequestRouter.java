@@ -10,6 +10,9 @@ final class RequestRouter {
   /** Lower than the limit for input, so that readers cannot keep producers out. */
   private static final long MAX_UNSENT_RESPONSE_BYTES = 32 << 20;
 
+  /** Bounds the memory of prefetched records while commits stall. */
+  private static final int MAX_PREFETCHED_SCAN_COUNT = 8;
+
   private final LeaderContext context;
   private final InputAdmission admission;
   private final Subscriptions subscriptions;
@@ -18,6 +21,7 @@ final class RequestRouter {
   private final KeyCommands commands;
   private final CallResults callResults;
   private final Supplier<Response> statusSupplier;
+  private int waitingScanCount;
 
   RequestRouter(
       LeaderContext context,
@@ -97,8 +101,18 @@ final class RequestRouter {
     context.respondAfterCommit(caller, new Response.Done());
   }
 
+  /** The entries are read during the commit that the answer must wait for. */
   private void scanLog(Caller caller, LogScan scan) {
-    context.journal().afterCommit(() -> context.host().scanLog(caller, scan));
+    if (++waitingScanCount <= MAX_PREFETCHED_SCAN_COUNT) {
+      context.host().prefetchLog(scan);
+    }
+    context
+        .journal()
+        .afterCommit(
+            () -> {
+              waitingScanCount--;
+              context.host().scanLog(caller, scan);
+            });
   }
 
   private KeyId getKeyId(Request.ToKey request) {

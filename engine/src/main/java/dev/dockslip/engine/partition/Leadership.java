@@ -113,6 +113,11 @@ final class Leadership implements LeaderHost, RowReader {
   }
 
   @Override
+  public void prefetchLog(LogScan scan) {
+    engine.runOnLoop(() -> partition.getLogScanner().startPrefetch(scan));
+  }
+
+  @Override
   public void scanLog(Caller caller, LogScan scan) {
     engine.runOnLoop(() -> partition.getLogScanner().startScan(caller, scan));
   }

@@ -2,10 +2,11 @@ package dev.dockslip.engine.partition;
 
 import dev.dockslip.engine.leader.Caller;
 import dev.dockslip.engine.leader.LogScan;
-import dev.dockslip.engine.replication.Replica;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.storage.log.LogWindow;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
@@ -30,12 +31,18 @@ final class LogScanner {
   /** Bounds how long a scan keeps a thread from other scans. */
   private static final int MAX_TASK_ENTRY_COUNT = 32;
 
-  private final Replica replica;
+  /** Opens committed entries. Called on the event loop. */
+  interface WindowSource {
+    LogWindow openWindow(long firstIndex, long lastIndex);
+  }
+
+  private final WindowSource windowSource;
   private final PartitionEnvironment environment;
+  private final AtomicInteger prefetchCount = new AtomicInteger();
   private int scanCount;
 
-  LogScanner(Replica replica, PartitionEnvironment environment) {
-    this.replica = replica;
+  LogScanner(WindowSource windowSource, PartitionEnvironment environment) {
+    this.windowSource = windowSource;
     this.environment = environment;
   }
 
@@ -55,6 +62,56 @@ final class LogScanner {
     }
   }
 
+  /**
+   * Reads ahead for {@code scan}, unless the partition is at its limit. Called on the event loop.
+   */
+  void startPrefetch(LogScan scan) {
+    if (scanCount == MAX_SCAN_COUNT || prefetchCount.get() == MAX_SCAN_COUNT) {
+      return;
+    }
+    prefetchCount.incrementAndGet();
+    environment
+        .scanExecutor()
+        .execute(
+            () -> {
+              List<LogScan> scans = scan.createPrefetchScans();
+              if (scans.isEmpty()) {
+                prefetchCount.decrementAndGet();
+              } else {
+                environment.eventLoop().execute(() -> schedulePrefetchScans(scans));
+              }
+            });
+  }
+
+  /** Opens as few windows as cover {@code scans}, which are ordered by descending index. */
+  private void schedulePrefetchScans(List<LogScan> scans) {
+    AtomicInteger remainingScanCount = new AtomicInteger(scans.size());
+    Consumer<Response> completion =
+        _ -> {
+          if (remainingScanCount.decrementAndGet() == 0) {
+            prefetchCount.decrementAndGet();
+          }
+        };
+    long lowestIndex = scans.getLast().getNextIndex();
+    List<Runnable> tasks = new ArrayList<>();
+    Window window = null;
+    for (LogScan scan : scans) {
+      long index = scan.getNextIndex();
+      if (window == null || index < window.firstIndex) {
+        window =
+            new Window(
+                index,
+                Math.clamp(index - lowestIndex, MIN_WINDOW_ENTRY_COUNT, MAX_WINDOW_ENTRY_COUNT));
+      } else {
+        window.referenceCount.incrementAndGet();
+      }
+      Window taskWindow = window;
+      tasks.add(() -> visitEntries(scan, taskWindow, completion));
+    }
+    // Each idle thread takes a system call to wake, which the event loop should not wait for.
+    environment.scanExecutor().execute(() -> tasks.forEach(environment.scanExecutor()::execute));
+  }
+
   /** The task takes over one reference to {@code window}. */
   private void scheduleTask(LogScan scan, Window window, Consumer<Response> completion) {
     environment.scanExecutor().execute(() -> visitEntries(scan, window, completion));
@@ -62,16 +119,20 @@ final class LogScanner {
 
   private void visitEntries(LogScan scan, Window window, Consumer<Response> completion) {
     for (int count = 0; count < MAX_TASK_ENTRY_COUNT; count++) {
-      long index = scan.getNextIndex();
-      if (index < window.firstIndex || index > window.lastIndex) {
-        int entryCount = Math.min(MAX_WINDOW_ENTRY_COUNT, window.entryCount * WINDOW_GROWTH_FACTOR);
-        window.releaseReference();
-        environment
-            .eventLoop()
-            .execute(() -> scheduleTask(scan, new Window(index, entryCount), completion));
-        return;
+      Response response = scan.advanceWithoutReading();
+      if (response == null) {
+        long index = scan.getNextIndex();
+        if (index < window.firstIndex || index > window.lastIndex) {
+          int entryCount =
+              Math.min(MAX_WINDOW_ENTRY_COUNT, window.entryCount * WINDOW_GROWTH_FACTOR);
+          window.releaseReference();
+          environment
+              .eventLoop()
+              .execute(() -> scheduleTask(scan, new Window(index, entryCount), completion));
+          return;
+        }
+        response = scan.visitEntry(window.entries.readEntry(index));
       }
-      Response response = scan.visitEntry(window.entries.readEntry(index));
       LogScan readAhead = scan.takeReadAhead();
       if (readAhead != null) {
         window.referenceCount.incrementAndGet();
@@ -109,7 +170,7 @@ final class LogScanner {
       this.entryCount = entryCount;
       firstIndex = index - entryCount;
       lastIndex = index + Math.min(LOOKAHEAD_ENTRY_COUNT, Long.MAX_VALUE - index);
-      entries = replica.openCommittedWindow(firstIndex, lastIndex);
+      entries = windowSource.openWindow(firstIndex, lastIndex);
     }
 
     void releaseReference() {

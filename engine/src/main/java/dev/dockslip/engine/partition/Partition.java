@@ -53,7 +53,7 @@ public final class Partition implements ReplicaListener {
     this.id = id;
     this.replica = replica;
     this.services = services;
-    logScanner = new LogScanner(replica, services.environment());
+    logScanner = new LogScanner(replica::openCommittedWindow, services.environment());
     loadSampler = new LoadSampler(services.environment().eventLoop().getNanoTime());
     engine = new PartitionEngine(this, services);
   }

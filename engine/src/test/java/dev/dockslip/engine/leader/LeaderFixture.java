@@ -27,6 +27,8 @@ import java.util.function.Supplier;
 /** Hosts the successive leaders of one partition, in virtual time and without replication. */
 final class LeaderFixture {
   final List<byte[]> proposals = new ArrayList<>();
+  final List<LogScan> prefetchedScans = new ArrayList<>();
+  final List<LogScan> startedScans = new ArrayList<>();
   final EngineMetrics metrics = new EngineMetrics();
   long nowNanos;
   long leaderlessNanos;
@@ -41,6 +43,14 @@ final class LeaderFixture {
         new Request.SubmitEvent(0, "item", key, idempotencyKey, event, 0),
         nowNanos,
         event.length);
+  }
+
+  void requestJournal(Leader leader, String key) {
+    leader.handleRequest(
+        new Caller(new ClosedSession(), 1),
+        new Request.ReadJournal(0, "item", key, new byte[0], 100, false),
+        nowNanos,
+        1);
   }
 
   void finishRound(Leader leader) {
@@ -118,7 +128,12 @@ final class LeaderFixture {
 
     @Override
     public void scanLog(Caller caller, LogScan scan) {
-      throw new UnsupportedOperationException("this host keeps no log");
+      startedScans.add(scan);
+    }
+
+    @Override
+    public void prefetchLog(LogScan scan) {
+      prefetchedScans.add(scan);
     }
 
     @Override

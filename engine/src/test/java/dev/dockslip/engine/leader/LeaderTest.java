@@ -9,18 +9,10 @@ import dev.dockslip.api.ValueState;
 import dev.dockslip.engine.NodeSettings;
 import dev.dockslip.engine.journal.EntryCursor;
 import dev.dockslip.engine.journal.EntryFormat;
-import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.Table;
-import dev.dockslip.protocol.message.Request;
-import dev.dockslip.protocol.message.Response;
-import dev.dockslip.raft.Entry;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.Queue;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Drives one leader directly, for what depends on the exact timing of its worker threads. */
@@ -94,50 +86,5 @@ class LeaderTest {
       }
     }
     return writeCount;
-  }
-
-  @Test
-  void journalPageOf100EntriesTakesAtMost21SerialReads() {
-    Leader leader = fixture.createLeader((_, _) -> {});
-    for (int entryCount = 1; entryCount <= 125; entryCount++) {
-      fixture.submitEvent(leader, "key", "id" + entryCount, new byte[1]);
-      leader.beginRound(fixture.nowNanos);
-      Execution run = leader.startNextRun();
-      run.execute();
-      leader.completeRun(run);
-      fixture.finishRound(leader);
-
-      assertThat(readJournal(/* maxStepCount= */ 21).records())
-          .map(record -> (int) record.invocationId())
-          .isEqualTo(
-              IntStream.rangeClosed(Math.max(1, entryCount - 99), entryCount)
-                  .boxed()
-                  .toList()
-                  .reversed());
-    }
-  }
-
-  /** In each step, the scan and each of its read-ahead scans read one entry. */
-  private Response.JournalPage readJournal(int maxStepCount) {
-    var request = new Request.ReadJournal(0, "item", "key", new byte[0], 100, false);
-    Queue<LogScan> scans = new ArrayDeque<>();
-    scans.add(new JournalScan(new KeyId("item", "key"), request, fixture.proposals.size(), 0));
-    for (int step = 0; step < maxStepCount; step++) {
-      for (int count = scans.size(); count > 0; count--) {
-        LogScan scan = scans.remove();
-        int index = (int) scan.getNextIndex();
-        Response response =
-            scan.visitEntry(
-                new Entry(index, 1, Entry.Type.COMMAND, fixture.proposals.get(index - 1)));
-        if (response instanceof Response.JournalPage page) {
-          return page;
-        }
-        Optional.ofNullable(scan.takeReadAhead()).ifPresent(scans::add);
-        if (response == null) {
-          scans.add(scan);
-        }
-      }
-    }
-    throw new AssertionError("the page is incomplete after " + maxStepCount + " steps");
   }
 }
