@@ -90,10 +90,10 @@ final class InvocationStarter {
     return null;
   }
 
-  /** Replaces the hint at {@code cursor} if its key's timers are due after that cursor's range. */
-  void movePostponedHint(TimerIndex.Cursor cursor) {
-    KeyRow row = keys.load(cursor.getHint().keyId());
-    if (row.hintTime == cursor.getHint().time() && row.data.getFirstDueTime() > cursor.lastTime) {
+  /** Replaces a hint at or before {@code time} if its key's timers are due later. */
+  void movePostponedHint(KeyId keyId, long time) {
+    KeyRow row = keys.load(keyId);
+    if (row.hintTime != 0 && row.hintTime <= time && row.data.getFirstDueTime() > time) {
       timers.removeHint(row);
       keys.save(row);
     }

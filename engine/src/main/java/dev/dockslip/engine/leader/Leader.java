@@ -116,7 +116,7 @@ public final class Leader {
                     () -> starter.startWaitingInput(runQueue.removeFirst())),
                 new WorkShares.Share(64, admission::hasWork, admission::admitNext),
                 new WorkShares.Share(64, current::hasHint, () -> starter.startTimer(current)),
-                new WorkShares.Share(256, overdueTimers::needsCounting, overdueTimers::countNext),
+                new WorkShares.Share(256, overdueTimers::needsCounting, overdueTimers::preloadNext),
                 new WorkShares.Share(32, overdueTimers::canFire, overdueTimers::fireNext),
                 new WorkShares.Share(
                     32,

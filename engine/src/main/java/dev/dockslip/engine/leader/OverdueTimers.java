@@ -1,6 +1,5 @@
 package dev.dockslip.engine.leader;
 
-import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.metrics.BacklogPacer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,28 +17,22 @@ final class OverdueTimers {
   private static final double DRAIN_SECONDS = 10;
 
   /** Fewer timers drain within 4 s, and are not worth delaying their keys' later timers for. */
-  private static final int MIN_STORM_SIZE = 32_000;
+  private static final int MIN_STORM_SIZE = OverdueKeyLoader.BATCH_SIZE;
 
   private final LeaderContext context;
   private final ResendDetector resendDetector;
   private final InvocationStarter starter;
   private final TimerIndex.Cursor cursor;
-  private final TimerIndex.Cursor preloadCursor;
-  private final TimerIndex.Cursor countingCursor;
+  private final OverdueKeyLoader keyLoader;
   private final BacklogPacer pacer;
-  private boolean isCacheFull;
   private boolean hasFired;
-
-  /** The hints that {@link #countingCursor} has passed. */
-  private int hintCount;
 
   OverdueTimers(LeaderContext context, TimerIndex timers, InvocationStarter starter) {
     this.context = context;
     this.starter = starter;
     resendDetector = context.clock().getResendDetector();
     cursor = timers.getOverdueCursor();
-    preloadCursor = timers.createOverdueLookahead();
-    countingCursor = timers.createOverdueLookahead();
+    keyLoader = new OverdueKeyLoader(context, timers, starter);
     pacer =
         new BacklogPacer(
             context.host().getMetrics(), computeMinDrainRate(), context.clock().getNanoTime());
@@ -47,33 +40,18 @@ final class OverdueTimers {
 
   /** Returns whether it matters, and is still unknown, if the timers are a storm. */
   boolean needsCounting() {
-    return resendDetector.isResendLikely()
-        && hintCount < MIN_STORM_SIZE
-        && countingCursor.hasHintUpTo(Long.MAX_VALUE);
-  }
-
-  /** Counts one hint. Counting all at once would stall the partition, above all on a cold JVM. */
-  @Nullable Execution countNext() {
-    countingCursor.advance();
-    hintCount++;
-    return null;
+    return resendDetector.isResendLikely() && !isStorm() && keyLoader.canCollect();
   }
 
   boolean canPreload() {
     LeaderClock clock = context.clock();
-    return (clock.isInGracePeriod(clock.getTime())
-            ? !resendDetector.wasLastRateHigh()
-            : isStormDeferred())
-        && !isCacheFull
-        && preloadCursor.hasHintUpTo(Long.MAX_VALUE);
+    return (clock.isInGracePeriod(clock.getTime()) ? !resendDetector.wasLastRateHigh() : isStorm())
+        && keyLoader.hasWork();
   }
 
-  /** Loads the next key, which needs no handler run. */
+  /** Counts or loads the next key, which needs no handler run. */
   @Nullable Execution preloadNext() {
-    KeyId keyId = preloadCursor.getHint().keyId();
-    isCacheFull = !context.journal().preloadKey(keyId, context.host().getMaxCleanBytes());
-    starter.movePostponedHint(preloadCursor);
-    preloadCursor.advance();
+    keyLoader.runStep();
     return null;
   }
 
@@ -103,6 +81,10 @@ final class OverdueTimers {
   }
 
   private boolean isStormDeferred() {
-    return needsCounting() || (hintCount == MIN_STORM_SIZE && resendDetector.isResendLikely());
+    return needsCounting() || (isStorm() && resendDetector.isResendLikely());
+  }
+
+  private boolean isStorm() {
+    return keyLoader.getCollectedCount() >= MIN_STORM_SIZE;
   }
 }
