@@ -6,6 +6,9 @@ import dev.dockslip.engine.journal.PartitionHeader;
  * Estimates from the invocation rate whether producers are still resending what they held during an
  * outage. The estimate may schedule work, but must never decide the order of a key's invocations.
  * The header stores its inputs, so that it outlasts a change of leader.
+ *
+ * <p>A resend that was seen once counts until its deadline. A partition that has caught up cannot
+ * tell whether the others have, and they need the same CPUs.
  */
 final class ResendDetector {
   /** Leaves a deferred storm 12 of the 20 s in which it has to drain. */
@@ -13,8 +16,8 @@ final class ResendDetector {
 
   private static final long SAMPLE_MILLIS = 500;
 
-  /** Spans several samples, because a producer serves its partitions unevenly. */
-  private static final long HOLD_MILLIS = 4 * SAMPLE_MILLIS;
+  /** A new leader assumes a resend for this long, since producers have to reconnect first. */
+  private static final long DETECTION_MILLIS = 4 * SAMPLE_MILLIS;
 
   /** A resend shows as a rate of this many times the one before the outage. */
   private static final double MIN_RESEND_RATE_FACTOR = 1.5;
@@ -23,23 +26,26 @@ final class ResendDetector {
   private static final long MIN_RESEND_RATE = 1000;
 
   private final PartitionHeader header;
+  private final long startTime;
   private long sampleTime;
   private long sampleInvocationId;
-
-  /** The end of the last sample with a high rate. A new leader assumes one. */
-  private long highRateTime;
+  private boolean wasLastRateHigh = true;
+  private boolean hasSeenResend;
 
   /** Starts at the header's time, which is the end of an outage of {@code outageMillis}. */
   ResendDetector(PartitionHeader header, long outageMillis) {
     this.header = header;
+    startTime = header.time;
+    // The previous leader may have seen one.
+    hasSeenResend = header.time < header.resendDeadline;
     header.resendDeadline =
         Math.max(header.resendDeadline, header.time + Math.min(outageMillis, MAX_RESEND_MILLIS));
-    highRateTime = header.time;
     startSample();
   }
 
   boolean isResendLikely() {
-    return header.time < Math.min(highRateTime + HOLD_MILLIS, header.resendDeadline);
+    return getRemainingMillis() > 0
+        && (hasSeenResend || header.time < startTime + DETECTION_MILLIS);
   }
 
   /** Returns the time until a resend no longer counts as likely, whatever the rate. */
@@ -48,7 +54,7 @@ final class ResendDetector {
   }
 
   boolean wasLastRateHigh() {
-    return highRateTime == sampleTime;
+    return wasLastRateHigh;
   }
 
   /** Samples the invocation rate. Called whenever the header's time has advanced. */
@@ -58,9 +64,9 @@ final class ResendDetector {
       return;
     }
     long rate = (header.lastInvocationId - sampleInvocationId) * 1000 / elapsedMillis;
-    if (rate >= Math.max(MIN_RESEND_RATE, MIN_RESEND_RATE_FACTOR * header.invocationRate)) {
-      highRateTime = header.time;
-    }
+    wasLastRateHigh =
+        rate >= Math.max(MIN_RESEND_RATE, MIN_RESEND_RATE_FACTOR * header.invocationRate);
+    hasSeenResend |= wasLastRateHigh;
     if (header.time >= header.resendDeadline) {
       header.invocationRate = rate;
     }

@@ -33,7 +33,7 @@ class OverdueTimersTest {
 
   /** Each rate is 170,000 / (18 - startSeconds), over the rounds in which timers fire. */
   @ParameterizedTest
-  @CsvSource({"0, 4, 12143", "3, 5, 13077", "20, 8, 17000"})
+  @CsvSource({"0, 4, 12143", "3, 8, 17000", "20, 8, 17000"})
   void minDrainRateIsFixedByTheStartTime(int resendSeconds, double startSeconds, double drainRate) {
     runRounds(STORM_SIZE / EVENTS_PER_SECOND, EVENTS_PER_SECOND, ARMING_EVENT);
     runRounds(/* seconds= */ 2, /* eventRate= */ 0, ARMING_EVENT);
