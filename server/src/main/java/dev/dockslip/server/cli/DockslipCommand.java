@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -23,31 +24,32 @@ import picocli.CommandLine.ScopeType;
       "'dockslip kafka' runs connectors from and to Kafka."
     },
     versionProvider = DockslipCommand.VersionProvider.class,
-    synopsisSubcommandLabel = "COMMAND",
-    subcommands = {
-      NewCommand.class,
-      ClusterCommand.class,
-      StatusCommand.class,
-      MemberCommands.class,
-      SubmitCommand.class,
-      TailCommand.class,
-      KeyCommands.class,
-      ReplayCommand.class,
-      DeadLetterCommands.class,
-      SubscriptionCommands.class,
-      OutputCommands.class,
-      CompletionCommand.class,
-      SetupCommands.Init.class,
-      SetupCommands.InitNodes.class,
-      SetupCommands.CreateToken.class,
-      SetupCommands.RenewCertificates.class,
-      NodeCommands.Server.class,
-      NodeCommands.Bootstrap.class,
-      NodeCommands.TrustDataDirectory.class,
-      RecoveryCommands.ForceRecover.class,
-      RecoveryCommands.EnableCalls.class
-    })
+    synopsisSubcommandLabel = "COMMAND")
 public final class DockslipCommand {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          NewCommand.class,
+          ClusterCommand.class,
+          StatusCommand.class,
+          MemberCommands.class,
+          SubmitCommand.class,
+          TailCommand.class,
+          KeyCommands.class,
+          ReplayCommand.class,
+          DeadLetterCommands.class,
+          SubscriptionCommands.class,
+          OutputCommands.class,
+          CompletionCommand.class,
+          SetupCommands.Init.class,
+          SetupCommands.InitNodes.class,
+          SetupCommands.CreateToken.class,
+          SetupCommands.RenewCertificates.class,
+          NodeCommands.Server.class,
+          NodeCommands.Bootstrap.class,
+          NodeCommands.TrustDataDirectory.class,
+          RecoveryCommands.ForceRecover.class,
+          RecoveryCommands.EnableCalls.class);
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -68,18 +70,24 @@ public final class DockslipCommand {
   }
 
   public static void main(String[] arguments) {
-    if (arguments.length > 0 && arguments[0].equals("server")) {
+    boolean isServer = arguments.length > 0 && arguments[0].equals("server");
+    if (isServer) {
       JsonLogProvider.install();
     }
-    System.exit(createCommandLine().execute(arguments));
+    // Building the other subcommands would prolong every restart of a node.
+    System.exit(
+        buildCommandLine(isServer ? List.of(NodeCommands.Server.class) : SUBCOMMANDS)
+            .execute(arguments));
   }
 
   /** Returns the command line, with {@code extraCommands} from other modules. */
   public static CommandLine createCommandLine(Object... extraCommands) {
+    return buildCommandLine(Stream.concat(SUBCOMMANDS.stream(), Stream.of(extraCommands)).toList());
+  }
+
+  private static CommandLine buildCommandLine(List<?> subcommands) {
     CommandLine commandLine = new CommandLine(new DockslipCommand());
-    for (Object command : extraCommands) {
-      commandLine.addSubcommand(command);
-    }
+    subcommands.forEach(commandLine::addSubcommand);
     CommandLine.IParameterExceptionHandler usagePrinter =
         commandLine.getParameterExceptionHandler();
     return commandLine
