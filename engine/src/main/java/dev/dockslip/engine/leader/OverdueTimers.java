@@ -25,7 +25,7 @@ final class OverdueTimers {
   private final TimerIndex.Cursor cursor;
   private final OverdueKeyLoader keyLoader;
   private final BacklogPacer pacer;
-  private boolean hasFired;
+  private boolean isDraining;
 
   OverdueTimers(LeaderContext context, TimerIndex timers, InvocationStarter starter) {
     this.context = context;
@@ -62,14 +62,17 @@ final class OverdueTimers {
   @Nullable Execution fireNext() {
     Execution run = starter.startTimer(cursor);
     if (run != null) {
-      hasFired = true;
+      isDraining = true;
+      resendDetector.excludeInvocation();
       pacer.takeToken();
     }
     return run;
   }
 
   void tick(long nowNanos) {
-    if (!hasFired) {
+    // A resend that starts late interrupts the drain, which then has less time.
+    isDraining &= !isStormDeferred();
+    if (!isDraining) {
       pacer.setMinDrainRate(computeMinDrainRate());
     }
     pacer.tick(nowNanos);

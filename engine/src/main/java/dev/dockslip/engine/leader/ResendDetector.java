@@ -57,6 +57,11 @@ final class ResendDetector {
     return wasLastRateHigh;
   }
 
+  /** Excludes from the rate one invocation that no producer caused. */
+  void excludeInvocation() {
+    sampleInvocationId++;
+  }
+
   /** Samples the invocation rate. Called whenever the header's time has advanced. */
   void update() {
     long elapsedMillis = header.time - sampleTime;

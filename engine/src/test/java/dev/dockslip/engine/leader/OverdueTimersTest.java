@@ -50,6 +50,9 @@ class OverdueTimersTest {
         .isCloseTo(startSeconds, within(0.05));
     assertThat(computeMedianFiringsPerRound())
         .isCloseTo(drainRate / ROUNDS_PER_SECOND, within(1.0));
+    assertThat((firingNanos.getLast() - firingNanos.getFirst()) / 1e9)
+        .as("seconds from the first firing to the last")
+        .isLessThanOrEqualTo(STORM_SIZE / drainRate);
   }
 
   private double computeMedianFiringsPerRound() {

@@ -23,8 +23,8 @@ class ResendDetectorTest {
   }
 
   @Test
-  void resendEndsSoonAfterTheHighRate() {
-    assertThat(measureResendMillis(60_000, 5 * NORMAL_RATE, 5_000)).isEqualTo(7_000);
+  void resendThatWasSeenLastsUntilItsDeadline() {
+    assertThat(measureResendMillis(60_000, 5 * NORMAL_RATE, 1_000)).isEqualTo(8_000);
   }
 
   @Test
@@ -36,7 +36,7 @@ class ResendDetectorTest {
   void newLeadersKeepTheDeadline() {
     handoverIntervalMillis = 2_300;
 
-    assertThat(measureResendMillis(60_000, 5 * NORMAL_RATE, 60_000)).isEqualTo(8_000);
+    assertThat(measureResendMillis(60_000, 5 * NORMAL_RATE, 1_000)).isEqualTo(8_000);
   }
 
   private long measureResendMillis(long outageMillis, long resendRate, long resendMillis) {
