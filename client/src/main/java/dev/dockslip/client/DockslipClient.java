@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * A connection to one cluster. It is thread-safe, and one instance serves a whole process.
  *
  * <pre>{@code
- * try (DockslipClient client = DockslipClient.connect(List.of("127.0.0.1:7401"));
+ * try (DockslipClient client = DockslipClient.connect(List.of("127.0.0.1:7400"));
  *     Producer producer = client.openProducer(ProducerSettings.anonymous())) {
  *   Outcome outcome = producer.submit(SHIPMENTS, "SHP-00000001", ping).join();
  * }
