@@ -45,7 +45,9 @@ final class OverdueTimers {
 
   boolean canPreload() {
     LeaderClock clock = context.clock();
-    return (clock.isInGracePeriod(clock.getTime()) ? !resendDetector.wasLastRateHigh() : isStorm())
+    return (clock.isInGracePeriod(clock.getTime())
+            ? !resendDetector.wasLastRateHigh()
+            : keyLoader.getCollectedCount() > 0)
         && keyLoader.hasWork();
   }
 

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -53,6 +54,27 @@ class OverdueTimersTest {
     assertThat((firingNanos.getLast() - firingNanos.getFirst()) / 1e9)
         .as("seconds from the first firing to the last")
         .isLessThanOrEqualTo(STORM_SIZE / drainRate);
+  }
+
+  @Test
+  void lateResendInterruptsTheDrainAndRaisesItsRate() {
+    runRounds(STORM_SIZE / EVENTS_PER_SECOND, EVENTS_PER_SECOND, ARMING_EVENT);
+    runRounds(/* seconds= */ 2, /* eventRate= */ 0, ARMING_EVENT);
+    fixture.leaderlessNanos = OUTAGE.toNanos();
+    fixture.nowNanos += OUTAGE.toNanos();
+    long electionNanos = fixture.nowNanos;
+    leader = fixture.createLeader(new Handler());
+    runRounds(/* seconds= */ 5, /* eventRate= */ 0, RESENT_EVENT);
+    runRounds(/* seconds= */ 1, EVENTS_PER_SECOND, RESENT_EVENT);
+    int earlyFiringCount = firingNanos.size();
+    firingNanos.clear();
+
+    runRounds(/* seconds= */ 14, /* eventRate= */ 0, RESENT_EVENT);
+
+    assertThat(earlyFiringCount).isPositive();
+    assertThat(firingNanos).hasSize(STORM_SIZE - earlyFiringCount);
+    assertThat((firingNanos.getFirst() - electionNanos) / 1e9).isCloseTo(8, within(0.05));
+    assertThat(computeMedianFiringsPerRound()).isCloseTo(17_000.0 / ROUNDS_PER_SECOND, within(1.0));
   }
 
   private double computeMedianFiringsPerRound() {
