@@ -45,6 +45,7 @@ Bugs of the product, by the method that found them, and then a review of the cha
 | An HTTP subscriber fell millions of emits behind | `interfaces`, seed 7202 | The node and the harness each built a JSON tree of every page ([details](chaos-testing.md#the-interfaces-scenario-at-50000-eventss)) | The node validates and copies each payload, and the harness decodes a page once |
 | After a failed fsync, a node could not start: a table file was missing | `disk --short`, in CI | If its manifest's fsync fails, RocksDB deletes the file that it was ingesting, though the manifest names it. With a limit on open files it checks only 16 files on opening, so the store did not count as corrupt either | After a failed ingestion, the store opens at its last complete checkpoint. Opening checks every file. Failing the second of an ingestion's two manifest syncs reproduces the error, and no longer does with the fix |
 | After an outage, overdue timers fired 1 s after the recovery, before the inputs that were being resent | `timer-storm`, seeds 8202 and 8204, on a build that handed partitions over early | A leader ended while it still replayed its log. Its followers had seen a leader, so its successor took the outage for 1 s | A leader counts once it has committed a command, and commits its grace period at once |
+| Live input waited for seconds during a timer storm | `timer-storm`, seed 8201 | Preloading in random key order took the CPU that the resend needed, and a partition that had caught up started its storm before the others had | Preloading in key order; a resend counts until its deadline ([timers after an outage](timer-storm.md#what-the-resend-competed-with)) |
 
 ## Reading the code
 
@@ -100,6 +101,7 @@ Each was found by reading, and reproduced by a test before its fix.
 | A delayed or repeated `pause` or `retry` undid a later command | Commands were unconditional | They are [conditional on the key's last command](audit.md#delayed-commands). The tests came with the fix, and fail without it |
 | A delayed `subscription delete` removed a subscription that had been created again, with its cursor | The same | It is conditional on the subscription's epoch; tested likewise |
 | A postponed timer that was due after a recovery fired 7.4 s late | Its old hint was overdue, and waited with a storm of 33,000 others | Preloading moves such hints. Those that it does not reach still wait, as the guarantees say |
+| In virtual time, a storm that started at 4 s paused twice and ended after 20.9 s | Its own firings counted as a resend, and its minimum rate ignored the pauses | The firings are excluded, and an interrupted drain gets a new minimum rate |
 
 ## Review of changes to the tests
 

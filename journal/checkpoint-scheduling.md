@@ -98,5 +98,23 @@ two or three nodes, and 1.6 cores or more were idle. That pointed to the disk.
 It was not the whole cause. With the disk to itself, and the simulator on the other 16 cores, commit `2d8ec4a`
 had a p50 of 22 ms, a p99 of 105 ms and a worst window of 192 ms, at 44.7 µs per event. Compaction stayed near
 0.9 cores, except for 1.8 during the first round, when all partitions were due together. Most slow seconds
-were now those in which checkpoints took 1.5 to 2.4 cores. So the run of 170 s had misled us, and limiting
-a checkpoint to half a core is the next thing to try.
+were now those in which checkpoints took 1.5 to 2.4 cores. So the run of 170 s had misled us.
+
+## Pacing checkpoints
+
+`experiments/paced-checkpoint` makes a checkpoint sleep for as long as it has worked, until it is urgent. Single runs
+of 420 s, while short benchmarks used the other cores and the same disk:
+
+| variant | p50 | p99 | worst 10 s p99, ms | µs per event | most commits over 50 ms in a second without a slow fsync |
+| --- | --- | --- | --- | --- | --- |
+| **unpaced** | 12.0 | 55 | 115 | 39.8 | 53 |
+| paced | 12.5 | 52 | 98 | 40.3 | 13 |
+
+We did not keep it. The host was faster than in the previous run, checkpoints rarely took over 1.6 cores, and the
+worst seconds of both runs had slow fsyncs. The disk's counters, sampled every 100 ms in the unpaced run, showed why:
+the file system is mounted with `discard`. While it discarded 1.4 and 5 GB, which we attribute to the other benchmarks'
+deleted directories, flushes fell from about 2,500 to 250 a second. A burst of 370 MB, the size of a compaction's input, delayed
+47 commits past 50 ms and none past 100. RocksDB can limit its rate of deletion; that is untried.
+
+Review also found that the measured variant slept for an unbounded time after a pause of the process. The patch limits
+a sleep to 2 ms.

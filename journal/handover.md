@@ -22,7 +22,7 @@ load and link none of the leader's code.
 | option | verdict |
 | --- | --- |
 | A longer ramp of partitions | Does nothing for the first one |
-| The JDK's AOT cache | Needs a training run for each JDK and class path, which an embedded node lacks. Not built |
+| The JDK's AOT cache | Needs a training run for each JDK and class path, which an embedded node lacks. Measured later ([timer storm](timer-storm.md)), and not adopted |
 | A follower runs the user's handlers on events from its log, and discards the results | Warms the most, but runs user code on a state that the key never had. Not built |
 | **A built-in application runs on the test kit's partition in memory, while the log opens** | Chosen |
 

@@ -69,7 +69,7 @@ from results of different machines; the complete table refuted that.
 
 Tried without a clear gain: workers at a lower OS priority (about 15% in the first 10 s, nothing in
 the fault scenarios, and the JVM warns unless it runs as root), more compiler threads (worse), two
-workers per node, and a shorter delay before tier 3. Not tried: the JDK's ahead-of-time cache.
+workers per node, and a shorter delay before tier 3. [The timer storm](timer-storm.md) has the JDK's ahead-of-time cache.
 
 Six partitions instead of twelve gave 7% more at saturation (median of nine pairs; six were wins).
 Twelve stay, so that a cluster can grow.

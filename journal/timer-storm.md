@@ -112,4 +112,46 @@ ms, each run alone on 16 cores:
   read-ahead or the other changes slow a cold node is not known; none of them was measured alone.
 - **The two limits conflict once the resend takes over 8 s,** because the drain needs 10 of its 20 s.
   No pacing can fix that. Of the 13 s that producers have to resend, 7 are the nodes' start, and the JIT
-  compilers take 3 to 7 cores during the resend. The JDK's ahead-of-time cache is the next thing to try.
+  compilers take 3 to 7 cores during the resend.
+
+## What the resend competed with
+
+Seed 8201 failed twice more on `2d8ec4a`, with 704 and 2,871 ms, while other work used the machine's other
+cores. We profiled the second run. In the first 8 s the nodes used 100 core-seconds: about 35 for the JIT
+compilers, and 12 for preloading, which began when the grace period ended. The acknowledgements then fell from
+140,000 to 100,000 a second. Preloading stopped with the first firing, far from done, and `RocksDB.get` took
+21% of the drain, at about 14 µs per key. Its profile was flat: filter, index, block cache and block each
+missed the CPU's caches, because due times are unrelated to key order.
+
+| option | verdict |
+| --- | --- |
+| Scan all of a partition's key rows | Not built. Cheapest here, but its cost grows with the keys that are not overdue |
+| Fire in key order | Not built. The index's deletions would become random instead, and the saved progress coarse |
+| **Collect 32,000 keys in a heap, and load them in key order, also during the drain** | Chosen. The first batch also counts the storm, which removed a cursor |
+
+That alone cut the loading of all keys from about 40 core-seconds (extrapolated from 16 s of the run) to 21, of
+which the heap takes 4. We had expected a quarter. A key is still looked up in the filter of every checkpoint file.
+
+| build | seed | outage, s | resend, s | drain, s | live p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| `2d8ec4a` | 8201 | 14.0 | 9 | 19.4 | **704** |
+| `2d8ec4a`, profiled | 8201 | 14.0 | 13 | 17.2 | **2,871** |
+| loading in key order, profiled | 8201 | 14.6 | 5 | 17.4 | 55 |
+| the same | 8202 | 10.7 | 5 | 17.2 | 55 |
+| the same, with an AOT cache | 8201 | 11.3 | 3 | 15.7 | 30 |
+
+These are single runs, and the host became faster between them: the third was ahead before any key was
+preloaded. Only the core-seconds can be credited to the change.
+
+- **The JDK's AOT cache** cut a node's start after the heap's pre-touch from 3.5 to about 1.7 s. We had trained
+  it on a node of the `timers` scenario under load, which is the best case. It is not the default, since it needs such a
+  run for every JDK and application. The pre-touch itself took 2 to 6 s on this virtual machine.
+- **Building only the `server` subcommand** avoids most of the 0.8 s that picocli had taken of each start.
+- **A partition cannot tell that the resend is over.** A producer's buffer holds most of its backlog, so partitions
+  catch up seconds apart, and the first to finish started its storm on the CPUs that the others needed. A resend that was
+  seen once now counts for the whole 8 s. A flag from the producer would be exact, but the drain would end no
+  sooner: its floor is set to end at 18 s either way.
+- **A storm took its own firings for a resend** ([bugs](bugs.md)). That probably explains a pause in seed 8202: 80,000 firings in one
+  second and 18,000 in the next.
+
+The last three changes were not measured alone. [Testing](../docs/testing.md#results) has the runs with all of them.
