@@ -133,3 +133,5 @@ The reviewer wrote none of the changes. The corrections of `HealthMonitor`, of a
 | `RowCacheTest` drops its rows with a checkpoint that is not kept | As strict for today's behaviour. The old assertion described the replacement of a full cache, which is gone. `CleanRowCacheTest` checks the limit, the order of eviction and the remaining values |
 | The test of staggered compactions is removed | Its subject is gone, and `compactionMergesCheckpoints` still bounds the files. The rate limit that replaced the staggering has no test; only benchmarks would show its loss |
 | Half of `RowCacheModel`'s values are empty | As strict. It compares with the same model, and now reaches the read-ahead of index rows |
+| `ResendDetectorTest` and `OverdueTimersTest` expect a storm to wait 8 s after a short resend, instead of 7 and 5 s | As strict for today's behaviour, which is documented. The values are still exact, the drain's duration now has a bound, and `timer-storm` keeps its limits. `newLeadersKeepTheDeadline` fails both if a new leader extends the deadline and if it forgets the resend. No case covered a resend that interrupts a drain; the added one is the reviewer's own. Preloading in key order has no test; only `timer-storm` would show its loss |
+| `LeaderTest`'s host moves to `LeaderFixture`, and its case of serial journal reads to `JournalScanTest` | As strict. The assertions and the limit of 21 reads are unchanged, and the case uses an empty index of recent records, so it still depends on the skip pointers |
