@@ -43,7 +43,7 @@ reads of about 0.23 ms each, on a disk whose latency triples under other writes.
 | option | serial reads | cost | |
 | --- | --- | --- | --- |
 | The last 8 indexes in the main row | 13 | 8 more numbers in each record, which do not compress | not built |
-| A fingerprint of each record's key, in the leader's memory | 1 | 2 bytes of memory per retained record, and no effect after a failover | not built |
+| A fingerprint of each record's key, in the leader's memory | 1 | 2 bytes of memory per retained record, and no effect after a failover | added later; see below |
 | One pointer in the main row, which moves every 10 entries | at most 21 | measured below | chosen |
 
 The entry that a pointer names has a pointer 10 entries further back, so each section of the chain can
@@ -64,8 +64,66 @@ In a second pair on a busier machine, the slowest read took 243 ms before and 10
 
 The write path gains no read, row or allocation. The log grows from 211.7 to 215.9 bytes per event
 (`LogGenerator` of `experiments/engine-trade-offs`, 200,000 events in batches of 100). The first row
-is mostly the commit that makes a read linearizable, which now sets the tail. Starting the scan before
-that commit has not been tried.
+is mostly the commit that makes a read linearizable, which now sets the tail. That was true only
+on an idle disk.
+
+**Prefetching.** On a machine whose disk also served fault tests, the slowest reads took 79 to 106 ms.
+A temporary trace timed each stage of 599 reads at 150,000 events/s, on an EPYC (family 26):
+
+| stage | p50, ms | p99, ms | in the slowest read, ms |
+| --- | --- | --- | --- |
+| client to mailbox | 0.5 | 2.9 | 0.8 |
+| mailbox | 0.1 | 4.4 | 0.1 |
+| commit | 6.0 | 23 | 16 |
+| scan | 8.6 | 54 | 78 |
+| encoding | 0.3 | 1.7 | 1.7 |
+| event loop | 0.1 | 3.6 | 0.7 |
+| back to the client | 0.4 | 2.1 | 0.5 |
+| whole read | 18 | 79 | 99 |
+
+The slowest scan's threads spent 377 ms in 121 reads and 30 ms in decoding. The log uses direct I/O,
+so there is no page cache, and a read took 2 to 3 ms while the disk was busy, about 20 times in
+series. Commits were slow at the same moments. Decoding whole entries and garbage collection were
+wrong guesses: only 3 of the 20 slowest reads met a pause of their leader.
+
+Three changes followed. Each row adds one to the row above, and has three alternating traced runs of 30 s.
+The last column shows how busy the machine was.
+
+| change | p50, ms | p99, ms | slowest, ms | slowest scan after the commit, ms | call-free commit p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| none | 18, 12, 11 | 79, 44, 30 | 99, 58, 39 | 78, 39, 25 | 37, 24, 18 |
+| read ahead during the commit | 13, 10, 10 | 53, 29, 42 | 69, 55, 55 | 38, 37, 37 | 34, 22, 25 |
+| `RecentRecordIndex` names all entries at once | 8, 8, 8 | 24, 21, 37 | 35, 31, 43 | 15, 13, 26 | 25, 21, 28 |
+| 32 scan threads instead of 10 | 13, 6, 13 | 28, 27, 33 | 42, 36, 49 | 17, 15, 14 | 31, 32, 34 |
+
+Reading during the commit did not reach the goal by itself. The index is the main gain. The threads
+cut 100 reads from 10 rounds to 4, but their gain is within the noise of these runs. The index holds
+hashes of 4 bytes: with 2, a cold key would have about 8 false matches in 500,000 records, and each would
+leave one more record to the serial scan. It only fills the read-ahead cache, so it cannot change a page.
+
+Three alternating pairs of 60 s without the trace, of commit `2b60119` and its parent:
+
+| | worst p99 of a rank, ms | slowest page of 100 records, ms | slowest shorter journal, ms | call-free commit p99, ms | CPU per event, us |
+| --- | --- | --- | --- | --- | --- |
+| before | 74, 119, 78 | 122, 155, 105 | 59, 115, 65 | 33, 47, 31 | 33.3, 33.4, 34.0 |
+| after | 34, 27, 31 | 47, 29, 39 | **52**, **51**, 34 | 34, 21, 31 | 33.9, 34.9, 33.8 |
+
+The two reads above 50 ms were not traced. In the traced runs, the commit was the largest part of most slow reads.
+
+The write path gains one array store per record and one array copy per entry. A hot key
+(`--distribution hub --rate max`, 10 s) was slower in each of six alternating pairs, by 1 to 15% and 6% on average:
+
+| | thousand events/s |
+| --- | --- |
+| before | 159, 175, 167, 148, 144, 160 |
+| after | 157, 152, 160, 147, 141, 137 |
+
+That is not fully explained. Five other runs without the change ranged from 146 to 179. One profiled run
+of 20 s with it reached 180, and the index had 1% of the partition's samples (43 of 4,349). It needs an idle machine.
+
+Two cases remain slower. Records that are older than the index or the leader get only the first and third
+change. A node's first reads run cold code: they took up to 379 ms in the first second of the benchmark's
+warm-up, when commits were also slow. `WarmUp` reads no journal.
 
 **Deletion ends the journal.** A deleted key has no row, and so no head. A tombstone would keep the
 history readable, but deleted keys would then occupy space until something expired them.
