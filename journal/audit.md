@@ -133,3 +133,28 @@ are overdue for every reader. Writer and test both scan the state stores, to sho
 is checkpointed and the other is not: a node that cannot read its store would otherwise rebuild it
 from the short log, and pass. An archive that was written before the partition's header gained a
 field failed the test, as it should.
+
+## The promise check of `1bfa304`
+
+The checker wrote none of the product's code. It listed 80 promises from the requirements, the manual and the
+Javadoc. 47 runs on one machine and one with power loss acknowledged 265,105,021 inputs without a
+violation, and none was repeated. [Testing](../docs/testing.md#results) has the figures.
+
+A review of the changes since `aeaca63` found no wrong answer or data loss, and these defects:
+
+| finding | outcome |
+| --- | --- |
+| The trial of paced checkpoints slept as long as a slice had taken, so a paused process would have stalled as long again, even for an urgent checkpoint | Not merged. The patch in `experiments/` sleeps at most 2 ms |
+| A new leader defers a storm even if no producer resends, which the guarantees did not say | Documented |
+| Messages and call results that a storm causes count as a resend, so it can interrupt itself until the resend's deadline | Left. The minimum drain rate rises to compensate |
+| With fewer than 32,000 overdue keys, the collected keys could stay in memory for the leader's lifetime | A started preload now finishes |
+| No test failed if an interrupted drain kept its lower rate | `OverdueTimersTest` has the case |
+| The first example of the client, in the manual and the Javadoc, used the HTTP port | Corrected |
+
+What the check does not show:
+
+- `timer-storm` measures the live p99 from the first firing. That now comes after 7.3 to 7.8 s, against 4.7 s
+  when seed 8201 failed. A resend that takes longer than 8 s, as it did then, would still overlap the drain.
+- The run with power loss had 80 s of load at 20,000 events/s, less than the earlier ones.
+- A search of the tests found none for an expired or expiring certificate, the limit of 16,384 HTTP
+  connections, or the limits of 1,024 blocked handler runs.
