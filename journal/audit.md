@@ -157,4 +157,4 @@ What the check does not show:
   when seed 8201 failed. A resend that takes longer than 8 s, as it did then, would still overlap the drain.
 - The run with power loss had 80 s of load at 20,000 events/s, less than the earlier ones.
 - A search of the tests found none for an expired or expiring certificate, the limit of 16,384 HTTP
-  connections, or the limits of 1,024 blocked handler runs.
+  connections, or the limits of 1,024 blocked handler runs. `TlsSecurityTest` has since covered the expired certificate.

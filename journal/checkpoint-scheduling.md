@@ -118,3 +118,6 @@ deleted directories, flushes fell from about 2,500 to 250 a second. A burst of 3
 
 Review also found that the measured variant slept for an unbounded time after a pause of the process. The patch limits
 a sleep to 2 ms.
+
+Unpaced, and for the first time since the rate limit with the whole machine to itself, `1bfa304` then ran 15 minutes with a worst window of
+83 ms. In its slowest second, the host withheld 1.4 of the nodes' cores.
