@@ -36,12 +36,7 @@ class OverdueTimersTest {
   @ParameterizedTest
   @CsvSource({"0, 4, 12143", "3, 8, 17000", "20, 8, 17000"})
   void minDrainRateIsFixedByTheStartTime(int resendSeconds, double startSeconds, double drainRate) {
-    runRounds(STORM_SIZE / EVENTS_PER_SECOND, EVENTS_PER_SECOND, ARMING_EVENT);
-    runRounds(/* seconds= */ 2, /* eventRate= */ 0, ARMING_EVENT);
-    fixture.leaderlessNanos = OUTAGE.toNanos();
-    fixture.nowNanos += OUTAGE.toNanos();
-    long electionNanos = fixture.nowNanos;
-    leader = fixture.createLeader(new Handler());
+    long electionNanos = electLeaderAfterOutage();
 
     runRounds(resendSeconds, EVENTS_PER_SECOND, RESENT_EVENT);
     runRounds(20 - resendSeconds, /* eventRate= */ 0, RESENT_EVENT);
@@ -58,12 +53,7 @@ class OverdueTimersTest {
 
   @Test
   void lateResendInterruptsTheDrainAndRaisesItsRate() {
-    runRounds(STORM_SIZE / EVENTS_PER_SECOND, EVENTS_PER_SECOND, ARMING_EVENT);
-    runRounds(/* seconds= */ 2, /* eventRate= */ 0, ARMING_EVENT);
-    fixture.leaderlessNanos = OUTAGE.toNanos();
-    fixture.nowNanos += OUTAGE.toNanos();
-    long electionNanos = fixture.nowNanos;
-    leader = fixture.createLeader(new Handler());
+    long electionNanos = electLeaderAfterOutage();
     runRounds(/* seconds= */ 5, /* eventRate= */ 0, RESENT_EVENT);
     runRounds(/* seconds= */ 1, EVENTS_PER_SECOND, RESENT_EVENT);
     int earlyFiringCount = firingNanos.size();
@@ -75,6 +65,17 @@ class OverdueTimersTest {
     assertThat(firingNanos).hasSize(STORM_SIZE - earlyFiringCount);
     assertThat((firingNanos.getFirst() - electionNanos) / 1e9).isCloseTo(8, within(0.05));
     assertThat(computeMedianFiringsPerRound()).isCloseTo(17_000.0 / ROUNDS_PER_SECOND, within(1.0));
+  }
+
+  /** Arms a storm that becomes overdue in an outage. Returns the nano time of the election. */
+  private long electLeaderAfterOutage() {
+    runRounds(STORM_SIZE / EVENTS_PER_SECOND, EVENTS_PER_SECOND, ARMING_EVENT);
+    runRounds(/* seconds= */ 2, /* eventRate= */ 0, ARMING_EVENT);
+    fixture.leaderlessNanos = OUTAGE.toNanos();
+    fixture.nowNanos += OUTAGE.toNanos();
+    long electionNanos = fixture.nowNanos;
+    leader = fixture.createLeader(new Handler());
+    return electionNanos;
   }
 
   private double computeMedianFiringsPerRound() {
