@@ -155,3 +155,5 @@ preloaded. Only the core-seconds can be credited to the change.
   second and 18,000 in the next.
 
 The last three changes were not measured alone. [Testing](../docs/testing.md#results) has the runs with all of them.
+Seed 8201 also passed beside a benchmark of 150,000 events/s on other cores and the same disk, which resembles the
+load during its failures: an outage of 13.8 s, a drain of 18.4 s and a live p99 of 45 ms.
