@@ -3,6 +3,7 @@ package dev.dockslip.engine.call;
 import dev.dockslip.engine.invocation.CallRequest;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.protocol.TraceContext;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,9 +22,10 @@ public final class PendingCall {
   int newCallCount = 1;
 
   long submitNanos;
-  int attemptCount;
+  final AtomicInteger attemptCount = new AtomicInteger();
   long nextAttemptNanos;
-  String lastFailure = "no attempt was made by this leader";
+  volatile String lastFailure = "";
+  volatile @Nullable Runnable stopCallback;
 
   /**
    * Creates a call that has had no attempt.
@@ -45,6 +47,25 @@ public final class PendingCall {
     this.deadline = deadline;
     this.isBacklog = isBacklog;
     this.callback = callback;
+  }
+
+  /** Returns the attempts that this leader has started. Thread-safe. */
+  public int getAttemptCount() {
+    return attemptCount.get();
+  }
+
+  /** Returns why the last attempt had no definite result, or an empty string. Thread-safe. */
+  public String getLastFailure() {
+    return lastFailure;
+  }
+
+  /**
+   * Starts no further attempt, and runs {@code stopCallback} on the event loop once none is in
+   * flight. A call ends once: if it gets a result first, only its {@code callback} runs.
+   * Thread-safe.
+   */
+  public void stopAttempts(Runnable stopCallback) {
+    this.stopCallback = stopCallback;
   }
 
   /** Sets the action that replaces {@code callback} if the deadline passes without an attempt. */

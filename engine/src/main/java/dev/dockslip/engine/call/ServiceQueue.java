@@ -150,7 +150,7 @@ final class ServiceQueue {
   }
 
   private void enqueueCall(PendingCall call) {
-    (call.isBacklog || call.attemptCount >= MAX_LIVE_ATTEMPT_COUNT ? backlogCalls : liveCalls)
+    (call.isBacklog || call.getAttemptCount() >= MAX_LIVE_ATTEMPT_COUNT ? backlogCalls : liveCalls)
         .add(call);
   }
 
@@ -211,23 +211,34 @@ final class ServiceQueue {
         && latestEndTime < call.deadline;
   }
 
-  /** Returns true if the call's leadership has ended, or its deadline has certainly passed. */
+  /**
+   * Returns true if the call's leadership has ended, it was stopped, or its deadline has certainly
+   * passed.
+   */
   private static boolean endIfObsolete(PendingCall call, long nowNanos) {
     if (!call.owner.isLeading()) {
       return true;
     }
+    Runnable stopCallback = call.stopCallback;
+    if (stopCallback != null) {
+      stopCallback.run();
+      return true;
+    }
     boolean isExpired = call.owner.getClockBounds().getEarliestMillis(nowNanos) >= call.deadline;
-    if (isExpired && call.attemptCount == 0 && call.renewalCallback != null) {
+    if (isExpired && call.getAttemptCount() == 0 && call.renewalCallback != null) {
       call.renewalCallback.run();
     } else if (isExpired) {
-      call.callback.accept(new AttemptResult.Ambiguous(call.lastFailure, 0));
+      call.callback.accept(
+          new AttemptResult.Ambiguous(
+              call.lastFailure.isEmpty() ? "no attempt was made by this leader" : call.lastFailure,
+              0));
     }
     return isExpired;
   }
 
   private void startAttempt(Attempt attempt) {
     CallRequest request = attempt.call.request;
-    attempt.call.attemptCount++;
+    attempt.call.attemptCount.incrementAndGet();
     attempts.add(attempt);
     pacer.takeToken();
 
@@ -292,7 +303,8 @@ final class ServiceQueue {
           + random.nextLong(INITIAL_BACKOFF_MILLIS);
     }
     long backoffMillis =
-        Math.min(MAX_BACKOFF_MILLIS, INITIAL_BACKOFF_MILLIS << Math.min(call.attemptCount - 1, 16));
+        Math.min(
+            MAX_BACKOFF_MILLIS, INITIAL_BACKOFF_MILLIS << Math.min(call.getAttemptCount() - 1, 16));
     return backoffMillis / 2 + random.nextLong(backoffMillis / 2);
   }
 
@@ -305,7 +317,7 @@ final class ServiceQueue {
           "Retrying call {} to service '{}' after attempt {}: {}",
           call.request.callId(),
           service.name(),
-          call.attemptCount,
+          call.getAttemptCount(),
           call.lastFailure);
     }
   }

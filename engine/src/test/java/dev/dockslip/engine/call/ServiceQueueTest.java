@@ -113,6 +113,20 @@ class ServiceQueueTest {
   }
 
   @Test
+  void stoppedCallEndsOnceNoAttemptIsInFlight() {
+    PendingCall call = submitCall("id", false);
+    List<Long> stopTimes = new ArrayList<>();
+
+    call.stopAttempts(() -> stopTimes.add(nowMillis));
+    advanceClock(10_000);
+
+    assertThat(stopTimes).hasSize(1).allMatch(time -> time >= POLICY.timeout().toMillis());
+    assertThat(call.getAttemptCount()).isEqualTo(1);
+    assertThat(call.getLastFailure()).contains("no answer");
+    assertThat(results).isEmpty();
+  }
+
+  @Test
   void limitsTheAttemptsInFlight() {
     queue = createQueue(POLICY.withMaxConcurrency(3));
     submitCalls(10, false);
@@ -241,11 +255,16 @@ class ServiceQueueTest {
 
   private void submitCalls(int count, boolean isBacklog) {
     for (int index = 0; index < count; index++) {
-      CallRequest request =
-          new CallRequest((isBacklog ? "backlog" : "live") + index, "name", "service", new byte[0]);
-      queue.submitCall(
-          new PendingCall(host, request, null, DEADLINE_MILLIS, isBacklog, results::add));
+      submitCall((isBacklog ? "backlog" : "live") + index, isBacklog);
     }
+  }
+
+  private PendingCall submitCall(String callId, boolean isBacklog) {
+    CallRequest request = new CallRequest(callId, "name", "service", new byte[0]);
+    PendingCall call =
+        new PendingCall(host, request, null, DEADLINE_MILLIS, isBacklog, results::add);
+    queue.submitCall(call);
+    return call;
   }
 
   private void advanceClock(long durationMillis) {
