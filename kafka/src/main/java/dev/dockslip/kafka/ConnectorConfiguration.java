@@ -36,7 +36,7 @@ record ConnectorConfiguration(
   private static ConnectorConfiguration parse(SettingsReader reader) {
     reader.readOptional("format-version", SettingsReader.createIntegerParser(1, FORMAT_VERSION));
     Map<String, String> kafkaProperties =
-        reader.readPrefixed("kafka.", KafkaClients::checkProperty);
+        reader.readPrefixed("kafka.", PropertyValidator::checkProperty);
     List<SourceSettings> sources =
         findConnectorNames(reader, "source.").map(name -> readSource(reader, name)).toList();
     List<SinkSettings> sinks =
@@ -45,7 +45,22 @@ record ConnectorConfiguration(
     if (sources.isEmpty() && sinks.isEmpty()) {
       throw new ConfigurationException("there is no source.NAME.topic or sink.NAME.topic setting");
     }
+    checkCursorTopicsAreDedicated(sources, sinks);
     return new ConnectorConfiguration(new KafkaClients(kafkaProperties), sources, sinks);
+  }
+
+  /** Another connector's record could replace a cursor. */
+  private static void checkCursorTopicsAreDedicated(
+      List<SourceSettings> sources, List<SinkSettings> sinks) {
+    for (SinkSettings sink : sinks) {
+      String topic = sink.cursorTopic();
+      if (sinks.stream().anyMatch(other -> topic.equals(other.topic()))
+          || sources.stream().anyMatch(source -> topic.equals(source.deadLetterTopic()))) {
+        throw new ConfigurationException(
+            "%s is the cursor topic of sink %s, so no connector can write other records to it"
+                .formatted(topic, sink.name()));
+      }
+    }
   }
 
   private static SourceSettings readSource(SettingsReader reader, String name) {

@@ -27,9 +27,6 @@ final class CursorTopic {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
 
-  /** Kafka never compacts the active segment, and a starting sink reads all of it. */
-  private static final int SEGMENT_BYTES = 16 << 20;
-
   private final TopicPartition partition;
   private final byte[] key;
   private final KafkaClients clients;
@@ -40,29 +37,6 @@ final class CursorTopic {
     this.key = key.getBytes(UTF_8);
     this.clients = clients;
     this.admin = admin;
-  }
-
-  /**
-   * Creates the topic if it is absent, and checks that retention cannot delete a cursor.
-   *
-   * @param replicationFactor that of the sink's topic. A broker's default is 1, with which the
-   *     cursor could be lost while the records that it covers survive
-   */
-  void prepareTopic(short replicationFactor) throws InterruptedException {
-    String topic = partition.topic();
-    if (!KafkaRequests.awaitResult(admin.listTopics().names()).contains(topic)) {
-      createTopic(replicationFactor);
-    }
-    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-    Config config =
-        requireNonNull(
-            KafkaRequests.awaitResult(admin.describeConfigs(List.of(resource)).all())
-                .get(resource));
-    String policy = config.get(TopicConfig.CLEANUP_POLICY_CONFIG).value();
-    if (!policy.equals(TopicConfig.CLEANUP_POLICY_COMPACT)) {
-      throw new IllegalStateException(
-          "cursor topic %s has cleanup.policy=%s; expected compact".formatted(topic, policy));
-    }
   }
 
   ProducerRecord<byte[], byte[]> createRecord(SinkCheckpoint checkpoint) {
@@ -110,23 +84,5 @@ final class CursorTopic {
       }
     }
     return value == null ? SinkCheckpoint.ABSENT : SinkCheckpoint.decode(value);
-  }
-
-  private void createTopic(short replicationFactor) throws InterruptedException {
-    NewTopic topic =
-        new NewTopic(partition.topic(), 1, replicationFactor)
-            .configs(
-                Map.of(
-                    TopicConfig.CLEANUP_POLICY_CONFIG,
-                    TopicConfig.CLEANUP_POLICY_COMPACT,
-                    TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG,
-                    "false",
-                    TopicConfig.SEGMENT_BYTES_CONFIG,
-                    Integer.toString(SEGMENT_BYTES)));
-    try {
-      KafkaRequests.awaitResult(admin.createTopics(List.of(topic)).all());
-    } catch (TopicExistsException _) {
-      // Another sink created it at the same time.
-    }
   }
 }

@@ -1,5 +1,10 @@
 package dev.dockslip.kafka;
 
+import java.util.Arrays;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.errors.RecordBatchTooLargeException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -35,16 +40,16 @@ final class InvalidRecordPolicy implements AutoCloseable {
           "record %s cannot be an event: %s; set source.%s.dead-letter-topic to move such records there and continue"
               .formatted(origin, cause, settings.name()));
     }
-    var copy =
-        new ProducerRecord<>(
-            settings.deadLetterTopic(), null, record.key(), record.value(), record.headers());
-    copy.headers()
-        .add("dockslip-origin", origin.getBytes(UTF_8))
-        .add("dockslip-error", cause.getBytes(UTF_8));
-    KafkaRequests.retryRequest(
-        "copy record " + origin,
-        stopRequest,
-        () -> KafkaRequests.awaitResult(requireNonNull(producer).send(copy)));
+    var copy = new DeadLetter(origin, cause);
+    try {
+      copy.sendRecord(record.key(), record.value(), record.headers());
+    } catch (RecordTooLargeException | RecordBatchTooLargeException _) {
+      copy.sendField("key", record.key());
+      for (Header header : record.headers()) {
+        copy.sendField("header " + header.key(), header.value());
+      }
+      copy.sendField("value", record.value());
+    }
     LOGGER.warn("Copied record {} to topic {}: {}", origin, settings.deadLetterTopic(), cause);
   }
 
@@ -52,6 +57,57 @@ final class InvalidRecordPolicy implements AutoCloseable {
   public void close() {
     if (producer != null) {
       producer.close(Duration.ZERO);
+    }
+  }
+
+  /** The copy of one record: whole, or as fragments if it exceeds the topic's size limit. */
+  private final class DeadLetter {
+    private final byte[] origin;
+    private final byte[] cause;
+
+    DeadLetter(String origin, String cause) {
+      this.origin = origin.getBytes(UTF_8);
+      this.cause = cause.getBytes(UTF_8);
+    }
+
+    void sendField(String field, byte @Nullable [] bytes) throws InterruptedException {
+      if (bytes == null) {
+        sendFragment("0/0 " + field, null);
+      } else {
+        sendRange(field, bytes, 0, bytes.length);
+      }
+    }
+
+    /** Halves the range until Kafka accepts it: the topic's limit applies after compression. */
+    private void sendRange(String field, byte[] bytes, int start, int end)
+        throws InterruptedException {
+      try {
+        sendFragment(start + "/" + bytes.length + " " + field, Arrays.copyOfRange(bytes, start, end));
+      } catch (RecordTooLargeException | RecordBatchTooLargeException exception) {
+        int middle = (start + end) >>> 1;
+        if (middle == start) {
+          throw exception;
+        }
+        sendRange(field, bytes, start, middle);
+        sendRange(field, bytes, middle, end);
+      }
+    }
+
+    /** The common key keeps a record's fragments in one partition. */
+    private void sendFragment(String description, byte @Nullable [] bytes)
+        throws InterruptedException {
+      sendRecord(
+          origin, bytes, new RecordHeaders().add("dockslip-fragment", description.getBytes(UTF_8)));
+    }
+
+    void sendRecord(byte @Nullable [] key, byte @Nullable [] value, Iterable<Header> headers)
+        throws InterruptedException {
+      var record = new ProducerRecord<>(settings.deadLetterTopic(), null, key, value, headers);
+      record.headers().add("dockslip-origin", origin).add("dockslip-error", cause);
+      KafkaRequests.retryRequest(
+          "write to topic " + settings.deadLetterTopic(),
+          stopRequest,
+          () -> KafkaRequests.awaitResult(requireNonNull(producer).send(record)));
     }
   }
 }

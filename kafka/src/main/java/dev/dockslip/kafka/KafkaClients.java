@@ -1,5 +1,6 @@
 package dev.dockslip.kafka;
 
+import org.apache.kafka.common.KafkaException;
 import dev.dockslip.server.config.ConfigurationException;
 import java.util.HashMap;
 import java.util.Map;
@@ -55,13 +56,23 @@ public final class KafkaClients {
 
   private final Map<String, String> properties;
 
-  /** {@code properties} must have passed {@link #checkProperty}. */
+  /**
+   * Each of {@code properties} must have passed {@link PropertyValidator#checkProperty}.
+   *
+   * @throws ConfigurationException if they are invalid in combination
+   */
   public KafkaClients(Map<String, String> properties) {
-
     if (properties.getOrDefault(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, "").isEmpty()) {
       throw new ConfigurationException("setting kafka.bootstrap.servers is missing");
     }
     this.properties = Map.copyOf(properties);
+    try {
+      PropertyValidator.checkVariables(properties);
+      // Refuses the values that conflict with idempotence, on which the order of retries depends.
+      var _ = new ProducerConfig(createProducerProperties());
+    } catch (KafkaException exception) {
+      throw new ConfigurationException("invalid kafka.* settings: " + exception.getMessage(), exception);
+    }
   }
 
   public AdminClient createAdmin() {
@@ -77,11 +88,15 @@ public final class KafkaClients {
   /** Returns an idempotent producer, which is transactional if it has a {@code transactionalId}. */
   public KafkaProducer<byte[], byte[]> createProducer(@Nullable String transactionalId) {
     Map<String, Object> merged =
-        mergeProperties(ProducerConfig.configNames(), PRODUCER_DEFAULTS, PRODUCER_REQUIREMENTS);
+        createProducerProperties();
     if (transactionalId != null) {
       merged.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);
     }
     return new KafkaProducer<>(merged);
+  }
+
+  private Map<String, Object> createProducerProperties() {
+    return mergeProperties(ProducerConfig.configNames(), PRODUCER_DEFAULTS, PRODUCER_REQUIREMENTS);
   }
 
   private Map<String, Object> mergeProperties(
@@ -89,37 +104,14 @@ public final class KafkaClients {
     Map<String, Object> merged = new HashMap<>(defaults);
     merged.putAll(properties);
     merged.putAll(requirements);
-    merged.keySet().retainAll(knownNames);
+    // Each client resolves the variables itself, so a new one reads a rotated secret.
+    merged
+        .keySet()
+        .removeIf(name -> !knownNames.contains(name) && !PropertyValidator.isProviderProperty(name));
     return merged;
   }
 
-  /** Throws {@link ConfigurationException} if the property is unknown, invalid or reserved. */
-  static void checkProperty(String name, String value) {
-    if (CONSUMER_REQUIREMENTS.containsKey(name)
-        || PRODUCER_REQUIREMENTS.containsKey(name)
-        || name.equals(ProducerConfig.TRANSACTIONAL_ID_CONFIG)
-        || name.startsWith("group.")) {
-      throw new ConfigurationException(
-          "setting kafka."
-              + name
-              + " is reserved: the connectors manage it for exactly-once delivery");
-    }
-    ConfigDef.ConfigKey key =
-        Stream.of(
-                ConsumerConfig.configDef(),
-                ProducerConfig.configDef(),
-                AdminClientConfig.configDef())
-            .flatMap(definition -> Stream.ofNullable(definition.configKeys().get(name)))
-            .findFirst()
-            .orElseThrow(() -> new ConfigurationException("unknown setting kafka." + name));
-    try {
-      Object parsedValue = ConfigDef.parseType(name, value, key.type);
-      if (key.validator != null) {
-        key.validator.ensureValid(name, parsedValue);
-      }
-    } catch (ConfigException exception) {
-      throw new ConfigurationException(
-          "setting kafka." + name + ": " + exception.getMessage(), exception);
-    }
+  static boolean hasRequiredValue(String name) {
+    return CONSUMER_REQUIREMENTS.containsKey(name) || PRODUCER_REQUIREMENTS.containsKey(name);
   }
 }

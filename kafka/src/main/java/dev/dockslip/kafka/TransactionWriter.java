@@ -54,9 +54,9 @@ final class TransactionWriter implements AutoCloseable {
         "prepare the topics of sink " + settings.name(),
         stopRequest,
         () -> {
-          TopicDescription topic = KafkaRequests.describeTopic(admin, settings.topic());
-          cursorTopic.prepareTopic((short) topic.partitions().getFirst().replicas().size());
-          return topic;
+TopicDescription topic = KafkaRequests.describeTopic(admin, settings.topic());
+new CursorTopicSetup(settings.cursorTopic(), topic, admin).prepareTopic();
+return topic;
         });
     return writeBatches(List.of());
   }

@@ -12,6 +12,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ConnectorConfigurationTest {
+  static final String FILE_PROVIDER_SETTINGS =
+      """
+      kafka.config.providers = file
+      kafka.config.providers.file.class = org.apache.kafka.common.config.provider.FileConfigProvider
+      """;
+
   @TempDir Path directory;
 
   /** Returns the connector file of docs/kafka.md. */
@@ -55,6 +61,14 @@ class ConnectorConfigurationTest {
           kafka.isolation.level = read_uncommitted            | kafka.isolation.level is reserved
           kafka.acks = 1                                      | kafka.acks is reserved
           kafka.group.id = billing                            | kafka.group.id is reserved
+          kafka.partitioner.class = org.apache.kafka.clients.producer.RoundRobinPartitioner | kafka.partitioner.class is reserved
+          kafka.partitioner.ignore.keys = true                | kafka.partitioner.ignore.keys is reserved
+          kafka.interceptor.classes = com.example.Rewriter    | kafka.interceptor.classes is reserved
+          kafka.transaction.two.phase.commit.enable = true    | commit.enable is reserved
+          kafka.max.in.flight.requests.per.connection = 6     | max.in.flight.requests.per.connection
+          kafka.retries = 0                                   | retries
+          kafka.config.providers.file.clas = a                | unknown setting kafka.config.providers.file.clas
+          source.tracking.dead-letter-topic = dockslip-cursors | dockslip-cursors is the cursor topic of sink updates
           kafka.linger = 5                                    | line 8: unknown setting kafka.linger
           kafka.linger.ms = soon                              | Invalid value soon
           kafka.compression.type = zip                        | Invalid value zip
@@ -71,6 +85,21 @@ class ConnectorConfigurationTest {
         .hasMessageContaining("there is no source");
     assertThatThrownBy(() -> loadText("sink.a.output = b\nsink.a.topic = c"))
         .hasMessageContaining("kafka.bootstrap.servers is missing");
+  }
+
+  @Test
+  void refusesVariableThatProviderCannotResolveAndInvalidResolvedValue() throws IOException {
+    Path secretsFile = Files.writeString(directory.resolve("secrets"), "password=hunter2");
+    String text = readDocumentedFile() + FILE_PROVIDER_SETTINGS;
+
+    assertThatThrownBy(() -> loadText(text + "kafka.client.id = ${file:" + secretsFile + ":id}"))
+        .hasMessageContainingAll("kafka.client.id", "provider file has no value");
+    assertThatThrownBy(() -> loadText(text + "kafka.client.id = ${file:" + secretsFile + "2:id}"))
+        .hasMessageContainingAll("connectors.properties", "secrets2");
+    assertThatThrownBy(
+            () -> loadText(text + "kafka.linger.ms = ${file:" + secretsFile + ":password}"))
+        .hasMessageContainingAll("kafka.linger.ms", "resolves to an invalid value")
+        .hasMessageNotContaining("hunter2");
   }
 
   private ConnectorConfiguration loadText(String text) throws IOException {

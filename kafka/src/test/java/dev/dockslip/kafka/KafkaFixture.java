@@ -1,5 +1,10 @@
 package dev.dockslip.kafka;
 
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.common.config.ConfigResource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.dockslip.client.DockslipClient;
@@ -100,6 +105,25 @@ final class KafkaFixture implements AutoCloseable {
         .mapToLong(
             value -> JsonMapper.shared().readTree(value.value()).path("event_count").asLong(0))
         .sum();
+  }
+
+  /** Returns once the broker has applied {@code settings}. */
+  void configureTopic(String topic, Map<String, String> settings) throws Exception {
+    List<AlterConfigOp> operations = new ArrayList<>();
+    settings.forEach(
+        (name, value) ->
+            operations.add(
+                new AlterConfigOp(new ConfigEntry(name, value), AlterConfigOp.OpType.SET)));
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    admin.incrementalAlterConfigs(Map.of(resource, operations)).all().get();
+    waitUntil(() -> readTopicSettings(topic).entrySet().containsAll(settings.entrySet()));
+  }
+
+  Map<String, String> readTopicSettings(String topic) {
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    var config = admin.describeConfigs(List.of(resource)).values().get(resource);
+    return config.toCompletionStage().toCompletableFuture().join().entries().stream()
+        .collect(Collectors.toMap(ConfigEntry::name, entry -> String.valueOf(entry.value())));
   }
 
   KafkaConsumer<byte[], byte[]> createReader(String topic, int partitionCount) {

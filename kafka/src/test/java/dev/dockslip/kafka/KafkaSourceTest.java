@@ -1,5 +1,12 @@
 package dev.dockslip.kafka;
 
+import static org.assertj.core.api.Assertions.tuple;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import static dev.dockslip.kafka.KafkaFixture.createPing;
 import static dev.dockslip.kafka.KafkaFixture.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -32,6 +39,7 @@ class KafkaSourceTest {
   private final KafkaFixture fixture;
   private String name;
   private SourceSettings settings;
+  private KafkaClients clients;
 
   /** A source on a thread of this JVM. */
   private final class RunningSource implements AutoCloseable {
@@ -47,7 +55,7 @@ class KafkaSourceTest {
                       settings,
                       skipsDeletedRecords,
                       client,
-                      fixture.broker.getClients(),
+clients,
                       stopRequest));
     }
 
@@ -74,6 +82,7 @@ class KafkaSourceTest {
 
   KafkaSourceTest(KafkaFixture fixture) {
     this.fixture = fixture;
+ clients = fixture.broker.getClients();
   }
 
   @BeforeEach
@@ -166,6 +175,69 @@ class KafkaSourceTest {
             "event has 1048577 bytes; the limit is 1048576");
     assertThat(fixture.client.getAdmin().listDeadLetters(10).join())
         .anyMatch(letter -> letter.key().equals(name));
+  }
+
+  @Test
+  void splitsRecordThatExceedsLimitOfDeadLetterTopic() throws Exception {
+    byte[] largeBytes = new byte[1_200_000];
+    new SplittableRandom(1).nextBytes(largeBytes);
+    String deadLetterTopic = name + "-invalid";
+    fixture.broker.createTopic(deadLetterTopic, 1);
+    fixture.configureTopic(name, Map.of("max.message.bytes", "8000000"));
+    var record = new ProducerRecord<>(name, largeBytes, largeBytes);
+    record.headers().add("photo", largeBytes).add("flag", null);
+    sendRecords(List.of(record, createPing(name, name, "last")));
+    settings =
+        new SourceSettings("test", name, "shipment", SourceSettings.Start.EARLIEST, deadLetterTopic);
+
+    List<ConsumerRecord<byte[], byte[]>> fragments = new ArrayList<>();
+    try (RunningSource source = new RunningSource();
+        KafkaConsumer<byte[], byte[]> reader = fixture.createReader(deadLetterTopic, 1)) {
+      source.expectEventCount(1);
+      while (fragments.size() < 7) {
+        reader.poll(Duration.ofMillis(100)).forEach(fragments::add);
+      }
+    }
+
+    byte[] firstHalf = Arrays.copyOfRange(largeBytes, 0, 600_000);
+    byte[] secondHalf = Arrays.copyOfRange(largeBytes, 600_000, 1_200_000);
+    assertThat(fragments)
+        .extracting(
+            fragment -> new String(fragment.headers().lastHeader("dockslip-fragment").value(), UTF_8),
+            ConsumerRecord::value)
+        .containsExactly(
+            tuple("0/1200000 key", firstHalf),
+            tuple("600000/1200000 key", secondHalf),
+            tuple("0/1200000 header photo", firstHalf),
+            tuple("600000/1200000 header photo", secondHalf),
+            tuple("0/0 header flag", null),
+            tuple("0/1200000 value", firstHalf),
+            tuple("600000/1200000 value", secondHalf));
+  }
+
+  @Test
+  void connectsToAddressFromConfigProvider(@TempDir Path directory) throws Exception {
+    Path secretsFile =
+        Files.writeString(
+            directory.resolve("secrets"), "count=5\naddress=" + fixture.broker.getAddress());
+    String text =
+        ConnectorConfigurationTest.FILE_PROVIDER_SETTINGS
+            + """
+            kafka.config.providers.file.param.allowed.paths = %1$s
+            kafka.bootstrap.servers = ${file:%1$s:address}
+            kafka.max.poll.records = ${file:%1$s:count}
+            source.test.topic = %2$s
+            source.test.key-type = shipment
+            """
+                .formatted(secretsFile, name);
+    clients =
+        ConnectorConfiguration.load(Files.writeString(directory.resolve("connectors"), text))
+            .clients();
+    sendPings(1);
+
+    try (RunningSource source = new RunningSource()) {
+      source.expectEventCount(1);
+    }
   }
 
   @Test

@@ -1,5 +1,11 @@
 package dev.dockslip.kafka;
 
+import java.util.Collections;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -53,12 +59,17 @@ class TransactionWriterTest {
 
   @Test
   void createsTheCursorTopicWithTheGivenReplicationFactorInsteadOfTheBrokersDefault() {
-    CursorTopic cursorTopic =
-        new CursorTopic("replicated-cursors", "key", fixture.broker.getClients(), fixture.admin);
-
     // The test cluster has one broker.
-    assertThatThrownBy(() -> cursorTopic.prepareTopic((short) 3))
+    assertThatThrownBy(() -> prepareCursorTopicForThreeReplicas("replicated-cursors"))
         .isInstanceOf(InvalidReplicationFactorException.class);
+  }
+
+  @Test
+  void refusesCursorTopicWithFewerReplicasThanOutputTopic() throws InterruptedException {
+    fixture.broker.createTopic("unreplicated-cursors", 1);
+
+    assertThatThrownBy(() -> prepareCursorTopicForThreeReplicas("unreplicated-cursors"))
+        .hasMessageContaining("has 1 replicas, fewer than the 3 of topic " + topic);
   }
 
   @Test
@@ -143,6 +154,53 @@ class TransactionWriterTest {
       assertThatThrownBy(writer::claimSink)
           .hasMessageContaining("cleanup.policy=delete; expected compact");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void makesCursorTopicAsDurableAsOutputTopic(boolean cursorTopicExists) throws Exception {
+    String cursorTopic = topic + "-cursors";
+    Map<String, String> expected =
+        Map.of(
+            "min.insync.replicas", "2",
+            "flush.messages", "1",
+            "flush.ms", "100",
+            "unclean.leader.election.enable", "false");
+    fixture.configureTopic(topic, expected);
+    if (cursorTopicExists) {
+      fixture.broker.createTopic(cursorTopic, 1);
+      fixture.configureTopic(
+          cursorTopic,
+          Map.of("cleanup.policy", "compact", "unclean.leader.election.enable", "true"));
+    }
+
+    try (TransactionWriter writer = createWriter(cursorTopic)) {
+      writer.claimSink();
+    }
+
+    assertThat(fixture.readTopicSettings(cursorTopic)).containsAllEntriesOf(expected);
+  }
+
+  @Test
+  void keepsStricterSettingsOfSharedCursorTopic() throws Exception {
+    String cursorTopic = topic + "-cursors";
+    Map<String, String> expected =
+        Map.of("cleanup.policy", "compact", "min.insync.replicas", "2", "flush.messages", "1");
+    fixture.broker.createTopic(cursorTopic, 1);
+    fixture.configureTopic(cursorTopic, expected);
+
+    try (TransactionWriter writer = createWriter(cursorTopic)) {
+      writer.claimSink();
+    }
+
+    assertThat(fixture.readTopicSettings(cursorTopic)).containsAllEntriesOf(expected);
+  }
+
+  private void prepareCursorTopicForThreeReplicas(String cursorTopic) throws InterruptedException {
+    List<Node> replicas = Collections.nCopies(3, Node.noNode());
+    var partition = new TopicPartitionInfo(0, Node.noNode(), replicas, replicas);
+    var output = new TopicDescription(topic, false, List.of(partition));
+    new CursorTopicSetup(cursorTopic, output, fixture.admin).prepareTopic();
   }
 
   private TransactionWriter createWriter(String cursorTopic) {

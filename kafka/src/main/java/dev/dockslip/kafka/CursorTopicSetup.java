@@ -1,0 +1,158 @@
+package dev.dockslip.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongBinaryOperator;
+import org.apache.kafka.clients.admin.AdminClient;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes a sink's cursor topic at least as durable as its output topic. If Kafka lost a cursor and
+ * kept the records that it covers, the sink would write them again.
+ */
+final class CursorTopicSetup {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CursorTopicSetup.class);
+  private static final Duration PROPAGATION_DELAY = Duration.ofMillis(200);
+
+  /** Kafka never compacts the active segment, and a starting sink reads all of it. */
+  private static final int SEGMENT_BYTES = 16 << 20;
+
+  /** Selects the more durable of two values of each setting. */
+  private static final Map<String, LongBinaryOperator> SELECTORS_BY_SETTING =
+      Map.of(
+          TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, Math::max,
+          TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG, Math::min,
+          TopicConfig.FLUSH_MS_CONFIG, Math::min);
+
+  private final String cursorTopic;
+  private final String outputTopic;
+  private final int outputReplicaCount;
+  private final AdminClient admin;
+
+  CursorTopicSetup(String cursorTopic, TopicDescription output, AdminClient admin) {
+    this.cursorTopic = cursorTopic;
+    outputTopic = output.name();
+    outputReplicaCount = output.partitions().stream()
+        .mapToInt(partition -> partition.replicas().size())
+        .max()
+        .orElseThrow();
+    this.admin = admin;
+  }
+
+  /** Creates the cursor topic, or raises its settings. It never lowers one: sinks share it. */
+  void prepareTopic() throws InterruptedException {
+    Config outputConfig = readConfig(outputTopic);
+    if (!topicExists()) {
+      createTopic(selectDurableSettings(outputConfig, outputConfig));
+    }
+    checkReplicaCount();
+    while (true) {
+      Config cursorConfig = readConfig(cursorTopic);
+      checkCompacted(cursorConfig);
+      Map<String, String> changes = selectDurableSettings(cursorConfig, outputConfig);
+      cursorConfig.entries().forEach(entry -> changes.remove(entry.name(), entry.value()));
+      if (changes.isEmpty()) {
+        return;
+      }
+      alterSettings(changes);
+      Thread.sleep(PROPAGATION_DELAY);
+    }
+  }
+
+  private void checkReplicaCount() throws InterruptedException {
+    int replicaCount = KafkaRequests.describeTopic(admin, cursorTopic).partitions().getFirst().replicas().size();
+    if (replicaCount < outputReplicaCount) {
+      throw new IllegalStateException(
+          "cursor topic %s has %d replicas, fewer than the %d of topic %s; add replicas with kafka-reassign-partitions"
+              .formatted(cursorTopic, replicaCount, outputReplicaCount, outputTopic));
+    }
+  }
+
+  private void checkCompacted(Config cursorConfig) {
+    String policy = cursorConfig.get(TopicConfig.CLEANUP_POLICY_CONFIG).value();
+    if (!policy.equals(TopicConfig.CLEANUP_POLICY_COMPACT)) {
+      throw new IllegalStateException(
+          "cursor topic %s has cleanup.policy=%s; expected compact".formatted(cursorTopic, policy));
+    }
+  }
+
+  private static Map<String, String> selectDurableSettings(Config first, Config second) {
+    Map<String, String> settings = new TreeMap<>();
+    settings.put(TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, "false");
+    SELECTORS_BY_SETTING.forEach(
+        (name, selector) -> {
+          long firstValue = Long.parseLong(first.get(name).value());
+          long secondValue = Long.parseLong(second.get(name).value());
+          settings.put(name, Long.toString(selector.applyAsLong(firstValue, secondValue)));
+        });
+    return settings;
+  }
+
+  private Config readConfig(String topic) throws InterruptedException {
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    try {
+      return KafkaRequests.awaitResult(
+          requireNonNull(admin.describeConfigs(List.of(resource)).values().get(resource)));
+    } catch (AuthorizationException exception) {
+      throw new IllegalStateException(
+          "the sink needs the DescribeConfigs permission for topic " + topic, exception);
+    }
+  }
+
+  /** Returns once a broker knows the topic. */
+  private void createTopic(Map<String, String> durableSettings)
+      throws InterruptedException {
+    Map<String, String> settings = new TreeMap<>(durableSettings);
+    // This is the default of the flush intervals, which hosted services do not let users set.
+    settings.values().removeIf(Long.toString(Long.MAX_VALUE)::equals);
+    settings.put(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_COMPACT);
+    settings.put(TopicConfig.SEGMENT_BYTES_CONFIG, Integer.toString(SEGMENT_BYTES));
+    NewTopic topic = new NewTopic(cursorTopic, 1, (short) outputReplicaCount).configs(settings);
+    try {
+      KafkaRequests.awaitResult(admin.createTopics(List.of(topic)).all());
+    } catch (TopicExistsException _) {
+      // Another sink created it at the same time.
+    }
+    while (!topicExists()) {
+      Thread.sleep(PROPAGATION_DELAY);
+    }
+  }
+
+  private boolean topicExists() throws InterruptedException {
+    return KafkaRequests.awaitResult(admin.listTopics().names()).contains(cursorTopic);
+  }
+
+  private void alterSettings(Map<String, String> settings) throws InterruptedException {
+    LOGGER.info("Setting {} on cursor topic {}, for topic {}", settings, cursorTopic, outputTopic);
+    Collection<AlterConfigOp> operations =
+        settings.entrySet().stream()
+            .map(setting -> new ConfigEntry(setting.getKey(), setting.getValue()))
+            .map(entry -> new AlterConfigOp(entry, AlterConfigOp.OpType.SET))
+            .toList();
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, cursorTopic);
+    try {
+      KafkaRequests.awaitResult(admin.incrementalAlterConfigs(Map.of(resource, operations)).all());
+    } catch (AuthorizationException | PolicyViolationException exception) {
+      throw new IllegalStateException(
+          "cursor topic %s is less durable than topic %s; set %s on it, which Kafka refuses the sink: %s"
+              .formatted(cursorTopic, outputTopic, settings, exception.getMessage()),
+          exception);
+    }
+  }
+}
