@@ -16,6 +16,13 @@ else
   readonly JVM_OPTIONS_DIRECTORY="$ROOT_DIRECTORY/conf"
 fi
 
+# Arguments, file names and variables are UTF-8 in every locale. On Linux, the JVM takes their
+# encoding from the locale alone, and uses ASCII if any category names a locale that is not
+# installed. locale(1) reports that on standard error.
+if [[ "$(uname -s)" == Linux && "$(locale charmap 2>&1)" != UTF-8 ]]; then
+  export LC_ALL=C.UTF-8
+fi
+
 exit_with_error() {
   printf 'error: %s\n' "$*" >&2
   exit 1

@@ -48,10 +48,11 @@ final class CursorTopicSetup {
   CursorTopicSetup(String cursorTopic, TopicDescription output, AdminClient admin) {
     this.cursorTopic = cursorTopic;
     outputTopic = output.name();
-    outputReplicaCount = output.partitions().stream()
-        .mapToInt(partition -> partition.replicas().size())
-        .max()
-        .orElseThrow();
+    outputReplicaCount =
+        output.partitions().stream()
+            .mapToInt(partition -> partition.replicas().size())
+            .max()
+            .orElseThrow();
     this.admin = admin;
   }
 
@@ -76,7 +77,8 @@ final class CursorTopicSetup {
   }
 
   private void checkReplicaCount() throws InterruptedException {
-    int replicaCount = KafkaRequests.describeTopic(admin, cursorTopic).partitions().getFirst().replicas().size();
+    int replicaCount =
+        KafkaRequests.describeTopic(admin, cursorTopic).partitions().getFirst().replicas().size();
     if (replicaCount < outputReplicaCount) {
       throw new IllegalStateException(
           "cursor topic %s has %d replicas, fewer than the %d of topic %s; add replicas with kafka-reassign-partitions"
@@ -116,8 +118,7 @@ final class CursorTopicSetup {
   }
 
   /** Returns once a broker knows the topic. */
-  private void createTopic(Map<String, String> durableSettings)
-      throws InterruptedException {
+  private void createTopic(Map<String, String> durableSettings) throws InterruptedException {
     Map<String, String> settings = new TreeMap<>(durableSettings);
     // This is the default of the flush intervals, which hosted services do not let users set.
     settings.values().removeIf(Long.toString(Long.MAX_VALUE)::equals);

@@ -1,18 +1,18 @@
 package dev.dockslip.kafka;
 
-import java.util.Arrays;
-import org.apache.kafka.common.header.Header;
-import org.apache.kafka.common.header.internals.RecordHeaders;
-import org.apache.kafka.common.errors.RecordTooLargeException;
-import org.apache.kafka.common.errors.RecordBatchTooLargeException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.errors.RecordBatchTooLargeException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -82,7 +82,8 @@ final class InvalidRecordPolicy implements AutoCloseable {
     private void sendRange(String field, byte[] bytes, int start, int end)
         throws InterruptedException {
       try {
-        sendFragment(start + "/" + bytes.length + " " + field, Arrays.copyOfRange(bytes, start, end));
+        sendFragment(
+            start + "/" + bytes.length + " " + field, Arrays.copyOfRange(bytes, start, end));
       } catch (RecordTooLargeException | RecordBatchTooLargeException exception) {
         int middle = (start + end) >>> 1;
         if (middle == start) {

@@ -1,19 +1,16 @@
 package dev.dockslip.kafka;
 
-import org.apache.kafka.common.KafkaException;
 import dev.dockslip.server.config.ConfigurationException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AdminClient;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerConfig;
-import org.apache.kafka.common.config.ConfigDef;
-import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +68,8 @@ public final class KafkaClients {
       // Refuses the values that conflict with idempotence, on which the order of retries depends.
       var _ = new ProducerConfig(createProducerProperties());
     } catch (KafkaException exception) {
-      throw new ConfigurationException("invalid kafka.* settings: " + exception.getMessage(), exception);
+      throw new ConfigurationException(
+          "invalid kafka.* settings: " + exception.getMessage(), exception);
     }
   }
 
@@ -87,8 +85,7 @@ public final class KafkaClients {
 
   /** Returns an idempotent producer, which is transactional if it has a {@code transactionalId}. */
   public KafkaProducer<byte[], byte[]> createProducer(@Nullable String transactionalId) {
-    Map<String, Object> merged =
-        createProducerProperties();
+    Map<String, Object> merged = createProducerProperties();
     if (transactionalId != null) {
       merged.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);
     }
@@ -107,7 +104,8 @@ public final class KafkaClients {
     // Each client resolves the variables itself, so a new one reads a rotated secret.
     merged
         .keySet()
-        .removeIf(name -> !knownNames.contains(name) && !PropertyValidator.isProviderProperty(name));
+        .removeIf(
+            name -> !knownNames.contains(name) && !PropertyValidator.isProviderProperty(name));
     return merged;
   }
 

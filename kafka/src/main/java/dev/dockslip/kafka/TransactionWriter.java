@@ -54,9 +54,9 @@ final class TransactionWriter implements AutoCloseable {
         "prepare the topics of sink " + settings.name(),
         stopRequest,
         () -> {
-TopicDescription topic = KafkaRequests.describeTopic(admin, settings.topic());
-new CursorTopicSetup(settings.cursorTopic(), topic, admin).prepareTopic();
-return topic;
+          TopicDescription topic = KafkaRequests.describeTopic(admin, settings.topic());
+          new CursorTopicSetup(settings.cursorTopic(), topic, admin).prepareTopic();
+          return topic;
         });
     return writeBatches(List.of());
   }

@@ -1,27 +1,26 @@
 package dev.dockslip.kafka;
 
-import static org.assertj.core.api.Assertions.tuple;
-import java.util.Arrays;
-import java.util.SplittableRandom;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import static dev.dockslip.kafka.KafkaFixture.createPing;
 import static dev.dockslip.kafka.KafkaFixture.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.dockslip.client.DockslipClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -31,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Each test has a topic and a key with the test's name. */
 @ExtendWith(KafkaFixture.Resolver.class)
@@ -50,13 +50,7 @@ class KafkaSourceTest {
       termination =
           KafkaCommand.startConnector(
               "source",
-              () ->
-                  new KafkaSource(
-                      settings,
-                      skipsDeletedRecords,
-                      client,
-clients,
-                      stopRequest));
+              () -> new KafkaSource(settings, skipsDeletedRecords, client, clients, stopRequest));
     }
 
     RunningSource() {
@@ -82,7 +76,7 @@ clients,
 
   KafkaSourceTest(KafkaFixture fixture) {
     this.fixture = fixture;
- clients = fixture.broker.getClients();
+    clients = fixture.broker.getClients();
   }
 
   @BeforeEach
@@ -188,7 +182,8 @@ clients,
     record.headers().add("photo", largeBytes).add("flag", null);
     sendRecords(List.of(record, createPing(name, name, "last")));
     settings =
-        new SourceSettings("test", name, "shipment", SourceSettings.Start.EARLIEST, deadLetterTopic);
+        new SourceSettings(
+            "test", name, "shipment", SourceSettings.Start.EARLIEST, deadLetterTopic);
 
     List<ConsumerRecord<byte[], byte[]>> fragments = new ArrayList<>();
     try (RunningSource source = new RunningSource();
@@ -203,7 +198,8 @@ clients,
     byte[] secondHalf = Arrays.copyOfRange(largeBytes, 600_000, 1_200_000);
     assertThat(fragments)
         .extracting(
-            fragment -> new String(fragment.headers().lastHeader("dockslip-fragment").value(), UTF_8),
+            fragment ->
+                new String(fragment.headers().lastHeader("dockslip-fragment").value(), UTF_8),
             ConsumerRecord::value)
         .containsExactly(
             tuple("0/1200000 key", firstHalf),

@@ -1,6 +1,8 @@
 package dev.dockslip.server.cli;
 
 import dev.dockslip.client.DockslipException;
+import dev.dockslip.server.config.ConfigurationException;
+import dev.dockslip.server.config.PlatformText;
 import dev.dockslip.server.logging.JsonLogProvider;
 import dev.dockslip.storage.state.StateStoreException;
 import java.io.IOException;
@@ -12,6 +14,7 @@ import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 
@@ -101,7 +104,21 @@ public final class DockslipCommand {
               return usagePrinter.handleParseException(exception, arguments);
             })
         .setExpandAtFiles(false) // A key may start with '@'.
+        .setExecutionStrategy(DockslipCommand::executeCommand)
         .setExecutionExceptionHandler(DockslipCommand::reportFailure);
+  }
+
+  private static int executeCommand(ParseResult parseResult) {
+    List<String> arguments = parseResult.originalArgs();
+    try {
+      for (int index = 0; index < arguments.size(); index++) {
+        PlatformText.checkDecoded("argument " + (index + 1), arguments.get(index));
+      }
+    } catch (ConfigurationException exception) {
+      throw new ParameterException(
+          parseResult.asCommandLineList().getLast(), exception.getMessage(), exception);
+    }
+    return new CommandLine.RunLast().execute(parseResult);
   }
 
   /** Returns the failure of a future without its wrapper. */

@@ -175,6 +175,7 @@ public final class SettingsReader {
   }
 
   private void addOverride(String variable, String value) {
+    PlatformText.checkDecoded("variable " + variable, value);
     String spelledName =
         variable
             .substring(VARIABLE_PREFIX.length())
