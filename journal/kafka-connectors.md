@@ -50,6 +50,37 @@ sinks that both initialize again would fence each other forever. The cursor reco
 the lower one stops. The first draft had a random instance id there. That needs the latest record,
 so the check would have waited for the sink's own abandoned transaction to time out.
 
+## Settings that undo the guarantees
+
+The first version reserved only the properties that it set itself. `partitioner.class` has no value
+to set, so `RoundRobinPartitioner` passed and spread a key over all partitions. Reading every
+property of Kafka 4.4's producer gave the rest of the kind:
+
+| property | harm | now |
+| --- | --- | --- |
+| `partitioner.class` | Key order. A partitioner that only hashes the key would be safe, but that cannot be checked | refused |
+| `interceptor.classes` | Can change a record's key, partition or topic, also the cursor's, and drop a source's records | refused |
+| `transaction.two.phase.commit.enable` | Transactions no longer time out | refused |
+| `retries = 0`, more than 5 requests in flight | Kafka refused them, but only when the first producer was created | refused with the file |
+
+The cursor topic copied only the replica count, and only at its creation. `min.insync.replicas` and
+the flush intervals came from the broker's defaults. Refusing a weaker topic would have stopped
+every existing sink at the upgrade, and of two sinks that share the default cursor topic, the
+stricter would fail whenever the other created it. So a sink raises the settings, and never lowers
+one. Adding replicas needs a choice of brokers, which stays with the operator. The tests have one
+broker: they check the settings, not a loss of replicas.
+
+## Dead letters above the topic's limit
+
+The commonest reason for a dead letter is a value over 1 MiB, and a topic's default limit is 1 MiB
+too, so the dead-letter topic refused just those records.
+
+| option | verdict |
+| --- | --- |
+| Demand or set the source topic's `max.message.bytes` | Not sufficient: the limit applies after compression, the copy has more headers, and the source's limit may have been higher once |
+| Copy only the origin and a prefix | The record is lost with the source topic's retention |
+| Fragments, halved until Kafka accepts them | Chosen. Nothing is lost, and no limit has to be known |
+
 ## Latency
 
 Topic to topic, 150,000 events/s had a p99 of 131 to 330 ms on a shared machine. Temporary timers in
