@@ -34,7 +34,7 @@ per object on every event; and a number for a time means seconds, as everywhere 
 | RocksDB: ingestion syncs each file and its directory; a failed compaction is counted in `background-errors` | `options.h`, `external_sst_file_ingestion_job.cc` and `db_impl_compaction_flush.cc` of 11.9 (the build has 11.8.1) | The store matches. It writes no memtable, so no flush rule applies |
 | A file's name is durable only with its directory | the code's every create, rename and delete | The log and the store match. `dockslip init` did not. The three copies of the directory sync are now `DurableFiles` |
 | Netty: buffers are released | 80 rounds each of 11 kinds of request (aborted, oversized, malformed, 400 pipelined, event streams, bad frames) against three nodes with `leakDetection.level=paranoid`, while the service dropped connections | No leak was reported |
-| Netty: nothing blocks an event loop | `SlowNameResolutionTest` | Connecting to a peer by name ran the JDK's blocking look-up on the loop that runs every Raft group. The manual's Kubernetes set-up uses names |
+| Netty: nothing blocks an event loop | `NameResolutionTest` | Connecting to a peer by name ran the JDK's blocking look-up on the loop that runs every Raft group. The manual's Kubernetes set-up uses names |
 | Netty: writes are bounded by the caller | the code | Client sessions, previews, event streams and HTTP responses check writability or have a byte limit |
 | Kafka: `initTransactions` settles the previous transaction, and a timed-out commit may succeed | the code, against [the connectors' entry](kafka-connectors.md) | The sink matches. Its cursor topic was less durable than its records |
 | The Idempotency-Key draft | its source in `ietf-wg-httpapi/idempotency` | Outgoing ids lacked the quotes; incoming ones accepted Java's escapes |

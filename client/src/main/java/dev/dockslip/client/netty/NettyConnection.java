@@ -56,6 +56,9 @@ final class NettyConnection implements Connection {
   /** Set until the first frame of a TLS connection has arrived. */
   private @Nullable TlsSession startingSession;
 
+  /** Set until the first frame has arrived. */
+  private @Nullable Runnable noResponseHandler;
+
   private int certifiedNodeId = UNCERTIFIED;
   private @Nullable String tlsFailure;
 
@@ -99,6 +102,9 @@ final class NettyConnection implements Connection {
     if (channel != null) {
       var unused = channel.close();
     }
+    if (noResponseHandler != null) {
+      noResponseHandler.run();
+    }
     eventLoop.execute(() -> listener.onClose(this));
   }
 
@@ -115,6 +121,11 @@ final class NettyConnection implements Connection {
   @Override
   public String toString() {
     return "connection with " + remoteAddress;
+  }
+
+  /** Sets what runs if the connection closes before it has received a frame. */
+  void setNoResponseHandler(Runnable handler) {
+    noResponseHandler = handler;
   }
 
   void attachChannel(Channel newChannel) {
@@ -136,6 +147,7 @@ final class NettyConnection implements Connection {
     if (closed) {
       var unused = newChannel.close();
     }
+    flushFrames();
   }
 
   void closeAfterFailure(Throwable cause) {
@@ -228,13 +240,9 @@ final class NettyConnection implements Connection {
 
   private final class InboundHandler extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
-    public void channelActive(ChannelHandlerContext context) {
-      flushFrames();
-    }
-
-    @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf buffer) {
       if (!closed) {
+        noResponseHandler = null;
         byte[] frame = ByteBufUtil.getBytes(buffer);
         eventLoop.runTask(() -> listener.onFrame(NettyConnection.this, frame));
       }

@@ -14,13 +14,12 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
+import java.net.SocketAddress;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,16 +33,9 @@ public final class NettyNetwork implements Network {
 
   private static final int MAX_PORT = 65_535;
 
-  /**
-   * Has one thread per running look-up, so that a slow name delays no other. The JDK shares the
-   * look-ups of one name, and the callers' backoff limits how many wait.
-   */
-  private static final Executor RESOLVER =
-      Executors.newCachedThreadPool(
-          new DefaultThreadFactory("dockslip-resolver", /* daemon= */ true));
-
   private final NettyEventLoop eventLoop;
   private final @Nullable TlsContexts tls;
+  private final Map<String, HostConnector> connectors = new HashMap<>();
 
   /** Creates a network without TLS. */
   public NettyNetwork(NettyEventLoop eventLoop) {
@@ -65,44 +57,35 @@ public final class NettyNetwork implements Network {
   public Connection connect(String address, ConnectionListener listener) {
     InetSocketAddress remoteAddress = parseAddress(address);
     NettyConnection connection = new NettyConnection(eventLoop, listener, address);
-    RESOLVER.execute(() -> resolveAndOpen(remoteAddress, connection));
-    return connection;
-  }
-
-  /** Netty would resolve the host on the event loop, where a slow name server stalls everything. */
-  private void resolveAndOpen(InetSocketAddress remoteAddress, NettyConnection connection) {
-
-    try {
-      InetAddress host = InetAddress.getByName(remoteAddress.getHostString());
-      // While the loop dispatches I/O events, a new socket could reuse the descriptor of one that
-      // was just closed, and would receive that one's remaining events. A task runs outside of
-      // that.
-      eventLoop.execute(() -> openChannel(remoteAddress, host, connection));
-    } catch (UnknownHostException exception) {
-      eventLoop.execute(() -> connection.closeAfterFailure(exception));
-    }
-  }
-
-  private void openChannel(
-      InetSocketAddress remoteAddress, InetAddress host, NettyConnection connection) {
-    ChannelFuture attempt =
-        new Bootstrap()
-            .group(eventLoop.getGroup())
-            .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-            .handler(
-                createInitializer(
-                    (contexts, channel) ->
-                        TlsSession.startConnecting(contexts, channel, remoteAddress),
-                    connection::attachChannel))
-            .connect(host, remoteAddress.getPort());
+    HostConnector connector =
+        connectors.computeIfAbsent(
+            address,
+            unused -> new HostConnector(remoteAddress.getHostString(), remoteAddress.getPort()));
+    Future<Channel> connecting =
+        connector.connect(
+            new Bootstrap()
+                .group(eventLoop.getGroup())
+                .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS));
     var unused =
-        attempt.addListener(
+        connecting.addListener(
             result -> {
-              if (!result.isSuccess()) {
-                connection.closeAfterFailure(result.cause());
+              if (!connecting.isSuccess()) {
+                connection.closeAfterFailure(connecting.cause());
+                return;
               }
+              Channel channel = connecting.getNow();
+              SocketAddress connectedAddress = channel.remoteAddress();
+              connection.setNoResponseHandler(() -> connector.reportFailure(connectedAddress));
+              channel
+                  .pipeline()
+                  .addLast(
+                      createInitializer(
+                          (contexts, opened) ->
+                              TlsSession.startConnecting(contexts, opened, remoteAddress),
+                          connection::attachChannel));
             });
+    return connection;
   }
 
   /**

@@ -15,10 +15,13 @@ import java.net.spi.InetAddressResolverProvider;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 /** Tests the client's transport from here, because the resolver interface needs Java 18. */
-public class SlowNameResolutionTest {
+public class NameResolutionTest {
   private static final String SLOW_HOST = "slow.invalid";
+  private static final String TWO_ADDRESS_HOST = "two-addresses.invalid";
   private static final CompletableFuture<Void> LOOKUP_START = new CompletableFuture<>();
   private static final CompletableFuture<Void> LOOKUP_END = new CompletableFuture<>();
 
@@ -44,6 +47,45 @@ public class SlowNameResolutionTest {
     }
   }
 
+  @Test
+  void connectsToTheSecondAddressIfTheFirstRefuses() throws IOException {
+    Listener accepting = new Listener();
+    try (NettyEventLoop loop = new NettyEventLoop("test")) {
+      NettyNetwork network = new NettyNetwork(loop);
+      String address = TWO_ADDRESS_HOST + ":" + network.listen("127.0.0.1:0", accepting).getPort();
+
+      loop.execute(() -> network.connect(address, new Listener()).send(new byte[] {7}));
+
+      assertThat(awaitResult(accepting.firstFrame)).containsExactly(7);
+    }
+  }
+
+  @Test
+  @EnabledOnOs(value = OS.LINUX, disabledReason = "binds a second loopback address")
+  void reconnectsToTheSecondAddressIfTheFirstAcceptsButNeverResponds() throws IOException {
+    Listener accepting = new Listener();
+    Listener unresponsive = new Listener();
+    try (NettyEventLoop loop = new NettyEventLoop("test")) {
+      NettyNetwork network = new NettyNetwork(loop);
+      int port = network.listen("127.0.0.1:0", accepting).getPort();
+      network.listen("127.0.0.2:" + port, unresponsive);
+      String address = TWO_ADDRESS_HOST + ":" + port;
+      Connection first =
+          awaitResult(
+              CompletableFuture.supplyAsync(() -> network.connect(address, new Listener()), loop));
+      loop.execute(() -> first.send(new byte[] {1}));
+      awaitResult(unresponsive.firstFrame);
+
+      loop.execute(
+          () -> {
+            first.close();
+            network.connect(address, new Listener()).send(new byte[] {2});
+          });
+
+      assertThat(awaitResult(accepting.firstFrame)).containsExactly(2);
+    }
+  }
+
   private static final class Listener implements ConnectionListener {
     final CompletableFuture<byte[]> firstFrame = new CompletableFuture<>();
     final CompletableFuture<Connection> closedConnection = new CompletableFuture<>();
@@ -59,7 +101,10 @@ public class SlowNameResolutionTest {
     }
   }
 
-  /** Blocks and then fails the look-up of {@link #SLOW_HOST}, without asking a name server. */
+  /**
+   * Resolves {@link #TWO_ADDRESS_HOST}, and blocks and then fails the look-up of {@link
+   * #SLOW_HOST}, without asking a name server.
+   */
   public static final class Provider extends InetAddressResolverProvider {
     @Override
     public InetAddressResolver get(Configuration configuration) {
@@ -67,6 +112,9 @@ public class SlowNameResolutionTest {
         @Override
         public Stream<InetAddress> lookupByName(String host, LookupPolicy policy)
             throws UnknownHostException {
+          if (host.equals(TWO_ADDRESS_HOST)) {
+            return Stream.of("127.0.0.2", "127.0.0.1").map(InetAddress::ofLiteral);
+          }
           if (!host.equals(SLOW_HOST)) {
             return configuration.builtinResolver().lookupByName(host, policy);
           }
@@ -84,7 +132,7 @@ public class SlowNameResolutionTest {
 
     @Override
     public String name() {
-      return "slow";
+      return "test";
     }
   }
 }
