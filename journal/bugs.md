@@ -103,6 +103,13 @@ Each was found by reading, and reproduced by a test before its fix.
 | A postponed timer that was due after a recovery fired 7.4 s late | Its old hint was overdue, and waited with a storm of 33,000 others | Preloading moves such hints. Those that it does not reach still wait, as the guarantees say |
 | In virtual time, a storm that started at 4 s paused twice and ended after 20.9 s | Its own firings counted as a resend, and its minimum rate ignored the pauses | The firings are excluded, and an interrupted drain gets a new minimum rate |
 
+## Contexts, journals and disk space
+
+| symptom | root cause | fix | test |
+| --- | --- | --- | --- |
+| A parallel stream of emits lost some, and corrupted a list that the leader then read | The Javadoc confined the context to one thread, and nothing checked it. The simulator runs one handler thread at a time | `RunGuard` knows its thread. Any other thread fails the run before it touches anything, also through views, ids and random numbers. The key pauses: a retry could succeed by chance, in another order | `ContextThreadTest` |
+| A page token read the journal of a deleted key | A token names a log entry, and the scan never compared it with the key's row | The row stores the index of its first record, and a record without a predecessor hides the older ones of its entry | `JournalScanTest` |
+
 ## Review of changes to the tests
 
 The reviewer wrote none of the changes. The corrections of `HealthMonitor`, of a fault's duration and of `TcpProxy` are the reviewer's own.

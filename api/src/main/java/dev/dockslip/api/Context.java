@@ -9,7 +9,9 @@ import java.util.random.RandomGenerator;
  * asynchronous calls and the reply take effect together, when the invocation's record is on a
  * majority of disks. If the handler throws, none does.
  *
- * <p>A context is valid only during its invocation, on the thread that runs it. Values are encoded
+ * <p>A context is valid only during its invocation, on the thread that runs it. Using it, its views
+ * or its random numbers on another thread, as a parallel stream does, throws {@link
+ * IllegalStateException} and pauses the key, even if the exception is caught. Values are encoded
  * when they are passed in. Exceeding a size limit, or naming an output, service or key type that
  * the {@link Application} lacks, throws {@link IllegalArgumentException}.
  */

@@ -43,7 +43,7 @@ public final class InvocationContext implements Context {
   private final KeyData data;
   private final StableIds ids;
   private final CallReplay calls;
-  private final RunGuard guard = new RunGuard();
+  private final RunGuard guard;
   private final Effects effects = new Effects();
   private long effectBytes;
   private int newIdCount;
@@ -56,6 +56,7 @@ public final class InvocationContext implements Context {
     this.keyId = keyId;
     this.invocation = invocation;
     this.data = data;
+    guard = new RunGuard(keyId);
     ids =
         new StableIds(
             environment.clusterId(), environment.firstInvocationTime(), keyId, invocation.id());
@@ -221,15 +222,20 @@ public final class InvocationContext implements Context {
 
   @Override
   public RandomGenerator random() {
+    guard.checkActive();
     if (random == null) {
       UUID seed = ids.deriveId(StableIds.Purpose.RANDOM_SEED, "", 0);
-      random = new SplittableRandom(seed.getMostSignificantBits() ^ seed.getLeastSignificantBits());
+      random =
+          new GuardedRandom(
+              new SplittableRandom(seed.getMostSignificantBits() ^ seed.getLeastSignificantBits()),
+              guard);
     }
     return random;
   }
 
   @Override
   public UUID newId() {
+    guard.checkActive();
     return ids.deriveId(StableIds.Purpose.NEW_ID, "", newIdCount++);
   }
 

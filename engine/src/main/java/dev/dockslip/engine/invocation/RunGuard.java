@@ -1,10 +1,15 @@
 package dev.dockslip.engine.invocation;
 
+import static java.util.Objects.requireNonNullElse;
+
+import dev.dockslip.engine.journal.KeyId;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Ends a run early. It remembers the result and unwinds the handler, so the result stands whatever
- * the handler catches.
+ * the handler catches. It also confines the run's context to the thread that created this guard.
  */
 final class RunGuard {
   /** Stackless and shared, because every call throws one. */
@@ -23,8 +28,17 @@ final class RunGuard {
   @SuppressWarnings("StaticAssignmentOfThrowable") // It has no stack trace or mutable state.
   private static final Error ABORTED = new RunAborted();
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(RunGuard.class);
+
+  private final KeyId keyId;
+  private final Thread ownerThread = Thread.currentThread();
   private @Nullable RunResult abortResult;
-  private boolean isFinished;
+  private volatile RunResult.@Nullable Failed otherThreadFailure;
+  private volatile boolean isFinished;
+
+  RunGuard(KeyId keyId) {
+    this.keyId = keyId;
+  }
 
   /** Fixes the run's result, and returns the error for the caller to throw. */
   Error abort(RunResult result) {
@@ -39,17 +53,37 @@ final class RunGuard {
 
   /** Throws unless the run may still use its context. */
   void checkActive() {
-    if (isFinished) {
-      throw new IllegalStateException("the context was used after its invocation had ended");
+    if (isFinished || !Thread.currentThread().equals(ownerThread)) {
+      throw reportMisuse();
     }
     if (abortResult != null) {
       throw ABORTED;
     }
   }
 
-  /** Ends the run, and returns the result of an abort, or else {@code handlerResult}. */
+  /**
+   * Ends the run, and returns the result of a misuse or an abort, or else {@code handlerResult}.
+   */
   RunResult finish(RunResult handlerResult) {
     isFinished = true;
-    return abortResult != null ? abortResult : handlerResult;
+    RunResult failure = otherThreadFailure;
+    return failure != null ? failure : requireNonNullElse(abortResult, handlerResult);
+  }
+
+  /**
+   * Fails the run if it is still going, and otherwise logs: a thread pool may hide the exception.
+   */
+  private IllegalStateException reportMisuse() {
+    String message =
+        "the context was used on thread '%s'%s; only the handler's thread may use it, until the handler returns"
+            .formatted(
+                Thread.currentThread().getName(),
+                isFinished ? " after its invocation had ended" : "");
+    IllegalStateException exception = new IllegalStateException(message);
+    otherThreadFailure = new RunResult.Failed(RunResult.Recovery.PAUSE, message, exception);
+    if (isFinished) {
+      LOGGER.error("A late operation on the context of key {} has no effect", keyId, exception);
+    }
+    return exception;
   }
 }

@@ -43,23 +43,24 @@ final class JournalScan implements LogScan {
   private int entryCount;
   private @Nullable LogScan sectionScan;
 
-  /** {@code lastRecordIndex} is that of the key's main row. */
   JournalScan(
-      KeyId keyId,
+      KeyRow row,
       Request.ReadJournal request,
-      long lastRecordIndex,
       long firstInvocationTime,
       RecentRecordIndex recentRecords) {
     this.recentRecords = recentRecords;
     this.firstInvocationTime = firstInvocationTime;
-    this.keyId = keyId;
+    keyId = row.id;
     parser = new RecordParser(keyId);
     readAhead = new JournalReadAhead(keyId, MAX_PAGE_BYTES);
     limit = Math.clamp(request.limit(), 1, MAX_RECORD_COUNT);
     isForReplay = request.forReplay();
-    estimatedIndex = lastRecordIndex;
+    estimatedIndex = row.lastRecordIndex;
     if (request.pageToken().length > 0) {
       readPageToken(request.pageToken());
+    }
+    if (row.lastRecordIndex == 0 || estimatedIndex < row.firstRecordIndex) {
+      estimatedIndex = 0; // The key has been deleted since the previous page.
     }
     nextIndex = estimatedIndex;
     startIndex = estimatedIndex;
@@ -75,7 +76,7 @@ final class JournalScan implements LogScan {
 
   @Override
   public @Nullable Response advanceWithoutReading() {
-    Response page = null;
+    Response page = estimatedIndex == 0 ? createPage(null, /* isTruncated= */ false) : null;
     List<StoredRecord> found;
     while (page == null && (found = readAhead.takeRecords(estimatedIndex)) != null) {
       page = found.size() <= skipCount ? createTokenException().toFailure() : addRecords(found);
@@ -91,7 +92,7 @@ final class JournalScan implements LogScan {
   @Override
   public @Nullable Response visitEntry(@Nullable Entry entry) {
     if (entry == null) {
-      return createPage(null, /* isTruncated= */ estimatedIndex != 0);
+      return createPage(null, /* isTruncated= */ true);
     }
     List<StoredRecord> found =
         entry.type() == Entry.Type.COMMAND

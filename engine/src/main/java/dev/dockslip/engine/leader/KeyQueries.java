@@ -69,11 +69,7 @@ final class KeyQueries {
   LogScan createJournalScan(KeyId keyId, Request.ReadJournal request) {
     recentRecords.publishRecords();
     return new JournalScan(
-        keyId,
-        request,
-        keys.load(keyId).lastRecordIndex,
-        journal.getHeader().firstInvocationTime,
-        recentRecords);
+        keys.load(keyId), request, journal.getHeader().firstInvocationTime, recentRecords);
   }
 
   Response.Failures listFailures(Request.ListFailures request) {

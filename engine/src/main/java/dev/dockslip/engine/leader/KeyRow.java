@@ -33,6 +33,11 @@ final class KeyRow {
   /** A lower bound on the log index of the key's latest record, or 0. */
   long lastRecordIndex;
 
+  /**
+   * No record of the key's journal has a lower {@link #lastRecordIndex}; those of a deleted key do.
+   */
+  long firstRecordIndex;
+
   /** What {@link #lastRecordIndex} was {@link #skipLength} of the key's log entries ago. */
   long skipIndex;
 
@@ -79,6 +84,7 @@ final class KeyRow {
       expiredCallCount = reader.readVarintAsInt();
       error = reader.readString();
       data = new KeyData(id, rows, reader);
+      firstRecordIndex = reader.hasRemaining() ? reader.readVarint() : 0;
     }
     markUnchanged();
   }
@@ -107,7 +113,7 @@ final class KeyRow {
         .writeVarint(expiredCallCount)
         .writeString(error);
     data.writeTo(writer);
-    return writer;
+    return writer.writeVarint(firstRecordIndex);
   }
 
   /** Returns why the key is paused or its last run failed, or an empty string. */
@@ -119,7 +125,9 @@ final class KeyRow {
 
   /** Makes the entry with {@code estimatedIndex} the head of the key's journal. */
   void extendJournal(long estimatedIndex) {
-    if (lastRecordIndex != 0 && lastRecordIndex != estimatedIndex) {
+    if (lastRecordIndex == 0) {
+      firstRecordIndex = estimatedIndex;
+    } else if (lastRecordIndex != estimatedIndex) {
       skipLength = skipLength % MAX_SKIP_LENGTH + 1;
       if (skipLength == 1) {
         skipIndex = lastRecordIndex;

@@ -60,6 +60,9 @@ public final class RecordParser {
       if (cursor.isRecordStart() && cursor.hasValuePrefix(descriptionPrefix)) {
         StoredRecord record = parseRecord(cursor, estimatedIndex, effectsByInvocationId);
         if (record != null) {
+          if (record.previousIndex() == 0) {
+            records.clear(); // They are from before the key's deletion.
+          }
           records.add(record);
         }
       } else if (!records.isEmpty()) {

@@ -2,11 +2,11 @@ package dev.dockslip.engine.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dockslip.engine.journal.KeyId;
-import dev.dockslip.protocol.message.Request;
+import dev.dockslip.api.Context;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.raft.Entry;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.stream.IntStream;
@@ -18,6 +18,7 @@ class JournalScanTest {
   private static final int EVENT_BYTES = 256 << 10;
 
   private final LeaderFixture fixture = new LeaderFixture();
+  private int submittedCount;
 
   @Test
   void journalPageOf100EntriesTakesAtMost21SerialReads() {
@@ -26,21 +27,15 @@ class JournalScanTest {
       commitEvents(leader, "key", 1, 1);
 
       assertInvocationIds(
-          readJournal(/* maxStepCount= */ 21), Math.max(1, entryCount - 99), entryCount);
+          readJournal(leader, /* maxStepCount= */ 21), Math.max(1, entryCount - 99), entryCount);
     }
   }
 
   /** In each step, the scan and each of its read-ahead scans read one entry. */
-  private Response.JournalPage readJournal(int maxStepCount) {
-    var request = new Request.ReadJournal(0, "item", "key", new byte[0], 100, false);
-    Queue<LogScan> scans = new ArrayDeque<>();
-    scans.add(
-        new JournalScan(
-            new KeyId("item", "key"),
-            request,
-            fixture.proposals.size(),
-            0,
-            new RecentRecordIndex(() -> 0)));
+  private Response.JournalPage readJournal(Leader leader, int maxStepCount) {
+    fixture.requestJournal(leader, "key");
+    fixture.finishRound(leader);
+    Queue<LogScan> scans = new ArrayDeque<>(List.of(fixture.startedScans.getLast()));
     for (int step = 0; step < maxStepCount; step++) {
       for (int count = scans.size(); count > 0; count--) {
         LogScan scan = scans.remove();
@@ -127,16 +122,68 @@ class JournalScanTest {
     assertThat(fixture.prefetchedScans).hasSize(9);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void pageTokenFromBeforeADeletionYieldsNoRecord(int laterEventCount) {
+    Leader leader = fixture.createLeader(JournalScanTest::deleteKeyIfEmpty);
+    commitEvents(leader, "key", 5, 1);
+    byte[] token = readPage(leader, new byte[0], 2).nextPageToken();
+    assertInvocationIds(readPage(leader, token, 100), 1, 3);
+
+    commitEvents(leader, "key", 1, 0);
+    commitEvents(leader, "key", laterEventCount, 1);
+
+    assertThat(readPage(leader, token, 100).records()).isEmpty();
+  }
+
+  @Test
+  void editedPageTokenYieldsNoRecordFromBeforeADeletionInTheSameEntry() {
+    Leader leader = fixture.createLeader(JournalScanTest::deleteKeyIfEmpty);
+    IntStream.of(1, 1, 0, 1, 1).forEach(eventBytes -> runEvent(leader, "key", eventBytes));
+    fixture.finishRound(leader);
+    byte[] token = readPage(leader, new byte[0], 1).nextPageToken();
+    assertInvocationIds(readPage(leader, token, 100), 4, 4);
+
+    token[token.length - 1]++;
+
+    assertThat(runScan(leader, token, 100)).isInstanceOf(Response.Failure.class);
+  }
+
+  private static void deleteKeyIfEmpty(Context context, byte[] event) {
+    if (event.length == 0) {
+      context.deleteKey();
+    }
+  }
+
+  private Response.JournalPage readPage(Leader leader, byte[] pageToken, int limit) {
+    return (Response.JournalPage) runScan(leader, pageToken, limit);
+  }
+
+  private Response runScan(Leader leader, byte[] pageToken, int limit) {
+    fixture.requestJournal(leader, "key", pageToken, limit);
+    fixture.finishRound(leader);
+    LogScan scan = fixture.startedScans.getLast();
+    Response response = scan.advanceWithoutReading();
+    while (response == null) {
+      response = visitNextEntry(scan);
+    }
+    return response;
+  }
+
   /** Commits each event in an entry of its own. */
   private void commitEvents(Leader leader, String key, int eventCount, int eventBytes) {
     for (int count = 0; count < eventCount; count++) {
-      fixture.submitEvent(leader, key, "id" + fixture.proposals.size(), new byte[eventBytes]);
-      leader.beginRound(fixture.nowNanos);
-      Execution run = leader.startNextRun();
-      run.execute();
-      leader.completeRun(run);
+      runEvent(leader, key, eventBytes);
       fixture.finishRound(leader);
     }
+  }
+
+  private void runEvent(Leader leader, String key, int eventBytes) {
+    fixture.submitEvent(leader, key, "id" + ++submittedCount, new byte[eventBytes]);
+    leader.beginRound(fixture.nowNanos);
+    Execution run = leader.startNextRun();
+    run.execute();
+    leader.completeRun(run);
   }
 
   private record PrefetchCounts(int stepCount, int readCount) {}

@@ -46,9 +46,13 @@ final class LeaderFixture {
   }
 
   void requestJournal(Leader leader, String key) {
+    requestJournal(leader, key, new byte[0], 100);
+  }
+
+  void requestJournal(Leader leader, String key, byte[] pageToken, int limit) {
     leader.handleRequest(
         new Caller(new ClosedSession(), 1),
-        new Request.ReadJournal(0, "item", key, new byte[0], 100, false),
+        new Request.ReadJournal(0, "item", key, pageToken, limit, false),
         nowNanos,
         1);
   }
