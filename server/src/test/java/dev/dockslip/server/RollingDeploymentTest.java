@@ -3,10 +3,8 @@ package dev.dockslip.server;
 import static dev.dockslip.server.Conditions.TIMEOUT;
 import static dev.dockslip.server.Conditions.awaitResult;
 import static dev.dockslip.server.Conditions.waitUntil;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dockslip.api.ApplicationProvider;
 import dev.dockslip.api.Codec;
 import dev.dockslip.api.KeyType;
 import dev.dockslip.client.DockslipClient;
@@ -18,44 +16,47 @@ import dev.dockslip.server.cluster.LocalCluster;
 import dev.dockslip.server.cluster.LocalNode;
 import dev.dockslip.server.config.SettingsFile;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
 import java.util.stream.IntStream;
-import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Follows the manual's steps for a new jar on real processes, while a producer submits events. */
 class RollingDeploymentTest {
   private static final int KEY_COUNT = 8;
-  private static final KeyType<String> COUNTERS = KeyType.of("counter", String.class);
+  private static final KeyType<String> COUNTERS = new KeyType<>("counter", Codec.utf8());
 
   /** The versions share their class names, and differ in the name and the request of the call. */
   private static final String APPLICATION_SOURCE =
       """
+      import com.fasterxml.jackson.annotation.JsonTypeInfo;
       import dev.dockslip.api.*;
 
       public class Counters implements ApplicationProvider {
+        @JsonTypeInfo(use = JsonTypeInfo.Id.CLASS)
+        public interface Event {}
+
+        public record Call(String topic) implements Event {}
+
         static final ValueState<Integer> COUNT = ValueState.of("count", Integer.class);
         static final Codec<String> TEXT = Codec.of(String::getBytes, String::new);
 
         public Application createApplication(java.util.Map<String, String> properties) {
           var url = java.net.URI.create(properties.get("url"));
           return Application.builder()
-              .addKeyType(KeyType.of("counter", String.class), Counters::handleEvent)
+              .addKeyType(KeyType.of("counter", Event.class), Counters::handleEvent)
               .addService(new Service<>("live", TEXT, TEXT), url)
               .addService(new Service<>("held", TEXT, TEXT), url)
               .build();
         }
 
-        static void handleEvent(Context context, String topic) {
+        static void handleEvent(Context context, Event event) {
+          String topic = ((Call) event).topic();
           int count = context.state(COUNT).orElse(0) + 1;
           String request = topic + " " + context.key() + " " + count + " VERSION";
           context.call("call-VERSION", new Service<>(topic, TEXT, TEXT), request);
@@ -129,8 +130,9 @@ class RollingDeploymentTest {
   }
 
   private static List<CompletableFuture<Outcome>> submitToAllKeys(Producer producer, String topic) {
+    String event = "{\"@class\": \"Counters$Call\", \"topic\": \"" + topic + "\"}";
     return IntStream.range(0, KEY_COUNT)
-        .mapToObj(index -> producer.submit(COUNTERS, topic + "-" + index, topic))
+        .mapToObj(index -> producer.submit(COUNTERS, topic + "-" + index, event))
         .toList();
   }
 
@@ -141,25 +143,10 @@ class RollingDeploymentTest {
   }
 
   private String buildJar(String version) throws IOException {
-    Path source = Files.createDirectory(directory.resolve(version)).resolve("Counters.java");
-    Files.writeString(source, APPLICATION_SOURCE.replace("VERSION", version));
-    assertThat(
-            ToolProvider.getSystemJavaCompiler()
-                .run(
-                    null,
-                    null,
-                    null,
-                    "-cp",
-                    System.getProperty("java.class.path"),
-                    source.toString()))
-        .isZero();
-    Path jarFile = directory.resolve(version + ".jar");
-    try (JarOutputStream jar = new JarOutputStream(Files.newOutputStream(jarFile))) {
-      jar.putNextEntry(new JarEntry("META-INF/services/" + ApplicationProvider.class.getName()));
-      jar.write("Counters".getBytes(UTF_8));
-      jar.putNextEntry(new JarEntry("Counters.class"));
-      Files.copy(source.resolveSibling("Counters.class"), jar);
-    }
-    return jarFile.toString();
+    return new TestJar(directory.resolve(version + ".jar"))
+        .addSource("Counters", APPLICATION_SOURCE.replace("VERSION", version))
+        .declareProvider("Counters")
+        .writeFile()
+        .toString();
   }
 }

@@ -1,12 +1,13 @@
 package dev.dockslip.server.cli;
 
+import dev.dockslip.server.application.ApplicationJars;
 import dev.dockslip.server.cluster.ChildProcess;
 import dev.dockslip.server.cluster.LocalCluster;
 import dev.dockslip.server.cluster.LocalClusterBuilder;
 import dev.dockslip.server.cluster.LocalNode;
 import dev.dockslip.server.config.ServerConfiguration;
+import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,8 +46,9 @@ final class ClusterUpCommand implements Runnable {
 
   @Option(
       names = "--app",
-      paramLabel = "JAR",
-      description = "The application (default: the freight example, with its mock services).")
+      paramLabel = "PATH",
+      description =
+          "The application's jar, or a directory of jars (default: the freight example, with its mock services).")
   @Nullable Path requestedJar;
 
   @Option(
@@ -101,9 +103,7 @@ final class ClusterUpCommand implements Runnable {
             ? requestedJar
             : existing.isEmpty() ? FreightMocks.getExampleJar() : null;
     if (jar != null) {
-      if (!Files.isRegularFile(jar)) {
-        throw new IllegalArgumentException("--app " + jar + ": no such file");
-      }
+      checkApplicationJars(jar);
       builder.applicationJar(jar);
     }
     Integer mockPort = usesMocks(existing) ? FreightMocks.getPort(basePort, nodeCount) : null;
@@ -122,6 +122,15 @@ final class ClusterUpCommand implements Runnable {
       cluster.close();
       var _ = ProcessRegistry.stopProcesses(directory);
       throw exception;
+    }
+  }
+
+  private static void checkApplicationJars(Path path) {
+    try {
+      var _ = ApplicationJars.findJars(path);
+    } catch (IllegalArgumentException | IOException exception) {
+      throw new IllegalArgumentException(
+          "--app " + path + ": " + exception.getMessage(), exception);
     }
   }
 

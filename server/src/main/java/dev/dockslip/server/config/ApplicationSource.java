@@ -2,23 +2,19 @@ package dev.dockslip.server.config;
 
 import dev.dockslip.api.Application;
 import dev.dockslip.api.ApplicationProvider;
+import dev.dockslip.server.application.ApplicationBoundary;
+import dev.dockslip.server.application.ApplicationClassLoader;
+import dev.dockslip.server.application.ApplicationJars;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.net.URL;
-import java.net.URLClassLoader;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.DigestInputStream;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.util.ArrayList;
-import java.util.Enumeration;
-import java.util.HexFormat;
+import java.sql.Driver;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,8 +23,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Where a node's application comes from.
  *
- * @param jar a jar, or a directory of jars, with the application and those of its dependencies that
- *     the server lacks
+ * @param jar a jar, or a directory of jars, with the application and its libraries
  * @param otherJars other versions of {@code jar}, for the invocations that are in the middle of
  *     their calls
  * @param providerClass the {@link ApplicationProvider}; if null, the one that {@code jar} declares
@@ -39,95 +34,64 @@ public record ApplicationSource(
     @Nullable String providerClass,
     Map<String, String> properties) {
   private static final Logger LOGGER = LoggerFactory.getLogger(ApplicationSource.class);
-  private static final int VERSION_BYTES = 6;
   private static final String PROVIDER_FILE =
       "META-INF/services/" + ApplicationProvider.class.getName();
 
   /**
-   * Creates the application. Its class loader becomes the calling thread's context class loader, so
-   * that the threads started afterwards inherit it.
+   * Creates the application. Each version has its own class loader, which is the context class
+   * loader whenever that version's code runs.
    */
   public Application loadApplication() {
-    List<Application> others =
-        otherJars.stream().map(other -> loadVersion("application.other-jars", other)).toList();
     Application application =
         jar == null
             ? createApplication(ApplicationSource.class.getClassLoader(), null)
             : loadVersion("application.jar", jar);
-    for (Application other : others) {
-      application = application.withOtherVersion(other);
+    for (Path other : otherJars) {
+      application = application.withOtherVersion(loadVersion("application.other-jars", other));
     }
     return application;
   }
 
   private Application loadVersion(String settingName, Path path) {
     String setting = settingName + " = " + path;
-    if (!Files.exists(path)) {
-      throw new ConfigurationException("setting " + setting + ": no such file");
-    }
+    String version;
+    ClassLoader loader;
     try {
-      URL[] jars = listJars(path);
-      String version = computeVersion(jars);
-      LOGGER.info("{} is application version {}", path, version);
-      return createApplication(createClassLoader(jars), setting).withVersion(version);
+      ApplicationJars jars = ApplicationJars.findJars(path);
+      version = jars.computeVersion();
+      loader = ApplicationClassLoader.createForJars(jars);
+    } catch (IllegalArgumentException exception) {
+      throw new ConfigurationException(
+          "setting " + setting + ": " + exception.getMessage(), exception);
     } catch (IOException exception) {
-      throw new ConfigurationException("setting " + setting + ": " + exception, exception);
+      throw createFailure("setting " + setting, exception);
     }
-  }
-
-  /** Returns a hash, so that no deployment can forget to change the version. */
-  private static String computeVersion(URL[] jars) throws IOException {
-    MessageDigest digest;
-    try {
-      digest = MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException exception) {
-      throw new IllegalStateException(exception);
-    }
-    for (URL jar : jars) {
-      try (InputStream input = new DigestInputStream(jar.openStream(), digest)) {
-        input.transferTo(OutputStream.nullOutputStream());
-      }
-    }
-    return HexFormat.of().formatHex(digest.digest(), 0, VERSION_BYTES);
+    LOGGER.info("{} is application version {}", path, version);
+    return createApplication(loader, setting).withVersion(version);
   }
 
   private Application createApplication(ClassLoader loader, @Nullable String jarSetting) {
-    Thread.currentThread().setContextClassLoader(loader);
-    ApplicationProvider provider =
-        providerClass != null
-            ? instantiateProvider(providerClass, loader)
-            : findDeclaredProvider(loader, jarSetting);
+    return new ApplicationBoundary(loader)
+        .createApplication(
+            () ->
+                runProvider(
+                    providerClass != null
+                        ? instantiateProvider(providerClass, loader)
+                        : findDeclaredProvider(loader, jarSetting),
+                    loader));
+  }
+
+  private Application runProvider(ApplicationProvider provider, ClassLoader loader) {
     try {
+      // DriverManager searches one class loader per JVM. A driver registers when it is loaded.
+      ServiceLoader.load(Driver.class, loader).forEach(_ -> {});
       return provider.createApplication(properties);
-    } catch (RuntimeException exception) {
-      throw new ConfigurationException(
-          "%s failed with the properties %s, which come from --property or application.property.NAME: %s"
-              .formatted(provider.getClass().getName(), properties.keySet(), exception),
-          exception);
+    } catch (Throwable failure) {
+      throw createFailure(
+          "%s failed with the properties %s, which come from --property or application.property.NAME"
+              .formatted(provider.getClass().getName(), properties.keySet()),
+          failure);
     }
-  }
-
-  private static ClassLoader createClassLoader(URL[] jars) {
-    return new URLClassLoader(jars, ApplicationSource.class.getClassLoader()) {
-      // Hides the providers that other jars on the server's class path declare.
-      @Override
-      public Enumeration<URL> getResources(String name) throws IOException {
-        return name.equals(PROVIDER_FILE) ? findResources(name) : super.getResources(name);
-      }
-    };
-  }
-
-  private static URL[] listJars(Path path) throws IOException {
-    List<URL> jars = new ArrayList<>();
-    try (Stream<Path> files =
-        Files.isDirectory(path)
-            ? Files.list(path).filter(file -> file.toString().endsWith(".jar"))
-            : Stream.of(path)) {
-      for (Path file : files.sorted().toList()) {
-        jars.add(file.toUri().toURL());
-      }
-    }
-    return jars.toArray(URL[]::new);
   }
 
   private static ApplicationProvider instantiateProvider(String className, ClassLoader loader) {
@@ -137,9 +101,9 @@ public record ApplicationSource(
           .getConstructor()
           .newInstance();
     } catch (ReflectiveOperationException | ClassCastException | LinkageError failure) {
-      throw new ConfigurationException(
-          "setting application.provider = %s: expected a public ApplicationProvider with a public constructor without parameters: %s"
-              .formatted(className, failure),
+      throw createFailure(
+          "setting application.provider = %s: expected a public ApplicationProvider with a public constructor without parameters"
+              .formatted(className),
           failure);
     }
   }
@@ -159,7 +123,24 @@ public record ApplicationSource(
       }
       return providers.getFirst().get();
     } catch (ServiceConfigurationError | LinkageError failure) {
-      throw new ConfigurationException("setting " + jarSetting + ": " + failure, failure);
+      throw createFailure("setting " + jarSetting, failure);
     }
+  }
+
+  /** Names every cause, since frameworks wrap the one that matters, and where it was thrown. */
+  private static ConfigurationException createFailure(String summary, Throwable failure) {
+    Set<Throwable> visited = new HashSet<>();
+    List<Throwable> causes =
+        Stream.iterate(failure, cause -> cause != null && visited.add(cause), Throwable::getCause)
+            .toList();
+    String description =
+        causes.stream().map(Throwable::toString).collect(Collectors.joining("\n  caused by "));
+    String location =
+        Stream.of(causes.getLast().getStackTrace())
+            .filter(frame -> frame.getModuleName() == null)
+            .findFirst()
+            .map(frame -> "\n  at " + frame)
+            .orElse("");
+    return new ConfigurationException(summary + ": " + description + location, failure);
   }
 }

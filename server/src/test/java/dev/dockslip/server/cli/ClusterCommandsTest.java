@@ -2,15 +2,14 @@ package dev.dockslip.server.cli;
 
 import static dev.dockslip.server.Conditions.waitUntil;
 import static dev.dockslip.server.cli.CommandResult.runCommand;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dockslip.api.ApplicationProvider;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.server.ScriptedApplication;
 import dev.dockslip.server.ScriptedCluster;
 import dev.dockslip.server.Step;
+import dev.dockslip.server.TestJar;
 import dev.dockslip.server.cluster.ChildProcess;
 import dev.dockslip.server.cluster.LocalNode;
 import dev.dockslip.server.cluster.LoopbackPorts;
@@ -21,8 +20,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -142,14 +139,11 @@ class ClusterCommandsTest {
         "limits.min-free-disk=16MiB");
   }
 
-  /** The jar only declares the provider, whose class the nodes inherit from the test class path. */
   private Path createJar(String providerClass) throws IOException {
-    Path jar = Files.createTempFile(directory, "application", ".jar");
-    try (JarOutputStream output = new JarOutputStream(Files.newOutputStream(jar))) {
-      output.putNextEntry(new JarEntry("META-INF/services/" + ApplicationProvider.class.getName()));
-      output.write(providerClass.getBytes(UTF_8));
-    }
-    return jar;
+    return new TestJar(Files.createTempDirectory(directory, "application").resolve("main.jar"))
+        .addTestClasses()
+        .declareProvider(providerClass)
+        .writeFile();
   }
 
   private static boolean isRunning(JsonNode node) {

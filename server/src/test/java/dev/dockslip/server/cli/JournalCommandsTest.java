@@ -2,15 +2,14 @@ package dev.dockslip.server.cli;
 
 import static dev.dockslip.server.Conditions.awaitResult;
 import static dev.dockslip.server.Conditions.waitUntil;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dockslip.api.ApplicationProvider;
 import dev.dockslip.protocol.message.JournalRecord;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.server.ScriptedApplication;
 import dev.dockslip.server.ScriptedCluster;
 import dev.dockslip.server.Step.Action;
+import dev.dockslip.server.TestJar;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,8 +18,6 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -41,11 +38,11 @@ class JournalCommandsTest {
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws IOException {
     cluster = new ScriptedCluster(directory.resolve("cluster"), Map.of());
-    jar = directory.resolve("application.jar");
-    try (JarOutputStream stream = new JarOutputStream(Files.newOutputStream(jar))) {
-      stream.putNextEntry(new JarEntry("META-INF/services/" + ApplicationProvider.class.getName()));
-      stream.write(ChangedApplication.class.getName().getBytes(UTF_8));
-    }
+    jar =
+        new TestJar(directory.resolve("application.jar"))
+            .addTestClasses()
+            .declareProvider(ChangedApplication.class.getName())
+            .writeFile();
   }
 
   @AfterAll

@@ -1,20 +1,16 @@
 package dev.dockslip.server.config;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dockslip.api.Application;
-import dev.dockslip.api.ApplicationProvider;
 import dev.dockslip.server.ScriptedApplication;
+import dev.dockslip.server.TestJar;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,13 +19,6 @@ class ApplicationSourceTest {
       Map.of(ScriptedApplication.SERVICE_URL_PROPERTY, "http://127.0.0.1");
 
   @TempDir Path directory;
-
-  private final ClassLoader originalLoader = Thread.currentThread().getContextClassLoader();
-
-  @AfterEach
-  void restoreClassLoader() {
-    Thread.currentThread().setContextClassLoader(originalLoader);
-  }
 
   @Test
   void versionDependsOnContentAndNotOnPath() throws IOException {
@@ -53,16 +42,61 @@ class ApplicationSourceTest {
         .hasMessageContainingAll("application.other-jars", "old.jar", "no such file");
   }
 
+  @Test
+  void librariesOfTheManifestAreRequiredAndPartOfTheVersion() throws IOException {
+    Path jar =
+        new TestJar(directory.resolve("main.jar"))
+            .addText("META-INF/MANIFEST.MF", "Class-Path: my%20library.jar\n")
+            .writeFile();
+
+    assertThatThrownBy(() -> loadApplication(jar))
+        .hasMessageContainingAll("Class-Path", "my library.jar is not a file");
+
+    writeJar("my library.jar", "1");
+    String firstVersion = loadApplication(jar).version();
+    writeJar("my library.jar", "2");
+    assertThat(loadApplication(jar).version()).isNotEqualTo(firstVersion);
+  }
+
+  @Test
+  void errorNamesUnsupportedLayout() throws IOException {
+    assertThatThrownBy(() -> loadApplication(directory)).hasMessageContaining("has no .jar file");
+    Path jar = createJar("boot.jar").addText("BOOT-INF/classes/", "").writeFile();
+    assertThatThrownBy(() -> loadApplication(jar)).hasMessageContaining("repackage");
+  }
+
+  @Test
+  void errorNamesRootCauseOfProviderFailure() throws IOException {
+    Path jar =
+        new TestJar(directory.resolve("main.jar"))
+            .declareProvider("Main")
+            .addSource(
+                "Main",
+                """
+        import dev.dockslip.api.*;
+        public class Main implements ApplicationProvider {
+          public Application createApplication(java.util.Map<String, String> properties) {
+            throw new IllegalStateException("no bean", new Error(new Exception("no database")));
+          }
+        }
+        """)
+            .writeFile();
+
+    assertThatThrownBy(() -> loadApplication(jar))
+        .hasMessageContainingAll("no bean", "no database", "Main.java:4");
+  }
+
   private static Application loadApplication(Path jar, Path... otherJars) {
     return new ApplicationSource(jar, List.of(otherJars), null, PROPERTIES).loadApplication();
   }
 
   private Path writeJar(String name, String comment) throws IOException {
-    try (JarOutputStream jar =
-        new JarOutputStream(Files.newOutputStream(directory.resolve(name)))) {
-      jar.putNextEntry(new JarEntry("META-INF/services/" + ApplicationProvider.class.getName()));
-      jar.write((ScriptedApplication.class.getName() + " # " + comment).getBytes(UTF_8));
-    }
-    return directory.resolve(name);
+    return createJar(name).addText("comment.txt", comment).writeFile();
+  }
+
+  private TestJar createJar(String name) throws IOException {
+    return new TestJar(directory.resolve(name))
+        .addTestClasses()
+        .declareProvider(ScriptedApplication.class.getName());
   }
 }
