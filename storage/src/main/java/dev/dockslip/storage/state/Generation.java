@@ -33,6 +33,9 @@ final class Generation {
   /** Ingestion ignores RocksDB's write stalls, so checkpoints wait for compaction at this bound. */
   private static final int MAX_LEVEL0_FILE_COUNT = 3 * RocksDbOptions.LEVEL0_COMPACTION_FILE_COUNT;
 
+  /** Bounds the part of a checkpoint's duration that depends on the size of deleted prefixes. */
+  private static final int MAX_PREFIX_TOMBSTONE_COUNT = 65_536;
+
   private static final Duration COMPACTION_POLL_INTERVAL = Duration.ofMillis(10);
 
   final int partition;
@@ -121,22 +124,39 @@ final class Generation {
         });
   }
 
-  /** Writes the checkpoint row and the changes to one table file, and ingests it. */
+  /** Writes the checkpoint row and the changes to one table file. */
   synchronized void writeCheckpoint(Checkpoint newCheckpoint, RowChanges changes) {
     newCheckpoint.checkNotBefore(checkpoint);
     database.run(
         "write a checkpoint",
         db -> {
           waitForCompaction(db);
-          try (TableFileWriter writer = new TableFileWriter(database)) {
-            writer.putCheckpoint(newCheckpoint);
-            changes.writeTo(this::scan, writer);
-            Path file = writer.finish();
-            loadIntoPageCache(file);
-            ingestFiles(List.of(file), newCheckpoint);
+          if (changes.orderedRows.needsRangeDeletion(this::scan, MAX_PREFIX_TOMBSTONE_COUNT)) {
+            flushChanges(db, newCheckpoint, changes);
+          } else {
+            ingestChanges(newCheckpoint, changes);
           }
           deleteObsoleteFiles(db);
         });
+  }
+
+  private void ingestChanges(Checkpoint newCheckpoint, RowChanges changes)
+      throws RocksDBException, IOException {
+    try (TableFileWriter writer = new TableFileWriter(database)) {
+      writer.putCheckpoint(newCheckpoint);
+      changes.writeTo(this::scan, writer);
+      Path file = writer.finish();
+      loadIntoPageCache(file);
+      ingestFiles(List.of(file), newCheckpoint);
+    }
+  }
+
+  private void flushChanges(RocksDB db, Checkpoint newCheckpoint, RowChanges changes)
+      throws RocksDBException {
+    try (CheckpointBatch batch = new CheckpointBatch(database, columnFamily)) {
+      batch.writeCheckpoint(db, newCheckpoint, changes);
+    }
+    checkpoint = newCheckpoint;
   }
 
   /**

@@ -157,18 +157,12 @@ public final class InMemoryStateStore implements StateStore {
   private record MapSink(Map<byte[], byte[]> rows) implements RowSink {
     @Override
     public void putRow(ByteBuffer key, ByteBuffer value) {
-      rows.put(readRemaining(key), readRemaining(value));
+      rows.put(RowSink.readRemaining(key), RowSink.readRemaining(value));
     }
 
     @Override
     public void deleteRow(byte[] key) {
       rows.remove(key);
-    }
-
-    private static byte[] readRemaining(ByteBuffer buffer) {
-      byte[] bytes = new byte[buffer.remaining()];
-      buffer.get(bytes);
-      return bytes;
     }
   }
 }

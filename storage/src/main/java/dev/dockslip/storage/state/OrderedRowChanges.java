@@ -59,6 +59,25 @@ final class OrderedRowChanges {
     prefixBytes += prefix.length + PREFIX_OVERHEAD_BYTES;
   }
 
+  Iterable<byte[]> getDeletedPrefixes() {
+    return deletedPrefixes;
+  }
+
+  /**
+   * Returns whether the deleted prefixes cover more than {@code maxRowCount} of {@code storedRows},
+   * and each of them has an end key.
+   */
+  boolean needsRangeDeletion(RowScanner storedRows, int maxRowCount) {
+    int[] rowCount = {0};
+    for (byte[] prefix : deletedPrefixes) {
+      storedRows.scan(prefix, prefix, (_, _) -> ++rowCount[0] <= maxRowCount);
+      if (rowCount[0] > maxRowCount) {
+        return RowKeys.getPrefixEnd(deletedPrefixes.last()) != null;
+      }
+    }
+    return false;
+  }
+
   long getUsedBytes() {
     return entries.getUsedBytes() + prefixBytes;
   }

@@ -9,4 +9,11 @@ interface RowSink {
 
   /** Deletes a row, which need not exist. */
   void deleteRow(byte[] key);
+
+  /** Consumes {@code buffer} into a new array. */
+  static byte[] readRemaining(ByteBuffer buffer) {
+    byte[] bytes = new byte[buffer.remaining()];
+    buffer.get(bytes);
+    return bytes;
+  }
 }

@@ -288,6 +288,29 @@ final class RocksDbStateStoreTest extends StateStoreContractTest {
     }
   }
 
+  @Test
+  void deletionOfALargePrefixIsStoredWithoutATombstonePerRow() throws IOException {
+    Map<String, String> rows = new HashMap<>(ROWS);
+    for (int index = 0; index < 100_000; index++) {
+      rows.put("a-day" + index, "");
+    }
+    PartitionStore partition = store.openPartition(0);
+    writeRows(partition, 1, rows);
+    RowCache cache = new RowCache(partition);
+    cache.deletePrefix(toBytes("a-day"));
+    cache.put(toBytes("a-day7"), toBytes("newer"));
+    cache.delete(toBytes(POINT + "p"));
+
+    partition.writeCheckpoint(new Checkpoint(2, 1), cache.freezeChanges());
+
+    assertThat(findFiles("rocksdb/*.sst")).hasSize(2);
+    assertThat(Files.size(Collections.max(findFiles("rocksdb/*.sst")))).isLessThan(4096);
+    writeRows(partition, 3, Map.of("a-day8", "newest"));
+    reopenStore();
+    assertThat(readAllRows(store.openPartition(0)))
+        .isEqualTo(Map.of("a", "", "a-day7", "newer", "a-day8", "newest", "b", "3"));
+  }
+
   private Database openDatabase() {
     return Database.open(new StoreDirectory(directory), StateStoreSettings.DEFAULT);
   }
