@@ -1,6 +1,7 @@
 package dev.dockslip.engine.replication;
 
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.raft.Health;
 import dev.dockslip.raft.RaftNode;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -8,9 +9,10 @@ import java.util.concurrent.TimeUnit;
 /**
  * Tells one replica's Raft group which node should lead it, and carries out the transfers.
  *
- * <p>Once the target is ready, the replica <em>resigns</em>: its state machine steps down while
- * Raft still leads. The last proposals therefore reach the target, and the state machine keeps its
- * rows instead of rebuilding them from a checkpoint.
+ * <p>Once the target is ready, the state machine finishes the work that a successor would repeat.
+ * Then the replica <em>resigns</em>: its state machine steps down while Raft still leads. The last
+ * proposals therefore reach the target, and the state machine keeps its rows instead of rebuilding
+ * them from a checkpoint.
  */
 final class LeaderChoice {
   private static final long LEADERSHIP_RAMP_NANOS = TimeUnit.SECONDS.toNanos(6);
@@ -18,10 +20,15 @@ final class LeaderChoice {
   /** How long a transfer waits for the last proposals, and for the target to be sent them. */
   private static final long RESIGNATION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  /** A preparation is cancelled once its transfer has had no ready target for this long. */
+  private static final long TARGET_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final HostContext host;
   private final int group;
   private final RaftNode raft;
   private boolean hasStartedHandover;
+  private boolean isPrepared;
+  private long targetDeadlineNanos;
   private long resignedTerm;
   private long resignationDeadlineNanos;
 
@@ -32,6 +39,7 @@ final class LeaderChoice {
     this.host = host;
     this.group = group;
     this.raft = raft;
+    targetDeadlineNanos = host.loop.getNanoTime();
   }
 
   /** A node that has just started runs cold code, so it takes its partitions one after another. */
@@ -60,17 +68,30 @@ final class LeaderChoice {
   }
 
   /** Takes the next step of a transfer. Called after each flush of Raft. */
-  void advanceTransfer(long nowNanos) {
+  void advanceTransfer(long nowNanos, ReplicaListener stateMachine) {
     int targetId = raft.findReadyTransferTarget();
     if (hasResigned()) {
       if ((targetId != 0 && drainedTerm == resignedTerm)
           || nowNanos - resignationDeadlineNanos >= 0) {
         raft.completeTransfer();
       }
-    } else if (targetId != 0) {
+      return;
+    }
+    if (targetId != 0) {
+      targetDeadlineNanos = nowNanos + TARGET_TIMEOUT_NANOS;
+      raft.transferLeadership(targetId); // Restarts the timeout of the transfer.
+    }
+    if (host.isHandingOver || nowNanos - targetDeadlineNanos < 0) {
+      // A stalled disk is a failure, and the transfer is its failover.
+      isPrepared = stateMachine.prepareHandover() || raft.getHealth() == Health.STALLED;
+    } else {
+      isPrepared = false;
+      stateMachine.cancelHandover();
+    }
+    if (targetId != 0 && isPrepared) {
       resignedTerm = raft.getTerm();
       resignationDeadlineNanos = nowNanos + RESIGNATION_TIMEOUT_NANOS;
-      raft.transferLeadership(targetId); // Restarts the timeout of the transfer.
+      targetDeadlineNanos = nowNanos;
     }
   }
 
@@ -84,9 +105,12 @@ final class LeaderChoice {
   }
 
   /**
-   * Returns whether a successor leads, or none can. Until then, its election may need this vote.
+   * Returns whether a successor leads, or none can and the state machine is prepared to stop. Until
+   * then, the successor's election may need this vote.
    */
   boolean isHandoverComplete() {
-    return raft.listSuccessors().isEmpty() && !(hasStartedHandover && raft.getLeaderId() == 0);
+    return raft.listSuccessors().isEmpty()
+        && (isPrepared || !raft.isLeader())
+        && !(hasStartedHandover && raft.getLeaderId() == 0);
   }
 }

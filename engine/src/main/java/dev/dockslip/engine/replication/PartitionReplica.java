@@ -208,7 +208,7 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     isFlushScheduled = false;
     long now = host.loop.getNanoTime();
     raft.flush(now);
-    leaderChoice.advanceTransfer(now);
+    leaderChoice.advanceTransfer(now, listener);
     announceRole();
     if (isClockUpdateDue && announcedTerm != 0) {
       ClockBounds bounds = host.clockEstimator.estimateBounds(raft.getMembership().voters(), now);

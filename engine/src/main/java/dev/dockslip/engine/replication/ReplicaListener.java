@@ -18,6 +18,17 @@ public interface ReplicaListener {
   /** This replica was elected. Its {@code NO_OP} entry of {@code term} is delivered afterwards. */
   void onElected(long term);
 
+  /**
+   * Finishes the work that a successor would repeat. Called repeatedly before a planned transfer or
+   * shutdown, which waits until it returns true.
+   */
+  default boolean prepareHandover() {
+    return true;
+  }
+
+  /** Resumes the work that {@link #prepareHandover} has suspended, if any. */
+  default void cancelHandover() {}
+
   /** This replica no longer leads. Called before any entry of a later term is delivered. */
   void onSteppedDown();
 
