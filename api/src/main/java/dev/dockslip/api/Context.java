@@ -1,5 +1,6 @@
 package dev.dockslip.api;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
@@ -55,7 +56,8 @@ public interface Context {
   <T> void reply(Codec<T> codec, T value);
 
   /**
-   * Calls {@code service} and returns its response. Later inputs of this key wait meanwhile.
+   * Calls {@code service} and returns its response. This key's timers and later inputs wait
+   * meanwhile.
    *
    * <p>The request is replicated before it is sent, and from then on this invocation is the key's
    * next, on whichever node owns the key. Every attempt has the same call id and bytes. Timeouts
@@ -71,6 +73,18 @@ public interface Context {
    * @throws CallRefusedException if the service definitely refused the request
    */
   <Q, R> R call(String name, Service<Q, R> service, Q request);
+
+  /**
+   * Like {@link #call(String, Service, Object)}, but waits at most {@code maxWait}, so that the
+   * handler can return and this key's timers and later inputs can run. The wait starts when the
+   * call is recorded, and continues across failovers.
+   *
+   * @param maxWait positive
+   * @throws CallTimeoutException if the call has no result by then. It continues like a call of
+   *     {@link #callAsync}, even if this invocation fails afterwards
+   */
+  <Q, R> R call(String name, Service<Q, R> service, Q request, Duration maxWait)
+      throws CallTimeoutException;
 
   /**
    * Calls {@code service} after this invocation has committed, without delaying this key. The

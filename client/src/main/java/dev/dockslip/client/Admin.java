@@ -1,11 +1,9 @@
 package dev.dockslip.client;
 
 import dev.dockslip.protocol.Limits;
-import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -23,6 +21,7 @@ import java.util.function.IntFunction;
 public final class Admin {
   private static final long NO_INVOCATION = 0;
   private static final int NO_REFUSAL = 0;
+  private static final Duration STOP_POLL_INTERVAL = Duration.ofMillis(200);
 
   private final Router router;
 
@@ -56,7 +55,31 @@ public final class Admin {
   }
 
   /**
-   * Records the encoded {@code response} of a call that is past its deadline, and resumes the key.
+   * Stops the attempts of a call for good, and pauses its key until the call is resolved. Completes
+   * once no attempt is in flight on any node, which can take as long as the service's timeout.
+   * Fails with {@code CONFLICT} if the call gets a result first.
+   *
+   * <p>Earlier attempts may have taken effect. Ask the service, and pass its answer to {@link
+   * #resolveCall} or {@link #resolveCallAsRefused}.
+   */
+  public CompletableFuture<Void> stopCall(String keyType, String key, String callId) {
+    return router
+        .call(
+            new Request.StopCall(router.findPartition(key), keyType, key, callId),
+            Response.CallStopped.class)
+        .thenCompose(
+            response ->
+                response.resolvable()
+                    ? CompletableFuture.completedFuture(null)
+                    : router
+                        .getLoop()
+                        .startDelay(STOP_POLL_INTERVAL)
+                        .thenCompose(elapsed -> stopCall(keyType, key, callId)));
+  }
+
+  /**
+   * Records the encoded {@code response} of a call that is stopped or past its deadline, and
+   * resumes the key.
    */
   public CompletableFuture<Void> resolveCall(
       String keyType, String key, String callId, byte[] response) {
@@ -74,17 +97,40 @@ public final class Admin {
 
   /** Lists up to {@code limit} paused keys, partition by partition. */
   public CompletableFuture<List<Response.FailedInvocation>> listPausedKeys(int limit) {
-    return new FailureListing(Request.FailureKind.PAUSED_KEY, limit).readPage(0, new byte[0]);
+    return listFailures(Request.FailureKind.PAUSED_KEY, limit);
   }
 
   /** Like {@link #listPausedKeys}, without the keys that {@link #pauseKey} has paused. */
   public CompletableFuture<List<Response.FailedInvocation>> listFailedKeys(int limit) {
-    return new FailureListing(Request.FailureKind.FAILED_KEY, limit).readPage(0, new byte[0]);
+    return listFailures(Request.FailureKind.FAILED_KEY, limit);
   }
 
   /** Lists up to {@code limit} dead letters, partition by partition. */
   public CompletableFuture<List<Response.FailedInvocation>> listDeadLetters(int limit) {
-    return new FailureListing(Request.FailureKind.DEAD_LETTER, limit).readPage(0, new byte[0]);
+    return listFailures(Request.FailureKind.DEAD_LETTER, limit);
+  }
+
+  /** Lists up to {@code limit} keys whose due timers wait, each partition's oldest first. */
+  public CompletableFuture<List<Response.FailedInvocation>> listBlockedTimers(int limit) {
+    return listFailures(Request.FailureKind.BLOCKED_TIMER, limit);
+  }
+
+  /**
+   * Lists up to {@code limit} calls that are unresolved or have been open for {@code minAge},
+   * partition by partition.
+   */
+  public CompletableFuture<List<Response.OpenCall>> listOpenCalls(Duration minAge, int limit) {
+    Ranges.checkRange("minAge", minAge, Duration.ZERO, Duration.ofMillis(Long.MAX_VALUE));
+    return PartitionListing.listEntries(
+        router.getPlacement(),
+        limit,
+        (partition, pageToken) ->
+            router
+                .call(
+                    new Request.ListOpenCalls(partition, minAge.toMillis(), pageToken),
+                    Response.OpenCalls.class)
+                .thenApply(
+                    page -> new PartitionListing.Page<>(page.calls(), page.nextPageToken())));
   }
 
   /** Reads the backlog, timer lag and subscription lags of {@code partition}. */
@@ -179,34 +225,15 @@ public final class Admin {
             .toArray(CompletableFuture<?>[]::new));
   }
 
-  /** Collects pages of failures until the limit or the end of the last partition. */
-  private final class FailureListing {
-    private final List<Placement.Partition> partitions = router.getPlacement().partitions();
-    private final List<Response.FailedInvocation> failures = new ArrayList<>();
-    private final Request.FailureKind kind;
-    private final int limit;
-
-    FailureListing(Request.FailureKind kind, int limit) {
-      Ranges.checkRange("limit", limit, 1, Integer.MAX_VALUE);
-      this.kind = kind;
-      this.limit = limit;
-    }
-
-    CompletableFuture<List<Response.FailedInvocation>> readPage(
-        int partitionIndex, byte[] pageToken) {
-      if (partitionIndex == partitions.size() || failures.size() >= limit) {
-        return CompletableFuture.completedFuture(failures.stream().limit(limit).toList());
-      }
-      var request = new Request.ListFailures(partitions.get(partitionIndex).id(), kind, pageToken);
-      return router
-          .call(request, Response.Failures.class)
-          .thenCompose(
-              page -> {
-                failures.addAll(page.failures());
-                return readPage(
-                    page.nextPageToken().length == 0 ? partitionIndex + 1 : partitionIndex,
-                    page.nextPageToken());
-              });
-    }
+  private CompletableFuture<List<Response.FailedInvocation>> listFailures(
+      Request.FailureKind kind, int limit) {
+    return PartitionListing.listEntries(
+        router.getPlacement(),
+        limit,
+        (partition, pageToken) ->
+            router
+                .call(new Request.ListFailures(partition, kind, pageToken), Response.Failures.class)
+                .thenApply(
+                    page -> new PartitionListing.Page<>(page.failures(), page.nextPageToken())));
   }
 }

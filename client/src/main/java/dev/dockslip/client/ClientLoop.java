@@ -98,6 +98,28 @@ final class ClientLoop {
     return result;
   }
 
+  /** Returns a future that completes on the first tick after {@code delay}. Thread-safe. */
+  CompletableFuture<Void> startDelay(Duration delay) {
+    long endNanos = getNanoTime() + delay.toNanos();
+    return startOperation(
+        result ->
+            addActivity(
+                new Activity() {
+                  @Override
+                  public void onTick(long nowNanos) {
+                    if (nowNanos - endNanos >= 0) {
+                      removeActivity(this);
+                      result.complete(null);
+                    }
+                  }
+
+                  @Override
+                  public void onClientClose(DockslipException cause) {
+                    result.completeExceptionally(cause);
+                  }
+                }));
+  }
+
   /** Starts {@code operation}, waits for it, and throws its failure on the calling thread. */
   <T> T awaitOperation(Supplier<CompletableFuture<T>> operation) {
     checkMayBlock();

@@ -33,7 +33,14 @@ class QueriesTest {
     var read = cluster.takeRequest(Request.ReadKey.class);
     read.respond(
         new Response.KeyState(
-            List.of(createValue("status", "loaded")), List.of(), false, 0, 0, List.of(), ""));
+            List.of(createValue("status", "loaded")),
+            List.of(),
+            false,
+            0,
+            0,
+            List.of(),
+            List.of(),
+            ""));
 
     assertThat(read.nodeId()).isEqualTo(2);
     assertThat(cluster.getResult(value)).contains("loaded");
@@ -95,7 +102,7 @@ class QueriesTest {
         .respond(new Response.Failure(ErrorCode.NOT_LEADER, "", 3, 0));
     cluster
         .takeRequest(Request.GetPartitionStatus.class)
-        .respond(new Response.PartitionStatus(0, 0, 0, List.of()));
+        .respond(new Response.PartitionStatus(0, 0, 0, 0, "", List.of()));
 
     assertThat(cluster.getResult(leaderId)).isEqualTo(3);
   }
@@ -106,7 +113,7 @@ class QueriesTest {
     cluster
         .takeRequests(Request.GetPartitionStatus.class)
         .get(0)
-        .respond(new Response.PartitionStatus(0, 0, 0, List.of()));
+        .respond(new Response.PartitionStatus(0, 0, 0, 0, "", List.of()));
     cluster.advanceMillis(1100);
 
     assertThat(cluster.getFailure(serving))

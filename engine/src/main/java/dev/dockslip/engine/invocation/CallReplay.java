@@ -4,10 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.api.CallRefusedException;
 import dev.dockslip.api.CallResult;
+import dev.dockslip.api.CallTimeoutException;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.protocol.Limits;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers the calls of one run from its invocation's journal, and suspends at the first new one.
@@ -36,8 +39,34 @@ final class CallReplay {
 
   /** Returns the journaled result of the run's next call, or aborts the run. */
   CallResult replayCall(String name, String service, byte[] body) {
+    JournaledCall call = matchCall(name, service, body, /* maxWait= */ null);
+    if (call.hasWaitTimedOut()) {
+      throw abortAsDivergent("the wait for it timed out, and the handler no longer passes maxWait");
+    }
+    return consumeResult(call);
+  }
+
+  /** Like {@link #replayCall(String, String, byte[])}. Only a new call uses {@code maxWait}. */
+  CallResult replayCall(String name, String service, byte[] body, Duration maxWait)
+      throws CallTimeoutException {
+    if (!maxWait.isPositive()) {
+      throw new IllegalArgumentException(
+          "maxWait " + maxWait + " of call '" + name + "' must be positive");
+    }
+
+    JournaledCall call = matchCall(name, service, body, maxWait);
+    if (call.hasWaitTimedOut()) {
+      consumeCall(call);
+      throw new CallTimeoutException(name, call.request().callId());
+    }
+    return consumeResult(call);
+  }
+
+  /** Returns the next journaled call if it equals the run's, and otherwise aborts the run. */
+  private JournaledCall matchCall(
+      String name, String service, byte[] body, @Nullable Duration maxWait) {
     if (!isReplaying()) {
-      throw guard.abort(new RunResult.Suspended(createRequest(name, service, body)));
+      throw guard.abort(new RunResult.Suspended(createRequest(name, service, body), maxWait));
     }
     JournaledCall call = journal.get(callCount);
     CallRequest request = call.request();
@@ -48,11 +77,21 @@ final class CallReplay {
       throw abortAsDivergent(
           "its request differs from byte " + Arrays.mismatch(request.body(), body) + " on");
     }
+    return call;
+  }
+
+  private CallResult consumeResult(JournaledCall call) {
     AttemptResult.Definite result =
         requireNonNull(call.result(), "a key does not run while its call is open");
+    consumeCall(call);
+    byteCount += result.body().length;
+    return new CallResult(
+        call.request().name(), call.request().callId(), result.refusalStatus(), result.body());
+  }
+
+  private void consumeCall(JournaledCall call) {
     callCount++;
-    byteCount += body.length + result.body().length;
-    return new CallResult(name, request.callId(), result.refusalStatus(), result.body());
+    byteCount += call.request().body().length;
   }
 
   /** Aborts the run if it returned without making every journaled call. */
@@ -68,11 +107,15 @@ final class CallReplay {
    */
   RunResult.Failed describeUncaughtRefusal(CallRefusedException refusal) {
     for (JournaledCall call : journal) {
-      if (call.result() != null && call.result().refusalStatus() == 0) {
+      if (call.hasWaitTimedOut() || (call.result() != null && call.result().refusalStatus() == 0)) {
         return new RunResult.Failed(
             RunResult.Recovery.PAUSE,
-            "call '%s' with id %s took effect, and the handler did not catch the refusal of another call: %s"
-                .formatted(call.request().name(), call.request().callId(), refusal),
+            "call '%s' with id %s %s, and the handler did not catch the refusal of another call: %s"
+                .formatted(
+                    call.request().name(),
+                    call.request().callId(),
+                    call.hasWaitTimedOut() ? "may take effect" : "took effect",
+                    refusal),
             refusal);
       }
     }

@@ -5,6 +5,7 @@ import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that a run of a handler depends on, apart from the key's state. Running it again on
@@ -59,7 +60,7 @@ public record Invocation(
   /** Returns this invocation with a call that application {@code version} has reached. */
   public Invocation withOpenCall(CallRequest request, String version) {
     List<JournaledCall> newCalls = new ArrayList<>(calls);
-    newCalls.add(new JournaledCall(request, null));
+    newCalls.add(new JournaledCall(request, null, /* hasWaitTimedOut= */ false));
     return new Invocation(
         id,
         time,
@@ -73,12 +74,22 @@ public record Invocation(
 
   /** Returns this invocation with the result of its open call, which must be {@code callId}. */
   public Invocation withCallResult(String callId, AttemptResult.Definite result) {
+    return endWait(callId, result);
+  }
+
+  /** Returns this invocation after the wait for its open call, {@code callId}, has timed out. */
+  public Invocation withWaitTimeout(String callId) {
+    return endWait(callId, null);
+  }
+
+  private Invocation endWait(String callId, AttemptResult.@Nullable Definite result) {
     List<JournaledCall> newCalls = new ArrayList<>(calls);
     JournaledCall openCall = newCalls.removeLast();
-    if (openCall.result() != null || !openCall.request().callId().equals(callId)) {
+    if (!openCall.isOpen() || !openCall.request().callId().equals(callId)) {
       throw new IllegalStateException("invocation " + id + " does not wait for call " + callId);
     }
-    newCalls.add(new JournaledCall(openCall.request(), result));
+    newCalls.add(
+        new JournaledCall(openCall.request(), result, /* hasWaitTimedOut= */ result == null));
     return new Invocation(
         id, time, clockUncertainty, trigger, newCalls, pin, failureCount, redriven);
   }

@@ -3,6 +3,7 @@ package dev.dockslip.engine.invocation;
 import dev.dockslip.api.Application;
 import dev.dockslip.api.CallRefusedException;
 import dev.dockslip.api.CallResult;
+import dev.dockslip.api.CallTimeoutException;
 import dev.dockslip.api.Codec;
 import dev.dockslip.api.Context;
 import dev.dockslip.api.FiredTimer;
@@ -20,6 +21,7 @@ import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.protocol.Limits;
 import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.protocol.message.Response;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -195,6 +197,13 @@ public final class InvocationContext implements Context {
   public <Q, R> R call(String name, Service<Q, R> service, Q request) {
     byte[] body = Limits.checkPayload("request", encodeRequest(name, service, request));
     return calls.replayCall(name, service.name(), body).decodeResponse(service);
+  }
+
+  @Override
+  public <Q, R> R call(String name, Service<Q, R> service, Q request, Duration maxWait)
+      throws CallTimeoutException {
+    byte[] body = Limits.checkPayload("request", encodeRequest(name, service, request));
+    return calls.replayCall(name, service.name(), body, maxWait).decodeResponse(service);
   }
 
   @Override

@@ -5,21 +5,44 @@ import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
-/** A synchronous call of an invocation. Its {@code result} is null while the call is open. */
-public record JournaledCall(CallRequest request, AttemptResult.@Nullable Definite result) {
+/**
+ * A synchronous call of an invocation.
+ *
+ * @param result null while the call is open, and if the wait for it has timed out
+ */
+public record JournaledCall(
+    CallRequest request, AttemptResult.@Nullable Definite result, boolean hasWaitTimedOut) {
+  /** The ordinal is stored. */
+  private enum State {
+    OPEN,
+    FINISHED,
+    WAIT_TIMED_OUT
+  }
+
+  private static final State[] STATES = State.values();
+
   static JournaledCall readFrom(ByteReader reader) {
     CallRequest request = CallRequest.readFrom(reader);
+    State state = reader.readEnum(STATES);
     return new JournaledCall(
         request,
-        reader.readBoolean()
+        state == State.FINISHED
             ? new AttemptResult.Definite(reader.readVarintAsInt(), reader.readBytes())
-            : null);
+            : null,
+        state == State.WAIT_TIMED_OUT);
+  }
+
+  /** Returns whether the invocation waits for this call. */
+  boolean isOpen() {
+    return result == null && !hasWaitTimedOut;
   }
 
   void writeTo(ByteWriter writer) {
     request.writeTo(writer);
-    writer.writeBoolean(result != null);
-    if (result != null) {
+    if (result == null) {
+      writer.writeEnum(hasWaitTimedOut ? State.WAIT_TIMED_OUT : State.OPEN);
+    } else {
+      writer.writeEnum(State.FINISHED);
       writer.writeVarint(result.refusalStatus()).writeBytes(result.body());
     }
   }

@@ -2,6 +2,7 @@ package dev.dockslip.engine.invocation;
 
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** How one run of a handler ended. Only {@link Succeeded} has any effect on the key's data. */
@@ -9,8 +10,10 @@ public sealed interface RunResult {
   /** The handler returned. */
   record Succeeded(Effects effects) implements RunResult {}
 
-  /** The handler reached a call that is not in the journal yet. */
-  record Suspended(CallRequest request) implements RunResult {}
+  /**
+   * The handler reached a call that is not in the journal yet. A null {@code maxWait} is unbounded.
+   */
+  record Suspended(CallRequest request, @Nullable Duration maxWait) implements RunResult {}
 
   /** The run failed. */
   record Failed(Recovery recovery, String error, @Nullable Throwable cause) implements RunResult {

@@ -30,7 +30,7 @@ public enum Table {
   STREAM_BLOCK(10),
   /** Service, priority, sequence: a committed request that has no result yet. */
   CALL(11),
-  /** Key, call id: a request that is past its deadline and waits for an operator. */
+  /** Key, call id: a request that is past its deadline or stopped, and waits for an operator. */
   EXPIRED_CALL(12),
   /** Key, invocation id: a failed invocation that can be redriven. */
   DEAD_LETTER(13),
@@ -38,7 +38,13 @@ public enum Table {
    * Day, key, idempotency key: the payload hash and outcome of a single event. With an empty last
    * field: the id of the last command that paused or resumed the key.
    */
-  IDEMPOTENCY_KEY(14);
+  IDEMPOTENCY_KEY(14),
+  /** Due time, key: an index of the busy keys whose earliest timer is due. They have no hint. */
+  BLOCKED_TIMER(15),
+  /** Key, call id: the row key of that {@link #CALL} row. */
+  CALL_BY_KEY(16),
+  /** Time, the row key of a {@link #CALL} row: when a wait for that call or its attempts ends. */
+  CALL_TIMEOUT(17);
 
   private final int tag;
 
@@ -59,6 +65,11 @@ public enum Table {
   /** Returns the prefix of all rows of this table. */
   public byte[] getPrefix() {
     return new byte[] {(byte) tag};
+  }
+
+  /** Returns whether {@code rowKey} is in this table's range. */
+  public boolean hasRow(byte[] rowKey) {
+    return rowKey[0] == tag;
   }
 
   /** Returns a reader at the first field of {@code rowKey}. */

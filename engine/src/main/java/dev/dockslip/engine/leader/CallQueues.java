@@ -13,11 +13,13 @@ import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.storage.state.RowVisitor;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,8 +37,12 @@ final class CallQueues {
 
   private final LeaderContext context;
   private final Journal journal;
+  private final CallTable table;
   private final CallResults results;
   private final Map<QueueId, CallQueue> queues = new HashMap<>();
+
+  /** The calls in the windows, by sequence. */
+  private final Map<Long, ActiveCall> activeCalls = new HashMap<>();
 
   /** An earlier leader may have attempted the calls up to this sequence. */
   private final long lastInheritedSequence;
@@ -44,9 +50,10 @@ final class CallQueues {
   private long committedSequence;
 
   /** Resumes the calls that earlier leaders left open. */
-  CallQueues(LeaderContext context, CallResults results) {
+  CallQueues(LeaderContext context, CallTable table, CallResults results) {
     this.context = context;
     this.journal = context.journal();
+    this.table = table;
     this.results = results;
     lastInheritedSequence = journal.getHeader().lastCallSequence;
     committedSequence = lastInheritedSequence;
@@ -85,22 +92,92 @@ final class CallQueues {
     }
   }
 
+  /**
+   * Adds a call, which is sent after the commit.
+   *
+   * @param maxWait the bound on the handler's wait for a synchronous call, if any
+   */
   void add(
       KeyId keyId,
       CallRequest request,
       boolean isAsync,
+      @Nullable Duration maxWait,
       boolean isBacklog,
       @Nullable TraceContext traceContext) {
     StoredCall call =
-        new StoredCall(keyId, request, isAsync, computeDeadline(request), traceContext);
+        new StoredCall(
+            keyId,
+            request,
+            isAsync,
+            computeDeadline(request),
+            traceContext,
+            context.clock().getTime(),
+            maxWait == null ? TimeIndex.NO_TIME : context.clock().computeEndTime(maxWait),
+            /* stopTime= */ TimeIndex.NO_TIME,
+            StoredCall.Attempts.NONE);
     CallQueue queue = requireNonNull(queues.get(new QueueId(request.service(), isBacklog)));
     long sequence = ++journal.getHeader().lastCallSequence;
-    journal.putBacklog(queue.createKey(sequence), call.writeTo(new ByteWriter(256)));
+
+    table.add(queue.createKey(sequence), call);
     journal.afterCommit(
         () -> {
           committedSequence = sequence;
           queue.offerCall(sequence, call);
         });
+  }
+
+  boolean isCommitted(byte[] rowKey) {
+    return CallTable.getSequence(rowKey) <= committedSequence;
+  }
+
+  /** Returns whether an earlier leader may have attempted the call. */
+  boolean isInherited(byte[] rowKey) {
+    return CallTable.getSequence(rowKey) <= lastInheritedSequence;
+  }
+
+  /**
+   * Returns {@code call}, the value at {@code rowKey}, with the attempts that are not stored yet.
+   */
+  StoredCall addRecentAttempts(byte[] rowKey, StoredCall call) {
+    ActiveCall activeCall = activeCalls.get(CallTable.getSequence(rowKey));
+    return activeCall == null ? call : call.withAttempts(activeCall.getAttempts());
+  }
+
+  /** Returns the age of the oldest call that is still being sent, or 0. */
+  long getMaxCallAgeMillis() {
+    return activeCalls.values().stream()
+        .mapToLong(call -> context.clock().getTime() - call.startTime)
+        .max()
+        .orElse(0);
+  }
+
+  /** Stores the attempts of failing calls for the next leader, as far as the open entry allows. */
+  void saveAttempts() {
+    for (ActiveCall call : activeCalls.values()) {
+      if (journal.isEntryFull() || journal.isCongested()) {
+        return;
+      }
+      call.completeRow();
+      call.saveAttempts();
+    }
+  }
+
+  /**
+   * Ends this leader's attempts of a call whose row is marked as stopped. Runs {@code stopCallback}
+   * once none is in flight, unless the call has ended by then.
+   */
+  void stopAttempts(byte[] rowKey, Runnable stopCallback) {
+    ActiveCall call = activeCalls.get(CallTable.getSequence(rowKey));
+    if (call == null) {
+      stopCallback.run();
+    } else {
+      call.stopAttempts(stopCallback);
+    }
+  }
+
+  /** Returns whether the node's scheduler has the call. */
+  boolean isActive(byte[] rowKey) {
+    return activeCalls.containsKey(CallTable.getSequence(rowKey));
   }
 
   /** No attempt precedes the clock's lower bound, so the window is counted from that bound. */
@@ -114,6 +191,7 @@ final class CallQueues {
   private final class CallQueue {
     private final boolean isBacklog;
     private final byte[] prefix;
+
     private long submittedSequence;
     private int windowCount;
     private long windowBytes;
@@ -149,75 +227,159 @@ final class CallQueues {
           prefix,
           createKey(submittedSequence + 1),
           (key, value) -> {
-            long sequence = new ByteReader(key, prefix.length, Long.BYTES).readLong();
-            if (sequence > committedSequence) {
+            if (!isCommitted(key)) {
               return false;
             }
+
             hasSpilledCalls = isWindowFull();
             if (!hasSpilledCalls) {
-              PendingCall call = addToWindow(sequence, StoredCall.readFrom(new ByteReader(value)));
-              call.markResumed(spilledCount);
-              spilledCount = 0;
-              context.host().submitCall(call);
+              resumeCall(CallTable.getSequence(key), StoredCall.readFrom(new ByteReader(value)));
             }
             return !hasSpilledCalls;
           });
     }
 
-    private boolean isWindowFull() {
-      return windowCount >= MAX_WINDOW_COUNT || windowBytes >= MAX_WINDOW_BYTES;
-    }
-
-    private PendingCall addToWindow(long sequence, StoredCall call) {
-      submittedSequence = sequence;
-      windowCount++;
-      windowBytes += call.request().body().length;
-      return createPendingCall(sequence, call);
-    }
-
-    private PendingCall createPendingCall(long sequence, StoredCall call) {
-      LeaderHost host = context.host();
-      PendingCall pendingCall =
-          new PendingCall(
-              host,
-              call.request(),
-              call.traceContext(),
-              call.deadline(),
-              isBacklog,
-              result -> host.post(() -> finishCall(sequence, call, result)));
-      if (sequence > lastInheritedSequence) {
-        pendingCall.setRenewalCallback(() -> host.post(() -> renewDeadline(sequence, call)));
-      }
-      return pendingCall;
-    }
-
-    /**
-     * Gives a call that no node has attempted a new deadline, and resubmits it after the commit.
-     */
-    private void renewDeadline(long sequence, StoredCall call) {
-      StoredCall renewedCall = call.withDeadline(computeDeadline(call.request()));
-      byte[] key = createKey(sequence);
-      journal.removeBacklog(key);
-      journal.putBacklog(key, renewedCall.writeTo(new ByteWriter(256)));
-      journal.afterCommit(
-          () -> {
-            PendingCall pendingCall = createPendingCall(sequence, renewedCall);
-            pendingCall.markResumed(/* spilledCount= */ 0);
-            context.host().submitCall(pendingCall);
-          });
-    }
-
-    private void finishCall(long sequence, StoredCall call, AttemptResult result) {
-      journal.removeBacklog(createKey(sequence));
-      results.recordResult(call, result);
+    void removeFromWindow(ActiveCall call) {
+      activeCalls.remove(call.sequence);
       windowCount--;
-      windowBytes -= call.request().body().length;
+      windowBytes -= call.requestBytes;
       // Refilling in steps of a sixteenth shares the cost of one scan among many calls.
       if (hasSpilledCalls
           && !isWindowFull()
           && windowCount <= MAX_WINDOW_COUNT - MAX_WINDOW_COUNT / 16) {
         fillWindow();
       }
+    }
+
+    private boolean isWindowFull() {
+      return windowCount >= MAX_WINDOW_COUNT || windowBytes >= MAX_WINDOW_BYTES;
+    }
+
+    private void resumeCall(long sequence, StoredCall call) {
+      if (!call.isStopped()) {
+        PendingCall pendingCall = addToWindow(sequence, call);
+        pendingCall.markResumed(spilledCount);
+        spilledCount = 0;
+        context.host().submitCall(pendingCall);
+      }
+    }
+
+    private PendingCall addToWindow(long sequence, StoredCall call) {
+      ActiveCall activeCall = new ActiveCall(this, sequence, call);
+      activeCalls.put(sequence, activeCall);
+      submittedSequence = sequence;
+      windowCount++;
+      windowBytes += activeCall.requestBytes;
+      return activeCall.pendingCall;
+    }
+  }
+
+  /** A call in a window. */
+  private final class ActiveCall {
+    private final CallQueue queue;
+    private final long sequence;
+    private final long startTime;
+    private final int requestBytes;
+    private final StoredCall.Attempts inheritedAttempts;
+
+    private PendingCall pendingCall;
+    private boolean isRowComplete;
+    private long storedAttemptCount;
+    private @Nullable Runnable stopCallback;
+
+    ActiveCall(CallQueue queue, long sequence, StoredCall call) {
+      this.queue = queue;
+      this.sequence = sequence;
+      isRowComplete = call.startTime() != StoredCall.UNKNOWN_START_TIME;
+      startTime = isRowComplete ? call.startTime() : context.clock().getTime();
+      requestBytes = call.request().body().length;
+      inheritedAttempts = call.attempts();
+      storedAttemptCount = inheritedAttempts.count();
+      pendingCall = createPendingCall(call);
+    }
+
+    StoredCall.Attempts getAttempts() {
+      String lastError = pendingCall.getLastFailure();
+      return new StoredCall.Attempts(
+          inheritedAttempts.count() + pendingCall.getAttemptCount(),
+          lastError.isEmpty() ? inheritedAttempts.lastError() : lastError);
+    }
+
+    /** Adds the start time and the {@link Table#CALL_BY_KEY} row, which format 1 lacks. */
+    void completeRow() {
+      if (!isRowComplete) {
+        isRowComplete = true;
+        byte[] rowKey = queue.createKey(sequence);
+        table.add(rowKey, table.remove(rowKey).withStartTime(startTime));
+      }
+    }
+
+    /** Waits until the count has grown by a quarter, so the writes are logarithmic in it. */
+    void saveAttempts() {
+      if (pendingCall.getLastFailure().isEmpty()) {
+        return;
+      }
+
+      StoredCall.Attempts attempts = getAttempts();
+      if (attempts.count() > storedAttemptCount + storedAttemptCount / 4) {
+        storedAttemptCount = attempts.count();
+        updateRow(call -> call.withAttempts(attempts));
+      }
+    }
+
+    void stopAttempts(Runnable callback) {
+      stopCallback = callback;
+      pendingCall.stopAttempts(() -> context.host().post(this::finishStop));
+    }
+
+    private PendingCall createPendingCall(StoredCall call) {
+      LeaderHost host = context.host();
+      PendingCall newCall =
+          new PendingCall(
+              host,
+              call.request(),
+              call.traceContext(),
+              call.deadline(),
+              queue.isBacklog,
+              result -> host.post(() -> finishCall(result)));
+      if (sequence > lastInheritedSequence) {
+        newCall.setRenewalCallback(() -> host.post(this::renewDeadline));
+      }
+      return newCall;
+    }
+
+    /**
+     * Gives a call that no node has attempted a new deadline, and resubmits it after the commit.
+     */
+    private void renewDeadline() {
+      if (stopCallback != null) {
+        finishStop();
+        return;
+      }
+
+      pendingCall =
+          createPendingCall(updateRow(call -> call.withDeadline(computeDeadline(call.request()))));
+      pendingCall.markResumed(/* spilledCount= */ 0);
+      journal.afterCommit(() -> context.host().submitCall(pendingCall));
+    }
+
+    private void finishCall(AttemptResult result) {
+      results.recordResult(
+          table.remove(queue.createKey(sequence)).withAttempts(getAttempts()), result);
+      queue.removeFromWindow(this);
+    }
+
+    private void finishStop() {
+      updateRow(call -> call.withAttempts(getAttempts()));
+      queue.removeFromWindow(this);
+      requireNonNull(stopCallback).run();
+    }
+
+    private StoredCall updateRow(UnaryOperator<StoredCall> update) {
+      byte[] rowKey = queue.createKey(sequence);
+      StoredCall call = update.apply(table.get(rowKey));
+      table.replace(rowKey, call);
+      return call;
     }
   }
 }

@@ -12,16 +12,15 @@ import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.Limits;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Request;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Hands the results of calls to their keys, and keeps expired calls for an operator. */
+/**
+ * Hands the results of calls to their keys, and keeps the <em>unresolved</em> calls, which have
+ * expired or were stopped, for an operator.
+ */
 final class CallResults {
   private static final Logger LOGGER = LoggerFactory.getLogger(CallResults.class);
-  private static final int MAX_LISTED_CALL_COUNT = 100;
 
   private final LeaderContext context;
   private final Journal journal;
@@ -35,67 +34,71 @@ final class CallResults {
 
   /** Records a definite result, or the expiry of a call whose last result was ambiguous. */
   void recordResult(StoredCall call, AttemptResult result) {
-    KeyRow row = keys.load(call.keyId());
-    CallRequest request = call.request();
     switch (result) {
-      case AttemptResult.Definite definite -> deliverResult(row, call, definite);
-      case AttemptResult.Ambiguous ambiguous -> {
-        String error =
-            "call '%s' to service '%s' with id %s reached its deadline with an unknown outcome (%s), and must be resolved"
-                .formatted(request.name(), request.service(), request.callId(), ambiguous.reason());
-        journal.putBacklog(
-            createExpiredKey(row.id, request.callId()), call.writeTo(new ByteWriter()));
-        journal.afterCommit(
-            () ->
-                KeyLogging.addKey(LOGGER.atWarn(), call.keyId())
-                    .log("Paused key {}: {}", call.keyId(), error));
-        row.expiredCallCount++;
-        row.error = error;
-      }
+      case AttemptResult.Definite definite ->
+          deliverResult(keys.load(call.keyId()), call, definite);
+      case AttemptResult.Ambiguous ambiguous ->
+          addUnresolvedCall(call, "reached its deadline", ambiguous.reason());
     }
+  }
+
+  /** Records that the last attempt of a stopped call has ended without a definite result. */
+  void recordStop(StoredCall call) {
+    String lastError = call.attempts().lastError();
+    addUnresolvedCall(
+        call,
+        "was stopped by an operator",
+        lastError.isEmpty() ? "no failed attempt is recorded" : lastError);
+  }
+
+  /** Lets the invocation that waits for {@code call} continue without its result. */
+  void recordWaitTimeout(StoredCall call) {
+    KeyRow row = keys.load(call.keyId());
+    keys.putOpenInvocation(
+        row, keys.getOpenInvocation(row).withWaitTimeout(call.request().callId()));
+    row.isWaitingForCall = false;
     keys.save(row);
   }
 
-  /** Records an operator's result. Before the deadline, a node could still be sending the call. */
+  boolean isUnresolved(KeyId keyId, String callId) {
+    return journal.get(createExpiredKey(keyId, callId)) != null;
+  }
+
+  /** Records an operator's result of an unresolved call. Any other call may still be sent. */
   void resolveCall(KeyId keyId, Request.ResolveCall request) {
     RequestException.validate(() -> Limits.checkPayload("the call's result", request.body()));
-    byte[] key = createExpiredKey(keyId, request.callId());
-    if (journal.get(key) == null) {
+    if (!isUnresolved(keyId, request.callId())) {
       throw new RequestException(
           ErrorCode.CONFLICT,
-          "key "
-              + keyId
-              + " has no unresolved call "
-              + request.callId()
-              + " that is past its deadline");
+          "key %s has no unresolved call %s that is past its deadline or stopped; stop an open call first"
+              .formatted(keyId, request.callId()));
     }
-    StoredCall call = StoredCall.readFrom(new ByteReader(journal.removeBacklog(key)));
+
+    StoredCall call =
+        StoredCall.readFrom(
+            new ByteReader(journal.removeBacklog(createExpiredKey(keyId, request.callId()))));
     KeyRow row = keys.load(keyId);
     row.expiredCallCount--;
     if (!row.isPaused()) {
       row.error = "";
     }
     deliverResult(row, call, new AttemptResult.Definite(request.refusalStatus(), request.body()));
-    keys.save(row);
   }
 
-  /** Returns the ids of the call that the key waits for and of its expired calls. */
-  List<String> listOpenCallIds(KeyRow row) {
-    Set<String> callIds = new LinkedHashSet<>();
-    if (row.isWaitingForCall) {
-      callIds.add(keys.getOpenInvocation(row).calls().getLast().request().callId());
-    }
-    if (row.expiredCallCount > 0) {
-      byte[] prefix = Table.EXPIRED_CALL.startKey(row.id).toByteArray();
-      journal.scan(
-          prefix,
-          prefix,
-          (_, value) -> {
-            callIds.add(StoredCall.readFrom(new ByteReader(value)).request().callId());
-            return callIds.size() < MAX_LISTED_CALL_COUNT;
-          });
-    }
-    return List.copyOf(callIds);
+  private void addUnresolvedCall(StoredCall call, String cause, String lastError) {
+    String error =
+        "%s %s with an unknown outcome (%s), and must be resolved"
+            .formatted(call.describe(), cause, lastError);
+    KeyId keyId = call.keyId();
+    journal.putBacklog(
+        createExpiredKey(keyId, call.request().callId()), call.writeTo(new ByteWriter()));
+    journal.afterCommit(
+        () -> KeyLogging.addKey(LOGGER.atWarn(), keyId).log("Paused key {}: {}", keyId, error));
+
+    KeyRow row = keys.load(keyId);
+    row.expiredCallCount++;
+    row.error = error;
+    keys.save(row);
   }
 
   private void deliverResult(KeyRow row, StoredCall call, AttemptResult.Definite result) {
@@ -116,9 +119,10 @@ final class CallResults {
           row, keys.getOpenInvocation(row).withCallResult(request.callId(), result));
       row.isWaitingForCall = false;
     }
+    keys.save(row);
   }
 
-  private static byte[] createExpiredKey(KeyId keyId, String callId) {
+  static byte[] createExpiredKey(KeyId keyId, String callId) {
     return Table.EXPIRED_CALL.startKey(keyId).writeString(callId).toByteArray();
   }
 }

@@ -70,6 +70,16 @@ final class InputAdmission {
     return queuedBytes;
   }
 
+  /** Returns why new input would be refused now, or an empty string. */
+  String describeRefusal() {
+    try {
+      checkQuota();
+      return "";
+    } catch (RequestException refusal) {
+      return refusal.toFailure().message();
+    }
+  }
+
   /** Returns when the oldest waiting input arrived. Later timers have to wait for it. */
   long getOldestArrivalTime() {
     return queue.isEmpty() ? Long.MAX_VALUE : queue.element().arrivalTime();

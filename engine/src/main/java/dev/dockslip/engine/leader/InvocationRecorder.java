@@ -78,7 +78,8 @@ final class InvocationRecorder {
     }
     switch (run.getResult()) {
       case RunResult.Succeeded(Effects effects) -> recordSuccess(run, effects);
-      case RunResult.Suspended(CallRequest request) -> recordIntent(run, request);
+      case RunResult.Suspended suspension ->
+          recordIntent(run, suspension.request(), suspension.maxWait());
       case RunResult.Failed failure -> recordFailedRun(run, failure);
     }
   }
@@ -161,7 +162,13 @@ final class InvocationRecorder {
                   traceContext));
     }
     for (CallRequest request : effects.asyncCalls) {
-      calls.add(row.id, request, /* isAsync= */ true, isBacklog(invocation), traceContext);
+      calls.add(
+          row.id,
+          request,
+          /* isAsync= */ true,
+          /* maxWait= */ null,
+          isBacklog(invocation),
+          traceContext);
     }
     if (effects.isKeyDeleted && row.data.isEmpty()) {
       row.clearJournal();
@@ -173,12 +180,17 @@ final class InvocationRecorder {
     }
   }
 
-  private void recordIntent(Execution run, CallRequest request) {
+  private void recordIntent(Execution run, CallRequest request, @Nullable Duration maxWait) {
     KeyRow row =
         pinInvocation(run, run.invocation.withOpenCall(request, run.getApplication().version()));
     row.isWaitingForCall = true;
     calls.add(
-        row.id, request, /* isAsync= */ false, isBacklog(run.invocation), run.getTraceContext());
+        row.id,
+        request,
+        /* isAsync= */ false,
+        maxWait,
+        isBacklog(run.invocation),
+        run.getTraceContext());
     keys.save(row);
   }
 

@@ -71,7 +71,9 @@ final class KeyCommands {
     if (row.expiredCallCount > 0) {
       throw new RequestException(
           ErrorCode.CONFLICT,
-          "key " + row.id + " has a call past its deadline; resolve the call first");
+          "key "
+              + row.id
+              + " has a call that is stopped or past its deadline; resolve the call first");
     }
     if (row.hasOpenInvocation) {
       keys.putOpenInvocation(row, keys.getOpenInvocation(row).withFailureCount(0));
@@ -97,7 +99,7 @@ final class KeyCommands {
               + invocationId
               + " of key "
               + row.id
-              + " waits for a call that may have taken effect; it needs a result first");
+              + " waits for a call that may have taken effect; it needs a result first, so stop and resolve the call");
     }
     Execution detachedRun = runQueue.removeDetachedRun(row.id);
     if (detachedRun != null) {

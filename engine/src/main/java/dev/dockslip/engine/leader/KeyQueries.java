@@ -3,15 +3,19 @@ package dev.dockslip.engine.leader;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.engine.invocation.KeyData;
+import dev.dockslip.engine.invocation.Trigger;
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.Table;
+import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Answers reads from the leader's rows. The caller holds each answer back until a commit. */
 final class KeyQueries {
@@ -22,14 +26,13 @@ final class KeyQueries {
 
   private final Journal journal;
   private final KeyStore keys;
-  private final CallResults callResults;
+  private final CallQueries calls;
   private final RecentRecordIndex recentRecords;
 
-  KeyQueries(
-      Journal journal, KeyStore keys, CallResults callResults, RecentRecordIndex recentRecords) {
+  KeyQueries(Journal journal, KeyStore keys, CallQueries calls, RecentRecordIndex recentRecords) {
     this.journal = journal;
     this.keys = keys;
-    this.callResults = callResults;
+    this.calls = calls;
     this.recentRecords = recentRecords;
   }
 
@@ -45,14 +48,17 @@ final class KeyQueries {
         row.data.listTimers(MAX_TIMER_COUNT).stream()
             .map(timer -> new Response.Timer(timer.name(), timer.dueTime()))
             .toList();
+    List<Response.OpenCall> openCalls = valueName.isEmpty() ? calls.listCallsOfKey(row) : List.of();
+
     return new Response.KeyState(
         values,
         timers,
         row.isPaused(),
         row.getInboxSize(),
         getOpenInvocationId(row),
-        callResults.listOpenCallIds(row),
-        row.describeError());
+        calls.listBlockingCallIds(row, openCalls),
+        openCalls,
+        describeError(row, openCalls));
   }
 
   Response.MapEntries readMapEntries(KeyId keyId, Request.ReadMapEntries request) {
@@ -73,33 +79,68 @@ final class KeyQueries {
   }
 
   Response.Failures listFailures(Request.ListFailures request) {
-    boolean listsDeadLetters = request.kind() == Request.FailureKind.DEAD_LETTER;
-    byte[] prefix = (listsDeadLetters ? Table.DEAD_LETTER : Table.PAUSED_KEY).getPrefix();
+    Table table =
+        switch (request.kind()) {
+          case PAUSED_KEY, FAILED_KEY -> Table.PAUSED_KEY;
+          case DEAD_LETTER -> Table.DEAD_LETTER;
+          case BLOCKED_TIMER -> Table.BLOCKED_TIMER;
+        };
+    byte[] prefix = table.getPrefix();
     List<byte[]> rowKeys = new ArrayList<>();
     journal.scan(
         prefix,
         new ByteWriter().writeRaw(prefix).writeRaw(request.pageToken()).toByteArray(),
         (key, _) -> rowKeys.add(key) && rowKeys.size() <= FAILURE_PAGE_SIZE);
     byte[] nextKey = rowKeys.size() > FAILURE_PAGE_SIZE ? rowKeys.removeLast() : prefix;
-    List<Response.FailedInvocation> failures =
-        listsDeadLetters
-            ? rowKeys.stream()
-                .map(key -> DeadLetters.describeRow(key, journal.getExisting(key)))
-                .toList()
-            : rowKeys.stream()
-                .map(key -> keys.load(KeyId.readFrom(Table.readFields(key))))
-                .filter(
-                    row ->
-                        request.kind() == Request.FailureKind.PAUSED_KEY || !row.isPausedByOperator)
-                .map(this::describePausedKey)
-                .toList();
+    Stream<Response.FailedInvocation> failures =
+        switch (request.kind()) {
+          case PAUSED_KEY, FAILED_KEY ->
+              rowKeys.stream()
+                  .map(key -> keys.load(KeyId.readFrom(Table.readFields(key))))
+                  .filter(
+                      row ->
+                          request.kind() == Request.FailureKind.PAUSED_KEY
+                              || !row.isPausedByOperator)
+                  .map(this::describePausedKey);
+          case DEAD_LETTER ->
+              rowKeys.stream().map(key -> DeadLetters.describeRow(key, journal.getExisting(key)));
+          case BLOCKED_TIMER ->
+              rowKeys.stream()
+                  .map(key -> keys.load(KeyId.readFrom(new ByteReader(TimeIndex.getSuffix(key)))))
+                  .map(this::describeBlockedTimer);
+        };
     return new Response.Failures(
-        failures, Arrays.copyOfRange(nextKey, prefix.length, nextKey.length));
+        failures.toList(), Arrays.copyOfRange(nextKey, prefix.length, nextKey.length));
   }
 
   private Response.FailedInvocation describePausedKey(KeyRow row) {
     return new Response.FailedInvocation(
         row.id.getKeyType(), row.id.getKey(), getOpenInvocationId(row), row.describeError());
+  }
+
+  private Response.FailedInvocation describeBlockedTimer(KeyRow row) {
+    Trigger.Timer timer = row.data.getFirstTimer();
+    String cause =
+        row.isPaused()
+            ? "an operator: " + row.describeError()
+            : row.isWaitingForCall ? "an open call" : "an unfinished invocation";
+    return new Response.FailedInvocation(
+        row.id.getKeyType(),
+        row.id.getKey(),
+        getOpenInvocationId(row),
+        "timer '%s' was due at %s, and the key waits for %s"
+            .formatted(timer.name(), Instant.ofEpochMilli(timer.dueTime()), cause));
+  }
+
+  private static String describeError(KeyRow row, List<Response.OpenCall> openCalls) {
+    return openCalls.stream()
+        .filter(call -> !row.isPaused() && call.awaited() && !call.lastError().isEmpty())
+        .map(
+            call ->
+                "call '%s' to service '%s' has no result at attempt %d: %s"
+                    .formatted(call.name(), call.service(), call.attemptCount(), call.lastError()))
+        .findFirst()
+        .orElseGet(row::describeError);
   }
 
   private long getOpenInvocationId(KeyRow row) {

@@ -27,6 +27,7 @@ final class KeyRow {
   boolean wasRunnable;
 
   boolean wasPaused;
+  long storedBlockedDueTime;
 
   KeyData data;
 
@@ -94,6 +95,7 @@ final class KeyRow {
     data.getRows().clear();
     wasRunnable = isRunnable();
     wasPaused = isPaused();
+    storedBlockedDueTime = getBlockedDueTime();
   }
 
   ByteWriter writeTo(ByteWriter writer) {
@@ -139,6 +141,13 @@ final class KeyRow {
   void clearJournal() {
     lastRecordIndex = 0;
     skipLength = 0;
+  }
+
+  /**
+   * Returns the time of the key's {@link Table#BLOCKED_TIMER} row, or {@link TimeIndex#NO_TIME}.
+   */
+  long getBlockedDueTime() {
+    return hintTime == 0 ? data.getFirstDueTime() : TimeIndex.NO_TIME;
   }
 
   long getInboxSize() {

@@ -46,6 +46,7 @@ public final class Leader {
   private final ProducerTable producers;
   private final IdempotencyTable idempotencyKeys;
   private final Streams streams;
+  private final Calls calls;
   private final InvocationRecorder recorder;
   private final InputAdmission admission;
   private final Subscriptions subscriptions;
@@ -78,7 +79,7 @@ public final class Leader {
     idempotencyKeys = new IdempotencyTable(context);
     streams = new Streams(context);
     KeyStore keys = new KeyStore(context, timers, runQueue);
-    CallResults callResults = new CallResults(context, keys);
+    calls = Calls.resume(context, keys);
     DeadLetters deadLetters = new DeadLetters(journal, streams);
     InvocationStarter starter = new InvocationStarter(context, keys, timers, this::getOutcomes);
     RecentRecordIndex recentRecords =
@@ -90,7 +91,7 @@ public final class Leader {
             runQueue,
             this::getOutcomes,
             streams,
-            new CallQueues(context, callResults),
+            calls.queues(),
             deadLetters,
             recentRecords);
     admission = new InputAdmission(context, producers, idempotencyKeys, keys, starter, streams);
@@ -100,9 +101,9 @@ public final class Leader {
             context,
             admission,
             subscriptions,
-            new KeyQueries(journal, keys, callResults, recentRecords),
+            new KeyQueries(journal, keys, calls.queries(), recentRecords),
             new KeyCommands(clock, keys, runQueue, recorder, deadLetters, idempotencyKeys),
-            callResults,
+            calls,
             this::getStatus);
     TimerIndex.Cursor current = timers.getCurrentCursor();
     overdueTimers = new OverdueTimers(context, timers, starter);
@@ -116,6 +117,8 @@ public final class Leader {
                     () -> starter.startWaitingInput(runQueue.removeFirst())),
                 new WorkShares.Share(64, admission::hasWork, admission::admitNext),
                 new WorkShares.Share(64, current::hasHint, () -> starter.startTimer(current)),
+                new WorkShares.Share(
+                    64, calls.timeouts()::hasDueTimeout, calls.timeouts()::handleNextTimeout),
                 new WorkShares.Share(256, overdueTimers::needsCounting, overdueTimers::preloadNext),
                 new WorkShares.Share(32, overdueTimers::canFire, overdueTimers::fireNext),
                 new WorkShares.Share(
@@ -208,12 +211,13 @@ public final class Leader {
     return clock.getNanoTime() + Math.min(getIdleNanos(), IDLE_TICK_NANOS);
   }
 
-  /** Returns the time from the last round until a timer or a retry may be due. */
+  /** Returns the time from the last round until a timer, a timeout or a retry may be due. */
   public long getIdleNanos() {
     boolean isWaiting =
         runQueue.hasHeldKeys() || streams.getOutboxes().stream().anyMatch(Outbox::isWaiting);
     long timerDelayNanos =
-        TimeUnit.MILLISECONDS.toNanos(timers.getFirstHintTime() - clock.getTime());
+        TimeUnit.MILLISECONDS.toNanos(
+            Math.min(timers.getFirstHintTime(), calls.timeouts().getFirstTime()) - clock.getTime());
     return isWaiting ? Math.min(timerDelayNanos, BUSY_TICK_NANOS) : timerDelayNanos;
   }
 
@@ -244,6 +248,7 @@ public final class Leader {
     streams.getOutboxes().forEach(outbox -> outbox.retryIfDue(nowNanos));
     if (nowNanos - nextSampleNanos >= 0) {
       nextSampleNanos = nowNanos + SAMPLE_INTERVAL_NANOS;
+      calls.queues().saveAttempts();
       context
           .host()
           .getMetrics()
@@ -265,7 +270,9 @@ public final class Leader {
     return new Response.PartitionStatus(
         header.lastInvocationId,
         header.backlogBytes,
-        Math.max(0, header.time - timers.getFirstHintTime()),
+        timers.getLagMillis(),
+        calls.queues().getMaxCallAgeMillis(),
+        admission.describeRefusal(),
         streams.listLags());
   }
 }

@@ -61,6 +61,13 @@ final class LeaderClock {
     return uncertainty;
   }
 
+  /** Returns a time that {@link #getTime} reaches only once {@code duration} has passed. */
+  long computeEndTime(Duration duration) {
+    long millis =
+        Math.ceilDiv(TimeUnit.NANOSECONDS.convert(duration), TimeUnit.MILLISECONDS.toNanos(1));
+    return header.time + uncertainty + millis;
+  }
+
   long getNanoTime() {
     return nanoTime;
   }

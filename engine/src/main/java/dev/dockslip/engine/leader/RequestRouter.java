@@ -19,7 +19,7 @@ final class RequestRouter {
   private final ConsumerGroups consumerGroups;
   private final KeyQueries queries;
   private final KeyCommands commands;
-  private final CallResults callResults;
+  private final Calls calls;
   private final Supplier<Response> statusSupplier;
   private int waitingScanCount;
 
@@ -29,7 +29,7 @@ final class RequestRouter {
       Subscriptions subscriptions,
       KeyQueries queries,
       KeyCommands commands,
-      CallResults callResults,
+      Calls calls,
       Supplier<Response> statusSupplier) {
     this.context = context;
     this.admission = admission;
@@ -37,7 +37,7 @@ final class RequestRouter {
     this.consumerGroups = new ConsumerGroups(context.clock());
     this.queries = queries;
     this.commands = commands;
-    this.callResults = callResults;
+    this.calls = calls;
     this.statusSupplier = statusSupplier;
   }
 
@@ -73,7 +73,12 @@ final class RequestRouter {
         case Request.ControlKey control ->
             context.respondAfterCommit(caller, commands.controlKey(getKeyId(control), control));
         case Request.ResolveCall resolve ->
-            runCommand(caller, () -> callResults.resolveCall(getKeyId(resolve), resolve));
+            runCommand(caller, () -> calls.results().resolveCall(getKeyId(resolve), resolve));
+        case Request.StopCall stop ->
+            context.respondAfterCommit(
+                caller, calls.timeouts().stopCall(getKeyId(stop), stop.callId()));
+        case Request.ListOpenCalls list ->
+            context.respondAfterCommit(caller, calls.queries().listOpenCalls(list));
         case Request.EnableCalls _ -> runCommand(caller, this::enableCalls);
         case Request.GetPartitionStatus _ ->
             context.respondAfterCommit(caller, statusSupplier.get());
@@ -88,7 +93,8 @@ final class RequestRouter {
         || request instanceof Request.PeekEmits
         || request instanceof Request.ReadKey
         || request instanceof Request.ReadMapEntries
-        || request instanceof Request.ListFailures;
+        || request instanceof Request.ListFailures
+        || request instanceof Request.ListOpenCalls;
   }
 
   private void enableCalls() {

@@ -2,6 +2,7 @@ package dev.dockslip.engine.leader;
 
 import dev.dockslip.engine.invocation.CallRequest;
 import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.engine.journal.Table;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.TraceContext;
@@ -10,30 +11,150 @@ import org.jspecify.annotations.Nullable;
 /**
  * A committed request without a result.
  *
+ * @param isAsync whether the result goes to the key's inbox, and not to its open invocation
  * @param deadline epoch milliseconds after which no node sends it
+ * @param startTime when its intent was recorded
+ * @param waitEndTime when the handler's bounded wait for it ends, or {@link TimeIndex#NO_TIME}
+ * @param stopTime when every attempt has ended if an operator has stopped it, or else {@link
+ *     TimeIndex#NO_TIME}
  */
 record StoredCall(
     KeyId keyId,
     CallRequest request,
     boolean isAsync,
     long deadline,
-    @Nullable TraceContext traceContext) {
+    @Nullable TraceContext traceContext,
+    long startTime,
+    long waitEndTime,
+    long stopTime,
+    Attempts attempts) {
+
+  /** The {@code startTime} of a row of format 1, which ends after its trace context. */
+  static final long UNKNOWN_START_TIME = 0;
+
+  /** The attempts that have started, and why the last finished one had no definite result. */
+  record Attempts(long count, String lastError) {
+    static final Attempts NONE = new Attempts(0, "");
+
+    private static final int MAX_ERROR_LENGTH = 500;
+
+    Attempts {
+      lastError =
+          lastError.length() > MAX_ERROR_LENGTH
+              ? lastError.substring(0, MAX_ERROR_LENGTH)
+              : lastError;
+    }
+  }
+
   static StoredCall readFrom(ByteReader reader) {
     return new StoredCall(
         KeyId.readFrom(reader),
         CallRequest.readFrom(reader),
         reader.readBoolean(),
         reader.readVarint(),
-        TraceContext.readNullable(reader));
-  }
-
-  StoredCall withDeadline(long newDeadline) {
-    return new StoredCall(keyId, request, isAsync, newDeadline, traceContext);
+        TraceContext.readNullable(reader),
+        reader.hasRemaining() ? reader.readVarint() : UNKNOWN_START_TIME,
+        readOptionalTime(reader),
+        readOptionalTime(reader),
+        reader.hasRemaining()
+            ? new Attempts(reader.readVarint(), reader.readString())
+            : Attempts.NONE);
   }
 
   ByteWriter writeTo(ByteWriter writer) {
     request.writeTo(keyId.writeTo(writer));
-    return TraceContext.writeNullable(
-        traceContext, writer.writeBoolean(isAsync).writeVarint(deadline));
+    TraceContext.writeNullable(traceContext, writer.writeBoolean(isAsync).writeVarint(deadline));
+    writer.writeVarint(startTime);
+    writeOptionalTime(waitEndTime, writer);
+    writeOptionalTime(stopTime, writer);
+    return writer.writeVarint(attempts.count()).writeString(attempts.lastError());
+  }
+
+  boolean isStopped() {
+    return stopTime != TimeIndex.NO_TIME;
+  }
+
+  /** Returns the time of its {@link Table#CALL_TIMEOUT} row, or {@link TimeIndex#NO_TIME}. */
+  long getTimeoutTime() {
+    return Math.min(waitEndTime, stopTime);
+  }
+
+  String describe() {
+    return "call '%s' to service '%s' with id %s"
+        .formatted(request.name(), request.service(), request.callId());
+  }
+
+  StoredCall withDeadline(long newDeadline) {
+    return new StoredCall(
+        keyId,
+        request,
+        isAsync,
+        newDeadline,
+        traceContext,
+        startTime,
+        waitEndTime,
+        stopTime,
+        attempts);
+  }
+
+  StoredCall withStartTime(long newStartTime) {
+    return new StoredCall(
+        keyId,
+        request,
+        isAsync,
+        deadline,
+        traceContext,
+        newStartTime,
+        waitEndTime,
+        stopTime,
+        attempts);
+  }
+
+  StoredCall withStopTime(long newStopTime) {
+    return new StoredCall(
+        keyId,
+        request,
+        isAsync,
+        deadline,
+        traceContext,
+        startTime,
+        waitEndTime,
+        newStopTime,
+        attempts);
+  }
+
+  StoredCall withAttempts(Attempts newAttempts) {
+    return new StoredCall(
+        keyId,
+        request,
+        isAsync,
+        deadline,
+        traceContext,
+        startTime,
+        waitEndTime,
+        stopTime,
+        newAttempts);
+  }
+
+  StoredCall toAsync() {
+    return new StoredCall(
+        keyId,
+        request,
+        true,
+        deadline,
+        traceContext,
+        startTime,
+        TimeIndex.NO_TIME,
+        stopTime,
+        attempts);
+  }
+
+  private static long readOptionalTime(ByteReader reader) {
+    long time = reader.hasRemaining() ? reader.readVarint() : 0;
+    return time == 0 ? TimeIndex.NO_TIME : time;
+  }
+
+  private static void writeOptionalTime(long time, ByteWriter writer) {
+    writer.writeVarint(time == TimeIndex.NO_TIME ? 0 : time);
   }
 }

@@ -7,11 +7,13 @@ import dev.dockslip.engine.journal.PartitionHeader;
 import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
 import java.util.ArrayDeque;
 
 /**
- * Finds the keys whose timers are due. Each idle key with timers has one hint, at or before its
- * earliest due time. Postponing a timer leaves the hint alone; it moves when it is reached.
+ * Finds the keys whose timers are due. Each key with timers has one hint, at or before its earliest
+ * due time. Postponing a timer leaves the hint alone; it moves when it is reached. A key that is
+ * busy when its timer is due moves to {@link Table#BLOCKED_TIMER} until it is idle again.
  *
  * <p>Two cursors read the hints. One covers those that were overdue when this leader started, and
  * the other all later ones, so that a backlog does not delay timers that are due now.
@@ -24,6 +26,7 @@ final class TimerIndex {
   private final Journal journal;
   private final Cursor overdueCursor;
   private final Cursor currentCursor;
+  private final TimeIndex blockedTimers;
 
   /** A cursor may have passed this time, so new hints are later. */
   private long scannedTime;
@@ -37,6 +40,7 @@ final class TimerIndex {
     scannedTime = header.time;
     overdueCursor = new Cursor(header.firstHintTime, scannedTime);
     currentCursor = new Cursor(scannedTime + 1, Long.MAX_VALUE - 1);
+    blockedTimers = new TimeIndex(journal, Table.BLOCKED_TIMER);
   }
 
   Cursor getOverdueCursor() {
@@ -66,12 +70,18 @@ final class TimerIndex {
     return Math.min(overdueCursor.getFirstTime(), currentCursor.getFirstTime());
   }
 
+  /** Returns for how long the oldest timer has been due without a committed invocation, or 0. */
+  long getLagMillis() {
+    return Math.max(
+        0, journal.getHeader().time - Math.min(getFirstHintTime(), blockedTimers.getFirstTime()));
+  }
+
   /** Records how far the next leader may skip. */
   void saveProgress() {
     journal.getHeader().firstHintTime = Math.min(getFirstHintTime(), scannedTime);
   }
 
-  /** Gives {@code row} the hint that its timers need. A busy key gets one when it is idle again. */
+  /** Gives {@code row} the hint or the {@link Table#BLOCKED_TIMER} row that its timers need. */
   void updateHint(KeyRow row) {
     long dueTime = row.data.getFirstDueTime();
     long latestHintTime = Math.max(dueTime, scannedTime + 1);
@@ -79,10 +89,16 @@ final class TimerIndex {
     if (row.hintTime > latestHintTime || isReachedTooEarly || row.isEmpty()) {
       removeHint(row);
     }
-    if (row.hintTime == 0 && dueTime != KeyData.NO_DUE_TIME && !row.isBusy()) {
+    boolean isBlocked = row.isBusy() && dueTime <= scannedTime;
+    if (row.hintTime == 0 && dueTime != KeyData.NO_DUE_TIME && !isBlocked) {
       row.hintTime = latestHintTime;
       journal.insert(createHintKey(row), RowWriter.EMPTY_VALUE);
       currentCursor.nextTime = Math.min(currentCursor.nextTime, latestHintTime);
+    }
+    if (row.getBlockedDueTime() != row.storedBlockedDueTime) {
+      byte[] suffix = row.id.writeTo(new ByteWriter()).toByteArray();
+      blockedTimers.remove(row.storedBlockedDueTime, suffix);
+      blockedTimers.add(row.getBlockedDueTime(), suffix);
     }
   }
 

@@ -107,7 +107,7 @@ public final class KeyReplay {
     JournalRecord recorded = record.describe(keyId, previous);
     String recordedOutcome = record.error().isEmpty() ? "returned" : "failed: " + record.error();
     return switch (result) {
-      case RunResult.Suspended(CallRequest call) ->
+      case RunResult.Suspended(CallRequest call, _) ->
           createDifference(
               recorded,
               Aspect.CALLS,

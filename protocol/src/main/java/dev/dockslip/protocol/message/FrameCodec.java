@@ -38,6 +38,7 @@ public final class FrameCodec {
             ResponseFormats.ALL,
             JournalFormats.ALL,
             ControlFormats.ALL,
+            OperatorFormats.ALL,
             PermitFormats.ALL)
         .flatMap(List::stream)
         .forEach(FrameCodec::registerFormat);

@@ -99,8 +99,8 @@ public record JournalRecord(
    * A call to a service.
    *
    * @param refusalStatus the status of a refusal, or 0
-   * @param result the response or the body of the refusal. Null for an asynchronous call, whose
-   *     result triggers a later record
+   * @param result the response or the body of the refusal. Null for an asynchronous call, or one
+   *     whose wait timed out, whose result triggers a later record
    */
   public record Call(
       String callId,

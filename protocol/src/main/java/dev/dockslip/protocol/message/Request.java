@@ -121,7 +121,7 @@ public sealed interface Request extends Message {
   /**
    * Reads a key linearizably. Answered by {@link Response.KeyState}.
    *
-   * @param valueName the value state to return, or empty for all
+   * @param valueName the value state to return, or empty for all of them and the open calls
    */
   record ReadKey(int partition, String keyType, String key, String valueName) implements ToKey {}
 
@@ -180,14 +180,28 @@ public sealed interface Request extends Message {
   }
 
   /**
-   * Records the result of a call whose deadline has passed, and resumes the key. Answered by {@link
-   * Response.Done}, or by {@code CONFLICT} like {@link ControlKey}.
+   * Records the result of a call that is stopped or past its deadline, and resumes the key.
+   * Answered by {@link Response.Done}, or by {@code CONFLICT} like {@link ControlKey}.
    *
    * @param refusalStatus the status of a refusal, or 0 if {@code body} is a response
    */
   record ResolveCall(
       int partition, String keyType, String key, String callId, int refusalStatus, byte[] body)
       implements ToKey {}
+
+  /**
+   * Stops the attempts of a call, so that it can be resolved. Answered by {@link
+   * Response.CallStopped}, or by {@code CONFLICT} if the call has a result.
+   */
+  record StopCall(int partition, String keyType, String key, String callId) implements ToKey {}
+
+  /**
+   * Lists the unresolved calls, and the others that have been open for {@code minAgeMillis}.
+   * Answered by {@link Response.OpenCalls}.
+   *
+   * @param pageToken empty, or the previous page's {@code nextPageToken}
+   */
+  record ListOpenCalls(int partition, long minAgeMillis, byte[] pageToken) implements ToPartition {}
 
   /**
    * Lists paused keys or dead letters. Answered by {@link Response.Failures}.
@@ -201,7 +215,11 @@ public sealed interface Request extends Message {
     PAUSED_KEY,
     DEAD_LETTER,
     /** A paused key that no operator has paused. A page before the last one may be empty. */
-    FAILED_KEY
+    FAILED_KEY,
+    /**
+     * A key whose due timer waits for a call, an operator or earlier inputs. The oldest is first.
+     */
+    BLOCKED_TIMER
   }
 
   /**

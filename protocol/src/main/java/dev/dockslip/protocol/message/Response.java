@@ -81,8 +81,11 @@ public sealed interface Response extends Message {
    * @param timers the earliest 100 timers, by due time
    * @param inboxSize the inputs that wait behind the open invocation
    * @param openInvocationId the invocation that has started and not committed, or 0
-   * @param openCallIds the call that this invocation waits for, and calls past their deadline
-   * @param error why the key is paused or the last attempt failed, or empty
+   * @param openCallIds the call that this invocation waits for, and the unresolved calls
+   * @param openCalls those calls and then the asynchronous ones, up to 100 calls or 1 MiB of
+   *     requests
+   * @param error why the key is paused, or its last run or the last attempt of its awaited call
+   *     failed, or empty
    */
   record KeyState(
       List<NamedValue> values,
@@ -91,8 +94,46 @@ public sealed interface Response extends Message {
       long inboxSize,
       long openInvocationId,
       List<String> openCallIds,
+      List<OpenCall> openCalls,
       String error)
       implements Response {}
+
+  /**
+   * A call without a result.
+   *
+   * @param awaited whether the key's open invocation waits for it
+   * @param startTimeMillis when the call was recorded
+   * @param attemptCount a change of leader can lose the latest attempts, about a fifth at most
+   * @param lastError why the last finished attempt had no definite result, or empty
+   */
+  record OpenCall(
+      String keyType,
+      String key,
+      String callId,
+      String name,
+      String service,
+      byte[] request,
+      CallState state,
+      boolean awaited,
+      long startTimeMillis,
+      long attemptCount,
+      String lastError) {}
+
+  /** What happens to an {@link OpenCall}. */
+  enum CallState {
+    /** It is queued, in flight or in backoff. */
+    SENDING,
+    /** An operator has stopped it, and an attempt may still be in flight. */
+    STOPPING,
+    /** It is stopped or past its deadline, and pauses its key until an operator resolves it. */
+    UNRESOLVED
+  }
+
+  /** A page of open calls. {@code nextPageToken} is empty on the last one. */
+  record OpenCalls(List<OpenCall> calls, byte[] nextPageToken) implements Response {}
+
+  /** No further attempt of the call starts. It is {@code resolvable} once none is in flight. */
+  record CallStopped(boolean resolvable) implements Response {}
 
   /** An encoded value state or map entry. */
   record NamedValue(String name, byte[] value) {}
@@ -137,12 +178,17 @@ public sealed interface Response extends Message {
    *
    * @param invocationCount the invocation ids assigned since the partition was created
    * @param backlogBytes unacknowledged emits and messages, inboxes, open calls and dead letters
-   * @param timerLagMillis how long the oldest unprocessed timer hint has been due, or 0
+   * @param timerLagMillis how long the oldest timer without a committed invocation has been due, or
+   *     0
+   * @param callAgeMillis the age of the oldest call that is still being sent, or 0
+   * @param inputRefusal why the partition refuses new input, or empty if it accepts it
    */
   record PartitionStatus(
       long invocationCount,
       long backlogBytes,
       long timerLagMillis,
+      long callAgeMillis,
+      String inputRefusal,
       List<SubscriptionLag> subscriptions)
       implements Response {}
 

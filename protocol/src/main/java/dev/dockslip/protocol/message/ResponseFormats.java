@@ -105,12 +105,16 @@ final class ResponseFormats {
                       .writeVarint(response.invocationCount())
                       .writeVarint(response.backlogBytes())
                       .writeVarint(response.timerLagMillis())
+                      .writeVarint(response.callAgeMillis())
+                      .writeString(response.inputRefusal())
                       .writeList(response.subscriptions(), ResponseFormats::writeLag),
               reader ->
                   new Response.PartitionStatus(
                       reader.readVarint(),
                       reader.readVarint(),
                       reader.readVarint(),
+                      reader.readVarint(),
+                      reader.readString(),
                       reader.readList(ResponseFormats::readLag))),
           new MessageFormat<>(
               139,
@@ -229,6 +233,7 @@ final class ResponseFormats {
         .writeVarint(state.inboxSize())
         .writeVarint(state.openInvocationId())
         .writeList(state.openCallIds(), ResponseFormats::writeString)
+        .writeList(state.openCalls(), OperatorFormats::writeOpenCall)
         .writeString(state.error());
   }
 
@@ -240,6 +245,7 @@ final class ResponseFormats {
         reader.readVarint(),
         reader.readVarint(),
         reader.readList(ByteReader::readString),
+        reader.readList(OperatorFormats::readOpenCall),
         reader.readString());
   }
 

@@ -37,6 +37,7 @@ final class ClientAuthorizer implements ConnectionListener {
           entry(Request.ReadKey.class, Role.CONSUME),
           entry(Request.ReadMapEntries.class, Role.CONSUME),
           entry(Request.ListFailures.class, Role.CONSUME),
+          entry(Request.ListOpenCalls.class, Role.CONSUME),
           entry(Request.GetPartitionStatus.class, Role.CONSUME),
           entry(Request.GetNodeStatus.class, Role.CONSUME),
           entry(Request.ReadJournal.class, Role.CONSUME),
@@ -48,6 +49,7 @@ final class ClientAuthorizer implements ConnectionListener {
           entry(Request.Acknowledge.class, Role.CONSUME),
           entry(Request.DeleteSubscription.class, Role.ADMIN),
           entry(Request.ControlKey.class, Role.ADMIN),
+          entry(Request.StopCall.class, Role.ADMIN),
           entry(Request.ResolveCall.class, Role.ADMIN),
           entry(Request.EnableCalls.class, Role.ADMIN),
           entry(Request.SetMemberState.class, Role.ADMIN));

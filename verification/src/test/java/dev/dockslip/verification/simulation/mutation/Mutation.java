@@ -61,10 +61,10 @@ enum Mutation {
       Rewrite.skip("engine.partition.ReplicatedRows.discardSpeculation", "PUTFIELD cache"),
       "NoFatalError"),
   DIVERGENT_REPLAY_ACCEPTED(
-      Rewrite.replaceResult("engine.invocation.CallReplay.replayCall", "equals", 1),
+      Rewrite.replaceResult("engine.invocation.CallReplay.matchCall", "equals", 1),
       "CallResultsStable"),
   REPLAY_CHANGES_TIME(
-      Rewrite.addToResult("engine.invocation.Invocation.withCallResult", "GETFIELD time", 1),
+      Rewrite.addToResult("engine.invocation.Invocation.endWait", "GETFIELD time", 1),
       "FailuresHaveCause"),
   CALL_DEADLINE_IGNORED(
       Rewrite.addToResult("engine.leader.CallQueues.computeDeadline", "getTime", 3_600_000),

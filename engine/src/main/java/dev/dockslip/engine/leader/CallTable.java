@@ -1,0 +1,85 @@
+package dev.dockslip.engine.leader;
+
+import dev.dockslip.engine.journal.Journal;
+import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.engine.journal.Table;
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and writes the {@link Table#CALL} rows, and keeps their indexes in step. */
+final class CallTable {
+  private final Journal journal;
+  private final TimeIndex timeouts;
+
+  CallTable(Journal journal) {
+    this.journal = journal;
+    timeouts = new TimeIndex(journal, Table.CALL_TIMEOUT);
+  }
+
+  static long getSequence(byte[] rowKey) {
+    return new ByteReader(rowKey, rowKey.length - Long.BYTES, Long.BYTES).readLong();
+  }
+
+  /** Returns a key between the queue of {@code rowKey} and the next queue. */
+  static byte[] createQueueEndKey(byte[] rowKey) {
+    return new ByteWriter()
+        .writeRaw(rowKey, 0, rowKey.length - Long.BYTES)
+        .writeLong(Long.MAX_VALUE)
+        .toByteArray();
+  }
+
+  StoredCall get(byte[] rowKey) {
+    return StoredCall.readFrom(new ByteReader(journal.getExisting(rowKey)));
+  }
+
+  void add(byte[] rowKey, StoredCall call) {
+    putRow(rowKey, call);
+    journal.insert(createIndexKey(call.keyId(), call.request().callId()), rowKey);
+  }
+
+  void replace(byte[] rowKey, StoredCall call) {
+    removeRow(rowKey);
+    putRow(rowKey, call);
+  }
+
+  StoredCall remove(byte[] rowKey) {
+    StoredCall call = removeRow(rowKey);
+    journal.delete(createIndexKey(call.keyId(), call.request().callId()));
+    return call;
+  }
+
+  byte @Nullable [] findRowKey(KeyId keyId, String callId) {
+    return journal.get(createIndexKey(keyId, callId));
+  }
+
+  /** Returns the row keys of up to {@code maxCount} calls of {@code keyId}. */
+  List<byte[]> listRowKeys(KeyId keyId, int maxCount) {
+    byte[] prefix = Table.CALL_BY_KEY.startKey(keyId).toByteArray();
+    List<byte[]> rowKeys = new ArrayList<>();
+    journal.scan(prefix, prefix, (_, rowKey) -> rowKeys.add(rowKey) && rowKeys.size() < maxCount);
+    return rowKeys;
+  }
+
+  /** Returns the index of {@link StoredCall#getTimeoutTime}, whose suffixes are row keys. */
+  TimeIndex getTimeouts() {
+    return timeouts;
+  }
+
+  private void putRow(byte[] rowKey, StoredCall call) {
+    journal.putBacklog(rowKey, call.writeTo(new ByteWriter(256)));
+    timeouts.add(call.getTimeoutTime(), rowKey);
+  }
+
+  private StoredCall removeRow(byte[] rowKey) {
+    StoredCall call = StoredCall.readFrom(new ByteReader(journal.removeBacklog(rowKey)));
+    timeouts.remove(call.getTimeoutTime(), rowKey);
+    return call;
+  }
+
+  private static byte[] createIndexKey(KeyId keyId, String callId) {
+    return Table.CALL_BY_KEY.startKey(keyId).writeString(callId).toByteArray();
+  }
+}

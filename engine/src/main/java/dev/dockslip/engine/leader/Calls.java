@@ -1,0 +1,16 @@
+package dev.dockslip.engine.leader;
+
+/** The parts of a leader that manage its calls. */
+record Calls(CallQueues queues, CallResults results, CallTimeouts timeouts, CallQueries queries) {
+  /** Resumes the calls that earlier leaders left open. */
+  static Calls resume(LeaderContext context, KeyStore keys) {
+    CallTable table = new CallTable(context.journal());
+    CallResults results = new CallResults(context, keys);
+    CallQueues queues = new CallQueues(context, table, results);
+    return new Calls(
+        queues,
+        results,
+        new CallTimeouts(context, table, queues, results),
+        new CallQueries(context.journal(), keys, table, queues));
+  }
+}
