@@ -34,6 +34,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    options.selectWorkload(spec.commandLine().getParseResult());
     options.validate();
     List<BenchReport> reports = new Bench(options, spec.commandLine().getErr()).run();
     for (BenchReport report : reports) {

@@ -1,5 +1,9 @@
 package dev.dockslip.benchmarks;
 
+import static dev.dockslip.benchmarks.load.OptionRanges.checkRange;
+
+import dev.dockslip.benchmarks.fleet.FleetOptions;
+import dev.dockslip.benchmarks.fleet.FleetWorkload;
 import dev.dockslip.benchmarks.load.Rate;
 import dev.dockslip.benchmarks.secondary.SecondaryOptions;
 import dev.dockslip.benchmarks.workload.Distribution;
@@ -10,18 +14,28 @@ import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
 
 /** The options of {@link BenchCommand}. */
 final class BenchOptions {
+  /** The application and its events. */
+  enum WorkloadKind {
+    SMALL,
+    FLEET
+  }
+
   /** How events reach the cluster. */
   enum ClientInterface {
     JAVA,
@@ -84,6 +98,27 @@ final class BenchOptions {
     }
   }
 
+  /** The options, besides the {@link SecondaryOptions}, that only the small workload has. */
+  private static final List<String> SMALL_WORKLOAD_OPTIONS =
+      List.of(
+          "--interface",
+          "--producers-per-sender",
+          "--batches-in-flight",
+          "--timer-burst",
+          "--always-call",
+          "--padding",
+          "--map-entries",
+          "--send",
+          "--call-async",
+          "--reminder-interval",
+          "--generators");
+
+  @Option(
+      names = "--workload",
+      description =
+          "small, or fleet with its larger state, firings, texts and turnover (default: small).")
+  WorkloadKind workloadKind = WorkloadKind.SMALL;
+
   @Option(names = "--distribution", description = "uniform, skewed or hub (default: skewed).")
   Distribution distribution = Distribution.SKEWED;
 
@@ -111,8 +146,10 @@ final class BenchOptions {
       names = "--keys",
       paramLabel = "N",
       description =
-          "The keys, all of which are preloaded; hub has one (default: ${DEFAULT-VALUE}).")
-  int keyCount = 1_000_000;
+          "The keys, all of which are preloaded; hub has one (default: ${DEFAULT-VALUE}, or "
+              + FleetWorkload.DEFAULT_KEY_COUNT
+              + " for fleet).")
+  int keyCount = Workload.DEFAULT_KEY_COUNT;
 
   @Option(names = "--seed", description = "The seed of the events (default: a new one).")
   long seed = new SplittableRandom().nextInt(Integer.MAX_VALUE);
@@ -215,8 +252,38 @@ final class BenchOptions {
   @Option(names = "--json", description = "Prints one JSON object per rate instead of the table.")
   boolean printsJson;
 
+  @ArgGroup(validate = false, heading = "%nFleet workload:%n")
+  FleetOptions fleet = new FleetOptions();
+
   @ArgGroup(exclusive = false, heading = "%nRemote cluster:%n")
   @Nullable Remote remote;
+
+  int fleetTimersPerKey = FleetWorkload.DEFAULT_TIMERS_PER_KEY;
+
+  /**
+   * Applies the defaults of the selected workload.
+   *
+   * @throws IllegalArgumentException if {@code parsed} has an option of the other workload
+   */
+  void selectWorkload(CommandLine.ParseResult parsed) {
+    if (workloadKind == WorkloadKind.SMALL) {
+      rejectOptions(parsed, listOptionNames(new FleetOptions()));
+      return;
+    }
+    rejectOptions(parsed, SMALL_WORKLOAD_OPTIONS);
+    rejectOptions(parsed, listOptionNames(new SecondaryOptions()));
+    if (distribution == Distribution.HUB) {
+      throw new IllegalArgumentException("--workload fleet excludes --distribution hub");
+    }
+    keyCount = parsed.matchedOptionValue("--keys", FleetWorkload.DEFAULT_KEY_COUNT);
+    fleetTimersPerKey = parsed.matchedOptionValue("--timers-per-key", fleetTimersPerKey);
+    checkRange("--timers-per-key", fleetTimersPerKey, 2, FleetWorkload.MAX_TIMERS_PER_KEY);
+    fleet.validate(rates, senderCount);
+  }
+
+  String getWorkloadName() {
+    return workloadKind.name().toLowerCase(Locale.ROOT);
+  }
 
   /** Throws {@link IllegalArgumentException}, naming the option, if the values are invalid. */
   void validate() {
@@ -274,10 +341,15 @@ final class BenchOptions {
             variation);
   }
 
-  private static void checkRange(String name, long value, long min, long max) {
-    if (value < min || value > max) {
-      throw new IllegalArgumentException(
-          name + " is " + value + "; expected " + min + " to " + max);
+  private void rejectOptions(CommandLine.ParseResult parsed, Collection<String> names) {
+    for (String name : names) {
+      if (parsed.hasMatchedOption(name)) {
+        throw new IllegalArgumentException("--workload " + getWorkloadName() + " excludes " + name);
+      }
     }
+  }
+
+  private static Set<String> listOptionNames(Object options) {
+    return CommandSpec.forAnnotatedObject(options).optionsMap().keySet();
   }
 }

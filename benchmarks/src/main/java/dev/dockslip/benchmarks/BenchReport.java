@@ -7,6 +7,9 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.dockslip.api.Codec;
 import dev.dockslip.benchmarks.load.Measurement;
 import dev.dockslip.benchmarks.load.Rate;
+import dev.dockslip.benchmarks.load.RateResult;
+import dev.dockslip.benchmarks.resources.ResourceUsage;
+import dev.dockslip.benchmarks.verify.Violations;
 import dev.dockslip.examples.freight.SnakeCaseJson;
 import java.util.List;
 import java.util.Locale;
@@ -16,24 +19,67 @@ import org.jspecify.annotations.Nullable;
 /**
  * The result of one rate. A run that fails verification has one report, without figures.
  *
- * @param footprint at the end of the rate; null for a remote cluster
+ * @param usage null for a remote cluster
  * @param violations the first failed checks
  */
 @SnakeCaseJson
-record BenchReport(
+public record BenchReport(
     boolean verified,
+    String workload,
     String distribution,
     int keyCount,
     long seed,
     int durationSeconds,
     @JsonUnwrapped @Nullable Measurement measurement,
     @JsonAnyGetter Map<String, Number> secondaryFigures,
-    @JsonUnwrapped @Nullable ServerFootprint footprint,
+    @JsonUnwrapped @Nullable ResourceUsage usage,
     long violationCount,
     List<String> violations) {
   private static final Codec<BenchReport> CODEC = Codec.json(BenchReport.class);
 
-  String formatJson() {
+  /** Returns one report for each of {@code results}, or one without figures after a violation. */
+  public static List<BenchReport> createReports(
+      String workload,
+      String distribution,
+      int keyCount,
+      long seed,
+      int durationSeconds,
+      List<RateResult> results,
+      Violations violations) {
+    if (violations.getCount() > 0) {
+      return List.of(
+          new BenchReport(
+              false,
+              workload,
+              distribution,
+              keyCount,
+              seed,
+              durationSeconds,
+              null,
+              Map.of(),
+              null,
+              violations.getCount(),
+              violations.getDescriptions()));
+    }
+    return results.stream()
+        .map(
+            result ->
+                new BenchReport(
+                    true,
+                    workload,
+                    distribution,
+                    keyCount,
+                    seed,
+                    durationSeconds,
+                    result.measurement(),
+                    result.secondaryFigures(),
+                    result.usage(),
+                    0,
+                    List.of()))
+        .toList();
+  }
+
+  public String formatJson() {
     return new String(CODEC.encode(this), UTF_8);
   }
 
@@ -46,7 +92,8 @@ record BenchReport(
     appendRow(
         table,
         "workload",
-        "%s, %,d keys, rate %s, %d s, seed %d",
+        "%s, %s, %,d keys, rate %s, %d s, seed %d",
+        workload,
         distribution,
         keyCount,
         measurement.rate(),
@@ -90,14 +137,23 @@ record BenchReport(
         "%.1f cores, send delay p99 %.1f ms",
         measurement.generatorCores(),
         measurement.sendDelayP99Ms());
-    if (footprint != null) {
+    if (usage != null) {
       appendRow(
           table,
           "servers",
           "%s us CPU per event, %,d MiB resident, %,d MiB on disk",
           String.valueOf(measurement.cpuUsPerEvent()),
-          footprint.serverRssMib(),
-          footprint.serverDiskMib());
+          usage.serverRssMib(),
+          usage.serverDiskMib());
+      appendRow(
+          table,
+          "  per event",
+          "%s bytes to disk, %s bytes to peers",
+          String.valueOf(usage.diskBytesPerEvent()),
+          String.valueOf(usage.peerBytesPerEvent()));
+      appendRow(table, "  max resident", "%s MiB", usage.maxRssMibByNode());
+      appendRow(table, "  disk space", "%s MiB", usage.diskMibOverTime());
+      appendRow(table, "  CPU us", "%s", usage.cpuUsByThreadGroup());
     }
     secondaryFigures.forEach((name, value) -> appendRow(table, "", "%s %s", name, value));
     appendRow(table, "verified", "%s", "state, emits and calls of every key");
@@ -113,7 +169,7 @@ record BenchReport(
     }
     return measurement.backlogGrowing() || measurement.unsentCount() > 0
         ? "not sustained: growing backlog"
-        : "not sustained: p99 above 100 ms";
+        : "not sustained: latency above its goal";
   }
 
   @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.

@@ -1,19 +1,20 @@
 package dev.dockslip.benchmarks.load;
 
-import dev.dockslip.benchmarks.verify.EmitChecker;
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.benchmarks.resources.ServerProcess;
 import dev.dockslip.benchmarks.verify.Violations;
-import dev.dockslip.benchmarks.workload.Workload;
-import dev.dockslip.benchmarks.workload.WorkloadApplication.Progress;
-import dev.dockslip.protocol.Placement;
+import dev.dockslip.benchmarks.workload.EventSource;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +26,7 @@ public final class LoadGenerator implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
 
-  private final Workload workload;
-  private final EmitChecker emitChecker;
+  private final EventSource source;
   private final Violations violations;
   private final int maxRateInFlightCount;
   private final List<Sender> senders;
@@ -37,16 +37,14 @@ public final class LoadGenerator implements AutoCloseable {
 
   /** Connects. {@code maxRateInFlightCount} events are kept in flight at {@link Rate#MAX}. */
   public LoadGenerator(
-      Placement placement,
+      EventSource source,
+      IntUnaryOperator senderIndexByKeyIndex,
       IntFunction<EventSubmitter> submitterFactory,
-      Function<Consumer<Progress>, EmitReader> readerFactory,
-      Workload workload,
-      EmitChecker emitChecker,
+      Function<EmitRecorder, EmitReader> readerFactory,
       Violations violations,
       int senderCount,
       int maxRateInFlightCount) {
-    this.workload = workload;
-    this.emitChecker = emitChecker;
+    this.source = source;
     this.violations = violations;
     this.maxRateInFlightCount = maxRateInFlightCount;
     senders =
@@ -55,14 +53,12 @@ public final class LoadGenerator implements AutoCloseable {
                 index ->
                     new Sender(
                         submitterFactory.apply(index),
-                        placement,
-                        workload,
-                        violations,
-                        index,
-                        senderCount))
+                        source,
+                        keyIndex -> senderIndexByKeyIndex.applyAsInt(keyIndex) == index,
+                        violations))
             .toList();
     senderThreads = createThreads("bench-sender-", senderCount);
-    emitReader = readerFactory.apply(this::consumeEmit);
+    emitReader = readerFactory.apply(new PhaseRecorder());
   }
 
   /** Returns the number of events that the finished phases have sent. */
@@ -73,8 +69,7 @@ public final class LoadGenerator implements AutoCloseable {
   /** Sends one event to every key. */
   public void preloadKeys() throws InterruptedException {
     Schedule schedule =
-        new Schedule.ClosedLoop(
-            maxRateInFlightCount, Long.MAX_VALUE, workload.getKeyIndexes().length);
+        new Schedule.ClosedLoop(maxRateInFlightCount, Long.MAX_VALUE, source.getPreloadCount());
     Phase phase =
         new Phase(sentCount, schedule, /* warmUpNanos= */ Long.MAX_VALUE, /* measuredNanos= */ 0);
     drainPhase(phase, startPhase(phase));
@@ -84,10 +79,10 @@ public final class LoadGenerator implements AutoCloseable {
    * Offers its keys' share of {@code rate} for {@code warmUp} and {@code duration} without a break,
    * and measures the latter.
    *
-   * @param serverProcesses whose CPU time counts; empty if they are on other machines
+   * @param servers whose CPU time counts; empty if they are on other machines
    */
   public Observation measureRate(
-      Rate rate, Duration warmUp, Duration duration, List<ProcessHandle> serverProcesses)
+      Rate rate, Duration warmUp, Duration duration, List<ServerProcess> servers)
       throws InterruptedException {
     long endNanos = warmUp.plus(duration).toNanos();
     int maxCount = Integer.MAX_VALUE - sentCount;
@@ -95,13 +90,13 @@ public final class LoadGenerator implements AutoCloseable {
         rate.isMax()
             ? new Schedule.ClosedLoop(maxRateInFlightCount, endNanos, maxCount)
             : new Schedule.OpenLoop(
-                Math.max(1, (int) Math.round(rate.eventsPerSecond() * workload.getEventShare())),
+                Math.max(1, (int) Math.round(rate.eventsPerSecond() * source.getEventShare())),
                 endNanos,
                 maxCount);
     Phase phase = new Phase(sentCount, schedule, warmUp.toNanos(), duration.toNanos());
     List<Future<?>> sendings = startPhase(phase);
     Thread.sleep(warmUp);
-    Meter meter = new Meter(phase, serverProcesses);
+    Meter meter = new Meter(phase, servers.stream().map(ServerProcess::process).toList());
     for (long remaining = duration.toNanos();
         remaining > 0;
         remaining = endNanos - phase.getElapsedNanos()) {
@@ -110,6 +105,7 @@ public final class LoadGenerator implements AutoCloseable {
     }
     Meter.Reading end = meter.takeReading();
     drainPhase(phase, sendings);
+    source.awaitDueFirings();
     return meter.summarize(
         end, rate.isMax() ? 0 : schedule.getDueCount(endNanos) - phase.acknowledgedCount.sum());
   }
@@ -147,20 +143,6 @@ public final class LoadGenerator implements AutoCloseable {
     }
   }
 
-  private void consumeEmit(Progress emit) {
-    Phase phase = currentPhase;
-    int sequence = emitChecker.checkEmit(emit);
-    if (phase != null && sequence >= phase.firstSequence) {
-      if (emit.marksReminder()) {
-        phase.recordReminder(sequence);
-      } else {
-        phase.recordEmit(sequence);
-      }
-    } else if (sequence >= 0) {
-      violations.add("emit " + emit + " arrived outside its phase");
-    }
-  }
-
   private static void checkRunning(Future<?> task) {
     if (task.state() == Future.State.FAILED) {
       throw new IllegalStateException(
@@ -179,5 +161,31 @@ public final class LoadGenerator implements AutoCloseable {
     senders.forEach(Sender::close);
     senderThreads.shutdownNow();
     emitReader.close();
+  }
+
+  private final class PhaseRecorder implements EmitRecorder {
+    @Override
+    public void recordEmit(int sequence) {
+      findPhase(sequence).ifPresent(phase -> phase.recordEmit(sequence));
+    }
+
+    @Override
+    public void recordReminder(int sequence) {
+      findPhase(sequence).ifPresent(phase -> phase.recordReminder(sequence));
+    }
+
+    @Override
+    public void recordFiring(Duration lateness) {
+      requireNonNull(currentPhase).recordFiring(lateness);
+    }
+
+    private Optional<Phase> findPhase(int sequence) {
+      Phase phase = currentPhase;
+      if (phase == null || sequence < phase.firstSequence) {
+        violations.add("an emit of event " + sequence + " arrived outside its phase");
+        return Optional.empty();
+      }
+      return Optional.of(phase);
+    }
   }
 }

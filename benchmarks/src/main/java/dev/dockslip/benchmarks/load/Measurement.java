@@ -1,6 +1,7 @@
 package dev.dockslip.benchmarks.load;
 
 import dev.dockslip.examples.freight.SnakeCaseJson;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -13,12 +14,13 @@ import org.jspecify.annotations.Nullable;
  * @param eventsPerSecond the acknowledgements that arrived, over the measured time
  * @param worstWindowCommitP99Ms the highest p99 among consecutive 10 s windows
  * @param sendDelayP99Ms the part of the latency that passed before the producer took the event
- * @param firedTimerCount the reminders of the measured events
- * @param timerLatenessP99Ms from a reminder's delay after its event's scheduled send time until the
- *     consumer had the reminder's emit
+ * @param firedTimerCount the reminders of the measured events, or the timers that were due during
+ *     the measurement
+ * @param timerLatenessP99Ms from a timer's due time until the consumer had its emit. A reminder's
+ *     delay counts from its event's scheduled send time
  * @param unsentCount events that were due but never sent, because too many were in flight
- * @param sustained whether a fixed rate held with p99 commit latency within 100 ms, and without a
- *     growing backlog of acknowledgements or emits
+ * @param sustained whether a fixed rate held within its {@link LatencyGoal}, and without a growing
+ *     backlog of acknowledgements or emits
  * @param cpuUsPerEvent the CPU time of all server processes; null for a remote cluster
  * @param generatorCores the average number of cores that the busiest generator and its consumer
  *     used
@@ -32,6 +34,7 @@ public record Measurement(
     double commitP999Ms,
     double commitMaxMs,
     double worstWindowCommitP99Ms,
+    List<Double> commitP99MsByWindow,
     double callFreeCommitP50Ms,
     double callFreeCommitP99Ms,
     double emitP50Ms,
@@ -45,10 +48,9 @@ public record Measurement(
     boolean sustained,
     @Nullable Double cpuUsPerEvent,
     double generatorCores) {
-  private static final double MAX_SUSTAINED_P99_MS = 100;
-
   /** Combines the {@code observations} of all generators at the total {@code rate}. */
-  public static Measurement mergeObservations(Rate rate, List<Observation> observations) {
+  public static Measurement mergeObservations(
+      Rate rate, LatencyGoal goal, List<Observation> observations) {
     Observation first = observations.getFirst();
     Histogram commits =
         Latencies.mergeAll(observations.stream().flatMap(each -> each.commitsByWindow().stream()));
@@ -57,6 +59,12 @@ public record Measurement(
     Histogram timerLateness = mergeLatencies(observations, Observation::timerLateness);
     long unsentCount = observations.stream().mapToLong(Observation::unsentCount).sum();
     boolean isBacklogGrowing = observations.stream().anyMatch(Observation::backlogGrowing);
+    List<Double> windowP99s =
+        IntStream.range(0, first.commitsByWindow().size())
+            .mapToObj(
+                index -> mergeLatencies(observations, each -> each.commitsByWindow().get(index)))
+            .map(window -> getMillis(window, 99))
+            .toList();
     return new Measurement(
         rate.toString(),
         Math.round(observations.stream().mapToDouble(Observation::eventsPerSecond).sum()),
@@ -64,12 +72,8 @@ public record Measurement(
         getMillis(commits, 99),
         getMillis(commits, 99.9),
         getMillis(commits, 100),
-        IntStream.range(0, first.commitsByWindow().size())
-            .mapToObj(
-                index -> mergeLatencies(observations, each -> each.commitsByWindow().get(index)))
-            .mapToDouble(window -> getMillis(window, 99))
-            .max()
-            .orElseThrow(),
+        Collections.max(windowP99s),
+        windowP99s,
         getMillis(callFreeCommits, 50),
         getMillis(callFreeCommits, 99),
         getMillis(emits, 50),
@@ -83,7 +87,8 @@ public record Measurement(
         !rate.isMax()
             && unsentCount == 0
             && !isBacklogGrowing
-            && getMillis(commits, 99) <= MAX_SUSTAINED_P99_MS,
+            && goal.isMet(
+                getMillis(commits, 99), Collections.max(windowP99s), getMillis(timerLateness, 100)),
         first.cpuUsPerEvent() == null ? null : roundToHundredths(first.cpuUsPerEvent()),
         roundToHundredths(
             observations.stream().mapToDouble(Observation::generatorCores).max().orElseThrow()));

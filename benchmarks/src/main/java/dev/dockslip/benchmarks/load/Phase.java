@@ -1,6 +1,7 @@
 package dev.dockslip.benchmarks.load;
 
 import dev.dockslip.benchmarks.workload.Workload;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -35,12 +36,14 @@ final class Phase {
   final Histogram sendDelayMicros = createHistogram();
 
   private final long warmUpNanos;
+  private final long measuredNanos;
   private final long startNanos;
 
   Phase(int firstSequence, Schedule schedule, long warmUpNanos, long measuredNanos) {
     this.firstSequence = firstSequence;
     this.schedule = schedule;
     this.warmUpNanos = warmUpNanos;
+    this.measuredNanos = measuredNanos;
     commitMicrosByWindow =
         Stream.generate(Phase::createHistogram)
             .limit(Math.ceilDiv(measuredNanos, WINDOW_NANOS))
@@ -88,6 +91,13 @@ final class Phase {
           measureMicrosSince(dueNanos + Workload.REMINDER_DELAY.toNanos()));
     }
     pendingReminderCount.decrement();
+  }
+
+  void recordFiring(Duration lateness) {
+    long dueNanos = getElapsedNanos() - lateness.toNanos();
+    if (isMeasured(dueNanos) && dueNanos - warmUpNanos <= measuredNanos) {
+      timerLatenessMicros.recordValue(measureMicrosSince(dueNanos));
+    }
   }
 
   private long getDueNanos(int sequence) {

@@ -1,23 +1,23 @@
 package dev.dockslip.benchmarks.load;
 
 import dev.dockslip.benchmarks.verify.Violations;
-import dev.dockslip.benchmarks.workload.Workload;
+import dev.dockslip.benchmarks.workload.EventSource;
 import dev.dockslip.client.Outcome;
-import dev.dockslip.protocol.Placement;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
- * Submits the events of a share of the partitions, through a submitter of its own. Every sender
- * walks through all sequence numbers and skips the others' keys, so each key's events stay in
- * order.
+ * Submits the events of a share of the keys, through a submitter of its own. Every sender walks
+ * through all sequence numbers and skips the others' keys, so each key's events stay in order.
  */
 final class Sender implements AutoCloseable {
   private static final long IDLE_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
 
-  private final Workload workload;
+  private final EventSource source;
   private final Violations violations;
   private final EventSubmitter submitter;
   private final BitSet ownKeyIndexes = new BitSet();
@@ -27,20 +27,14 @@ final class Sender implements AutoCloseable {
 
   Sender(
       EventSubmitter submitter,
-      Placement placement,
-      Workload workload,
-      Violations violations,
-      int senderIndex,
-      int senderCount) {
-    this.workload = workload;
+      EventSource source,
+      IntPredicate ownsKeyIndex,
+      Violations violations) {
+    this.source = source;
     this.violations = violations;
     this.submitter = submitter;
-    openCallCounts = new AtomicIntegerArray(workload.getKeyCount());
-    for (int keyIndex : workload.getKeyIndexes()) {
-      int partition = placement.findPartition(Workload.formatKey(keyIndex)).id();
-      ownKeyIndexes.set(
-          keyIndex, partition / workload.getShard().count() % senderCount == senderIndex);
-    }
+    openCallCounts = new AtomicIntegerArray(source.getKeyCount());
+    IntStream.range(0, source.getKeyCount()).filter(ownsKeyIndex).forEach(ownKeyIndexes::set);
   }
 
   /** Submits this sender's events as {@code phase} releases them, and returns after the last. */
@@ -54,7 +48,7 @@ final class Sender implements AutoCloseable {
       }
       for (; visitedCount < releasedCount; visitedCount++) {
         int sequence = phase.firstSequence + visitedCount;
-        int keyIndex = workload.getKeyIndex(sequence);
+        int keyIndex = source.getKeyIndex(sequence);
         if (ownKeyIndexes.get(keyIndex)) {
           sendEvent(phase, sequence, keyIndex);
         }
@@ -63,16 +57,16 @@ final class Sender implements AutoCloseable {
   }
 
   private void sendEvent(Phase phase, int sequence, int keyIndex) {
-    boolean makesCall = workload.makesCall(sequence, keyIndex, workload.formatEventId(sequence));
+    String key = source.getKey(sequence);
+    boolean makesCall = source.makesCall(sequence, key);
     if (makesCall) {
       openCallCounts.incrementAndGet(keyIndex);
     }
-    if (workload.setsReminder(sequence, keyIndex)) {
+    if (source.setsReminder(sequence, keyIndex)) {
       phase.pendingReminderCount.increment();
     }
     boolean isCallFree = openCallCounts.get(keyIndex) == 0;
-    String key = Workload.formatKey(keyIndex);
-    byte[] event = workload.encodeEvent(sequence, key, System.currentTimeMillis());
+    byte[] event = source.encodeEvent(sequence, key, System.currentTimeMillis());
     var _ =
         submitter
             .submitEvent(sequence, key, event)
@@ -82,8 +76,7 @@ final class Sender implements AutoCloseable {
                     openCallCounts.decrementAndGet(keyIndex);
                   }
                   if (outcome.status() != Outcome.Status.PROCESSED) {
-                    violations.add(
-                        "event " + workload.formatEventId(sequence) + " ended as " + outcome);
+                    violations.add("event " + sequence + " of " + key + " ended as " + outcome);
                   }
                   phase.recordAcknowledgement(sequence, isCallFree);
                 });

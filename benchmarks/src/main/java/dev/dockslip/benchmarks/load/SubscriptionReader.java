@@ -1,8 +1,7 @@
 package dev.dockslip.benchmarks.load;
 
-import dev.dockslip.benchmarks.workload.Shard;
+import dev.dockslip.api.Output;
 import dev.dockslip.benchmarks.workload.WorkloadApplication;
-import dev.dockslip.benchmarks.workload.WorkloadApplication.Progress;
 import dev.dockslip.client.ClientConfiguration;
 import dev.dockslip.client.ConsumerSettings;
 import dev.dockslip.client.DockslipClient;
@@ -20,12 +19,12 @@ public final class SubscriptionReader implements EmitReader {
       LoadGenerator.createThreads("bench-consumer-", THREAD_COUNT);
   private final OutputConsumer consumer;
 
-  public SubscriptionReader(
-      ClientConfiguration clientConfiguration, Shard shard, Consumer<Progress> listener) {
+  public <T> SubscriptionReader(
+      ClientConfiguration clientConfiguration, Output<T> output, Consumer<T> listener) {
     client = DockslipClient.connect(clientConfiguration);
     consumer =
         client.subscribe(
-            WorkloadApplication.getOutput(shard.index()),
+            output,
             ConsumerSettings.named(WorkloadApplication.SUBSCRIPTION).withExecutor(threads),
             batch -> batch.emits().forEach(emit -> listener.accept(emit.value())));
   }

@@ -5,13 +5,13 @@ import java.util.Arrays;
 import java.util.Deque;
 
 /** Samples a discrete distribution with one memory access, by Vose's alias method. */
-final class AliasTable {
+public final class AliasTable {
   private static final long LOW_BITS = 0xFFFF_FFFFL;
 
   /** Each slot holds its alias in the high 32 bits, and the threshold for using it in the low. */
   private final long[] slots;
 
-  AliasTable(double[] weights) {
+  public AliasTable(double[] weights) {
     int count = weights.length;
     double scale = count / Arrays.stream(weights).sum();
     double[] remaining = Arrays.stream(weights).map(weight -> weight * scale).toArray();
@@ -36,7 +36,7 @@ final class AliasTable {
   }
 
   /** Maps 64 uniformly random bits to an index. */
-  int sampleIndex(long randomBits) {
+  public int sampleIndex(long randomBits) {
     int index = (int) (((randomBits >>> 32) * slots.length) >>> 32);
     long slot = slots[index];
     return (randomBits & LOW_BITS) < (slot & LOW_BITS) ? index : (int) (slot >>> 32);

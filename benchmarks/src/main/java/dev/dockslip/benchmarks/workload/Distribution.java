@@ -15,7 +15,7 @@ public enum Distribution {
   private static final double ZIPF_EXPONENT = 0.7;
 
   /** Returns the relative weight of each key. */
-  double[] computeWeights(int keyCount, Variation variation) {
+  public double[] computeWeights(int keyCount, Variation variation) {
     return switch (this) {
       case HUB -> new double[] {1};
       case UNIFORM -> IntStream.range(0, keyCount).mapToDouble(_ -> 1).toArray();

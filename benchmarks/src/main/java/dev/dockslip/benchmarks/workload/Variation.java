@@ -15,7 +15,7 @@ public final class Variation {
   @Option(
       names = "--timers-per-key",
       paramLabel = "N",
-      description = "Timers that the preload sets on each key (default: ${DEFAULT-VALUE}).")
+      description = "Timers that the preload sets on each key (default: 1, or 10 for fleet).")
   int timerCount = 1;
 
   @Option(

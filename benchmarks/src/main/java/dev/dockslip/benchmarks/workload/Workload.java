@@ -14,10 +14,11 @@ import org.jspecify.annotations.Nullable;
  * first events preload the keys, one each. With several generators, each has the workload of one
  * {@link Shard}.
  */
-public final class Workload {
+public final class Workload implements EventSource {
   /** The keys with the lowest indexes are hubs, which make no calls. */
   public static final int HUB_KEY_COUNT = 10;
 
+  public static final int DEFAULT_KEY_COUNT = 1_000_000;
   public static final int MAX_KEY_COUNT = 100_000_000;
   public static final int SERVICE_LATENCY_MS = 20;
   public static final Duration REMINDER_DELAY = Duration.ofSeconds(5);
@@ -66,6 +67,7 @@ public final class Workload {
   }
 
   /** Returns the number of keys in all shards. */
+  @Override
   public int getKeyCount() {
     return keys.size();
   }
@@ -79,7 +81,7 @@ public final class Workload {
     return shard;
   }
 
-  /** Returns the fraction of all events that go to this shard's keys. */
+  @Override
   public double getEventShare() {
     return eventShare;
   }
@@ -95,6 +97,17 @@ public final class Workload {
         : null;
   }
 
+  @Override
+  public int getPreloadCount() {
+    return keyIndexes.length;
+  }
+
+  @Override
+  public String getKey(int sequence) {
+    return formatKey(getKeyIndex(sequence));
+  }
+
+  @Override
   public int getKeyIndex(int sequence) {
     return isPreload(sequence) ? keyIndexes[sequence] : keys.sampleIndex(getRandomBits(sequence));
   }
@@ -111,6 +124,7 @@ public final class Workload {
   }
 
   /** Returns the event's JSON, of about 200 bytes. Every preload event is a GPS ping. */
+  @Override
   public byte[] encodeEvent(int sequence, String key, long recordedAt) {
     SplittableRandom random = new SplittableRandom(getRandomBits(sequence));
     int percentile = isPreload(sequence) ? 0 : random.nextInt(100);
@@ -180,7 +194,12 @@ public final class Workload {
     return requiresCall(keyIndex, eventId, variation.alwaysCalls && !isPreload(sequence));
   }
 
-  /** Returns whether the event with {@code sequence} sets a timer that fires during the run. */
+  @Override
+  public boolean makesCall(int sequence, String key) {
+    return makesCall(sequence, parseKeyIndex(key), formatEventId(sequence));
+  }
+
+  @Override
   public boolean setsReminder(int sequence, int keyIndex) {
     return variation.reminderInterval > 0
         && sequence % variation.reminderInterval == 0
@@ -203,7 +222,7 @@ public final class Workload {
   }
 
   /** Returns the first output of a SplitMix64 generator that is seeded with {@code value}. */
-  private static long mixBits(long value) {
+  public static long mixBits(long value) {
     return new SplittableRandom(value).nextLong();
   }
 }

@@ -1,15 +1,15 @@
-package dev.dockslip.benchmarks;
+package dev.dockslip.benchmarks.resources;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 
 /** Runs the operating system's programs. */
-final class Tools {
+public final class Tools {
   private Tools() {}
 
   /** Returns the output of {@code command}, which must succeed. */
-  static String runTool(String... command) throws IOException, InterruptedException {
+  public static String runTool(String... command) throws IOException, InterruptedException {
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8).strip();
     if (process.waitFor() != 0) {

@@ -1,0 +1,77 @@
+package dev.dockslip.benchmarks.fleet;
+
+import dev.dockslip.benchmarks.fleet.application.FleetApplication;
+import dev.dockslip.benchmarks.fleet.application.FleetUpdate;
+import dev.dockslip.benchmarks.fleet.application.StopProgress;
+import dev.dockslip.benchmarks.fleet.verify.ShipmentReader;
+import dev.dockslip.benchmarks.fleet.verify.StoredShipment;
+import dev.dockslip.benchmarks.load.EmitReader;
+import dev.dockslip.benchmarks.load.EventSubmitter;
+import dev.dockslip.benchmarks.load.ManyProducersSubmitter;
+import dev.dockslip.benchmarks.load.SubscriptionReader;
+import dev.dockslip.client.ClientConfiguration;
+import dev.dockslip.client.DockslipClient;
+import dev.dockslip.client.StateReader;
+import dev.dockslip.protocol.message.Response;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** Reaches a Dockslip cluster through the Java client. */
+public record DockslipFleet(
+    ClientConfiguration configuration, FleetOptions options, int senderCount)
+    implements FleetSystem {
+  @Override
+  public EventSubmitter createSubmitter(int senderIndex) {
+    return new ManyProducersSubmitter(
+        configuration, senderIndex, options.getProducerCount(senderIndex, senderCount));
+  }
+
+  @Override
+  public EmitReader createEmitReader(Consumer<FleetUpdate> listener) {
+    return new SubscriptionReader(configuration, FleetApplication.UPDATES, listener);
+  }
+
+  @Override
+  public ShipmentReader createShipmentReader() {
+    return new ClientReader(DockslipClient.connect(configuration));
+  }
+
+  private record ClientReader(DockslipClient client) implements ShipmentReader {
+    private static final int MAX_STOP_COUNT = 100;
+
+    @Override
+    public List<StoredShipment> readShipments(List<String> keys) {
+      return keys.stream().map(this::readShipment).toList().stream()
+          .map(CompletableFuture::join)
+          .toList();
+    }
+
+    private CompletableFuture<StoredShipment> readShipment(String key) {
+      StateReader reader = client.getStateReader();
+      return reader
+          .readKey(FleetApplication.SHIPMENTS.name(), key)
+          .thenCombine(
+              reader.readMapPage(
+                  FleetApplication.SHIPMENTS, key, FleetApplication.STOPS, "", MAX_STOP_COUNT),
+              (keyState, stops) -> createShipment(keyState, stops.entries()));
+    }
+
+    private static StoredShipment createShipment(
+        Response.KeyState keyState, Map<String, StopProgress> stops) {
+      return new StoredShipment(
+          keyState.values().stream()
+              .collect(Collectors.toMap(Response.NamedValue::name, Response.NamedValue::value)),
+          stops,
+          keyState.timers().stream()
+              .collect(Collectors.toMap(Response.Timer::name, Response.Timer::dueTimeMillis)));
+    }
+
+    @Override
+    public void close() {
+      client.close();
+    }
+  }
+}

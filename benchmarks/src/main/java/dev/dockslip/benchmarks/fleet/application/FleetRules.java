@@ -1,0 +1,52 @@
+package dev.dockslip.benchmarks.fleet.application;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.dockslip.api.Codec;
+import dev.dockslip.benchmarks.workload.Workload;
+import java.time.Duration;
+
+/**
+ * The settings of the application, and the decisions that depend on them.
+ *
+ * @param milestonePeriodMs how long after its due time a milestone is due again
+ * @param maxRouteLength the most positions in a {@link Route}; 0 to store none
+ */
+public record FleetRules(
+    long milestonePeriodMs,
+    boolean callsServices,
+    int maxTextsPerSecond,
+    boolean revisesManifest,
+    int maxRouteLength) {
+  public static final int FIRINGS_PER_TEXT = 25;
+  public static final String CHECK_IN_TIMER = "check-in";
+  public static final Duration CHECK_IN_INTERVAL = Duration.ofHours(2);
+
+  private static final Codec<FleetRules> CODEC = Codec.json(FleetRules.class);
+
+  public static FleetRules parseJson(String json) {
+    return CODEC.decode(json.getBytes(UTF_8));
+  }
+
+  public String formatJson() {
+    return new String(CODEC.encode(this), UTF_8);
+  }
+
+  public static String formatMilestoneName(int milestoneIndex) {
+    return "milestone-" + milestoneIndex;
+  }
+
+  /** Returns whether an event calls the payment service: one in 100, and none of a hub. */
+  public boolean requiresHold(String key, String eventId) {
+    return callsServices
+        && Workload.requiresCall(
+            ShipmentIds.parseShipmentNumber(key), eventId, /* needsHold= */ false);
+  }
+
+  /** Returns whether a firing calls the text service: one in 25, and none of a hub. */
+  public boolean requiresText(String key, long dueAt) {
+    return callsServices
+        && Math.floorMod(Workload.hashText(key + dueAt), FIRINGS_PER_TEXT) == 0
+        && !ShipmentIds.isHub(key);
+  }
+}
