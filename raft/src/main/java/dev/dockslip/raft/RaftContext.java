@@ -16,6 +16,7 @@ final class RaftContext {
   final RaftTransport transport;
   final RaftLog log;
   final ElectionTimer timer;
+  final NewestLogPoll newestLogPoll = new NewestLogPoll(this);
 
   private final ArrayDeque<DeferredMessage> deferredMessages = new ArrayDeque<>();
   int preferredLeaderId;
@@ -117,7 +118,8 @@ final class RaftContext {
 
   boolean canCampaign() {
     return getHealth().compareTo(Health.STALLED) < 0
-        && (isBlockingElection || log.getMembership().isVoter(nodeId));
+        && (isBlockingElection || log.getMembership().isVoter(nodeId))
+        && newestLogPoll.findBlockingVoters() == null;
   }
 
   /** Becomes a follower in {@code term}, which is at least the current term. */

@@ -58,6 +58,7 @@ public final class RaftNode {
     context.timer.advanceTo(now);
     context.setHostHealth(health);
     context.getRole().tick();
+    context.newestLogPoll.tick();
     if (recovery != null && context.getHardState().recovering()) {
       recovery.tick();
     }
@@ -116,6 +117,7 @@ public final class RaftNode {
                   context.log.getLastId(),
                   context.getHardState().recovering()));
       case RecoveryResponse response -> {
+        context.newestLogPoll.handleResponse(senderId, response);
         if (recovery != null) {
           recovery.handleResponse(senderId, response);
         }
@@ -232,6 +234,13 @@ public final class RaftNode {
   /** Returns whether this replica is a non-voter that recovers, or would be one after a crash. */
   public boolean isRecovering() {
     return recovery != null;
+  }
+
+  /** Returns the voters that keep this replica from voting or campaigning, or null if none does. */
+  public @Nullable BlockingVoters findBlockingVoters() {
+    return recovery != null
+        ? recovery.findBlockingVoters()
+        : context.newestLogPoll.findBlockingVoters();
   }
 
   /** Returns whether this replica leads and no other can have been elected. */

@@ -2,9 +2,11 @@ package dev.dockslip.raft;
 
 import dev.dockslip.raft.Message.RecoveryRequest;
 import dev.dockslip.raft.Message.RecoveryResponse;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a replica that may have lost votes and entries can vote again.
@@ -27,13 +29,18 @@ import java.util.random.RandomGenerator;
 final class Recovery {
   private static final int ROUND_COUNT = 2;
 
+  /** The duration of a round after which its pending voters are reported as not responding. */
+  private static final int NO_RESPONSE_TICKS = 10;
+
   private final RaftContext context;
   private final RandomGenerator random;
   private final Set<Integer> pendingIds = new TreeSet<>();
+  private final Set<Integer> recoveringIds = new TreeSet<>();
   private Membership membership;
   private int completedRoundCount;
+  private int roundTickCount;
   private long nonce;
-  private int recoveringVoterCount;
+  private @Nullable BlockingVoters blockingVoters;
   private EntryId requiredLastId = EntryId.NONE;
 
   Recovery(RaftContext context, RandomGenerator random) {
@@ -50,9 +57,11 @@ final class Recovery {
       startRound();
     }
     if (completedRoundCount < ROUND_COUNT && (pendingIds.isEmpty() || isQuorumSufficient())) {
-      completedRoundCount =
-          recoveringVoterCount < membership.getQuorumSize() ? completedRoundCount + 1 : 0;
+      finishRound();
       startRound();
+    } else if (completedRoundCount < ROUND_COUNT && ++roundTickCount >= NO_RESPONSE_TICKS) {
+      blockingVoters =
+          new BlockingVoters(BlockingVoters.Reason.NO_RESPONSE, List.copyOf(pendingIds));
     }
     if (completedRoundCount < ROUND_COUNT) {
       for (int voterId : pendingIds) {
@@ -63,10 +72,17 @@ final class Recovery {
     }
   }
 
+  /** Returns the voters that blocked the poll at the last tick, or null if none did. */
+  @Nullable BlockingVoters findBlockingVoters() {
+    return blockingVoters;
+  }
+
   /** Records {@code response}, whose term the replica has already adopted. */
   void handleResponse(int senderId, RecoveryResponse response) {
     if (response.nonce() == nonce && pendingIds.remove(senderId)) {
-      recoveringVoterCount += response.recovering() ? 1 : 0;
+      if (response.recovering()) {
+        recoveringIds.add(senderId);
+      }
       if (response.last().compareTo(requiredLastId) > 0) {
         requiredLastId = response.last();
       }
@@ -84,7 +100,7 @@ final class Recovery {
     int voterCount = membership.voters().size();
     return !membership.isVoter(context.nodeId)
         && voterCount % 2 == 1
-        && voterCount - pendingIds.size() - recoveringVoterCount >= membership.getQuorumSize();
+        && voterCount - pendingIds.size() - recoveringIds.size() >= membership.getQuorumSize();
   }
 
   private boolean isCaughtUp() {
@@ -94,10 +110,25 @@ final class Recovery {
         && log.getLastId().compareTo(requiredLastId) >= 0;
   }
 
+  private void finishRound() {
+    if (recoveringIds.size() < membership.getQuorumSize()) {
+      completedRoundCount++;
+      blockingVoters = null;
+    } else {
+      completedRoundCount = 0;
+      blockingVoters =
+          new BlockingVoters(BlockingVoters.Reason.RECOVERING, List.copyOf(recoveringIds));
+    }
+  }
+
   private void startRound() {
     nonce = random.nextLong();
+    roundTickCount = 0;
     pendingIds.clear();
     pendingIds.addAll(membership.voters());
-    recoveringVoterCount = pendingIds.remove(context.nodeId) ? 1 : 0;
+    recoveringIds.clear();
+    if (pendingIds.remove(context.nodeId)) {
+      recoveringIds.add(context.nodeId);
+    }
   }
 }

@@ -15,6 +15,7 @@ import dev.dockslip.storage.state.RocksDbStateStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -56,7 +57,7 @@ final class DataDirectory {
     updateLog(log -> LogTrust.bootstrap(log, configuration.nodeId(), configuration.placement()));
   }
 
-  /** Records that the log is complete, although its files are copies. */
+  /** Lets the replicas in the log vote, although its files may be old copies. */
   void trustLog() throws IOException {
     updateLog(
         log -> {
@@ -65,7 +66,8 @@ final class DataDirectory {
             throw new ConfigurationException(
                 "cannot trust %s: its log is %s".formatted(path, log.getCondition()));
           }
-          LogTrust.trustStore(log, configuration.nodeId(), configuration.placement());
+          LogTrust.trustStore(
+              log, configuration.nodeId(), configuration.placement(), Instant.now());
         });
   }
 
@@ -80,7 +82,8 @@ final class DataDirectory {
           try (RocksDbStateStore stateStore =
               RocksDbStateStore.open(path.resolve("state"), configuration.stateSettings())) {
             results.add(
-                ForcedRecovery.recoverGroups(log, stateStore, configuration.nodeId(), lostIds));
+                ForcedRecovery.recoverGroups(
+                    log, stateStore, configuration.nodeId(), lostIds, Instant.now()));
           }
         });
     return results.getFirst();

@@ -102,8 +102,9 @@ public final class DockslipServer implements AutoCloseable {
   }
 
   /**
-   * Declares that the copied data directory of a stopped node holds everything that the node ever
-   * wrote, so that it votes without recovery. If that is false, committed events can be lost.
+   * Lets a stopped node vote with a copied data directory. What was written after the copy can be
+   * lost, so its partitions continue with new id ranges, and make no calls until {@code
+   * Admin.enableCalls}.
    *
    * @throws ConfigurationException if the directory's log is empty or corrupt
    */

@@ -14,6 +14,12 @@ public final class PartitionHeader {
   /** More than a partition runs in a month at full speed. */
   private static final long MAX_LOST_INVOCATION_COUNT = 1L << 40;
 
+  /**
+   * More than a partition uses. A recovery id is a time in seconds of 31 bits, so ids stay below
+   * 2^53, which JavaScript represents exactly.
+   */
+  private static final long IDS_PER_SECOND = 1L << 21;
+
   /** No {@link KeyId} has an empty key type, so this collides with no main row. */
   private static final byte[] ROW_KEY = {RowCache.POINT_ROW_TAG, 0};
 
@@ -49,19 +55,36 @@ public final class PartitionHeader {
   /** The first day since the epoch that may have {@link Table#IDEMPOTENCY_KEY} rows, or 0. */
   public long firstIdempotencyDay;
 
-  /** The forced recoveries that these rows reflect. */
-  public int recoveryCount;
+  /** The id of the last forced recovery or restore that these rows reflect, or 0. */
+  public int recoveryId;
 
-  /** Whether calls wait for an operator, after a forced recovery. */
+  /** Whether calls wait for an operator, after a forced recovery or a restore. */
   public boolean areCallsSuspended;
 
-  /** Takes note of forced recoveries. Each may have lost invocations, whose ids must not return. */
-  public void recordRecoveries(int count) {
-    if (count > recoveryCount) {
-      lastInvocationId += (count - recoveryCount) * MAX_LOST_INVOCATION_COUNT;
-      recoveryCount = count;
+  private long skippedInvocationIdCount;
+
+  /**
+   * Applies a recovery, unless it is known. It may have lost invocations, whose ids must not
+   * return.
+   */
+  public void recordRecoveries(int id) {
+    if (id > recoveryId) {
+      recoveryId = id;
       areCallsSuspended = true;
+      long distance = getIdRangeStart() - lastInvocationId;
+      long skippedCount = distance > 0 ? distance : MAX_LOST_INVOCATION_COUNT;
+      lastInvocationId += skippedCount;
+      skippedInvocationIdCount += skippedCount;
     }
+  }
+
+  /** Returns a number above all invocation ids and epochs from before the last recovery. */
+  public long getIdRangeStart() {
+    return recoveryId * IDS_PER_SECOND;
+  }
+
+  public long getInvocationCount() {
+    return lastInvocationId - skippedInvocationIdCount;
   }
 
   static PartitionHeader load(RowReader rows) {
@@ -86,8 +109,9 @@ public final class PartitionHeader {
       header.resendDeadline = reader.readVarint();
       header.invocationRate = reader.readVarint();
       header.firstIdempotencyDay = reader.readVarint();
-      header.recoveryCount = reader.readVarintAsInt();
+      header.recoveryId = reader.readVarintAsInt();
       header.areCallsSuspended = reader.readBoolean();
+      header.skippedInvocationIdCount = reader.hasRemaining() ? reader.readVarint() : 0;
     }
     return header;
   }
@@ -109,8 +133,9 @@ public final class PartitionHeader {
             .writeVarint(resendDeadline)
             .writeVarint(invocationRate)
             .writeVarint(firstIdempotencyDay)
-            .writeVarint(recoveryCount)
+            .writeVarint(recoveryId)
             .writeBoolean(areCallsSuspended)
+            .writeVarint(skippedInvocationIdCount)
             .toByteArray());
   }
 }

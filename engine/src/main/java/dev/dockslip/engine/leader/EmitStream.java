@@ -28,9 +28,6 @@ final class EmitStream {
   private static final int MAX_BLOCK_BYTES = 256 << 10;
   private static final int MAX_TRIMMED_BLOCKS_PER_ENTRY = 256;
 
-  /** Each forced recovery starts a new range of consumer epochs. */
-  private static final int EPOCH_RANGE_BITS = 32;
-
   /** A subscriber's cursor, and the epoch of the consumer that may move it. */
   record Cursor(long epoch, long sequence) {}
 
@@ -83,7 +80,7 @@ final class EmitStream {
     committedSequence = lastSequence;
     declaredSubscribers.forEach(
         subscriber -> cursors.putIfAbsent(subscriber, new Cursor(0, trimmedSequence)));
-    long firstEpoch = (long) journal.getHeader().recoveryCount << EPOCH_RANGE_BITS;
+    long firstEpoch = journal.getHeader().getIdRangeStart();
     if (lastEpoch < firstEpoch) {
       lastEpoch = firstEpoch;
       cursors.replaceAll((_, cursor) -> new Cursor(0, cursor.sequence()));

@@ -48,7 +48,7 @@ public interface LeaderHost extends CallOwner {
   /** Returns the node's current placement. Only its replicas differ from earlier ones. */
   Placement getPlacement();
 
-  /** Returns the number of forced recoveries that the partition has had. */
+  /** Returns the id of the last forced recovery or restore before this term, or 0. */
   int getRecoveryCount();
 
   void setCallsSuspended(boolean areSuspended);

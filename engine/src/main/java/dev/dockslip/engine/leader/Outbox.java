@@ -18,19 +18,19 @@ import java.util.concurrent.TimeUnit;
  * sequence numbers. It needs no epoch: any leader, even a stale one, sends only committed messages
  * under their fixed positions.
  *
- * <p>After a forced recovery, the target may have seen positions that this partition has lost. New
- * messages therefore go to a new outbox, which is a new producer.
+ * <p>After a forced recovery or a restore, the target may have seen positions that this partition
+ * has lost. New messages therefore go to a new outbox, which is a new producer.
  */
 final class Outbox {
   static final String SUBSCRIBER = "target";
 
-  private static final int PARTITION_BITS = 16;
+  static final int PARTITION_BITS = 16;
   private static final int MAX_BATCH_BYTES = 256 << 10;
   private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final LeaderContext context;
-  private final int id;
+  private final long id;
   private final int targetPartition;
   private final EmitStream stream;
   private int targetNodeId;
@@ -38,18 +38,18 @@ final class Outbox {
   private long retryNanos;
   private boolean isTargetUnresponsive;
 
-  Outbox(LeaderContext context, int id, EmitStream stream) {
+  Outbox(LeaderContext context, long id, EmitStream stream) {
     this.context = context;
     this.id = id;
-    this.targetPartition = id & ((1 << PARTITION_BITS) - 1);
+    this.targetPartition = (int) id & ((1 << PARTITION_BITS) - 1);
     this.stream = stream;
     targetNodeId = getTargetReplicas().getFirst();
     stream.setCommitListener(this::sendMessages);
   }
 
   /** Returns the id of the outbox to {@code partition}, or that of the producer which it is. */
-  static int createId(int partition, int recoveryCount) {
-    return recoveryCount << PARTITION_BITS | partition;
+  static long createId(int partition, long recoveryId) {
+    return recoveryId << PARTITION_BITS | partition;
   }
 
   void append(Emit message) {
@@ -82,7 +82,7 @@ final class Outbox {
     Request batch =
         new Request.Produce(
             targetPartition,
-            Integer.toString(createId(context.partition(), id >>> PARTITION_BITS)),
+            Long.toString(createId(context.partition(), id >>> PARTITION_BITS)),
             0,
             acknowledgedSequence,
             0,

@@ -4,12 +4,13 @@ package dev.dockslip.engine.leader;
  * The partition and the outbox of a batch of messages. Its request id, so that the answer finds its
  * way.
  */
-public record OutboxRoute(int sourcePartition, int outboxId) {
+public record OutboxRoute(int sourcePartition, long outboxId) {
   public static OutboxRoute fromRequestId(long requestId) {
-    return new OutboxRoute((int) (requestId >>> Integer.SIZE), (int) requestId);
+    return new OutboxRoute(
+        (int) requestId & ((1 << Outbox.PARTITION_BITS) - 1), requestId >>> Outbox.PARTITION_BITS);
   }
 
   long toRequestId() {
-    return (long) sourcePartition << Integer.SIZE | outboxId;
+    return outboxId << Outbox.PARTITION_BITS | sourcePartition;
   }
 }

@@ -62,7 +62,10 @@ final class ProducerTable implements InputOutcomes {
     long epoch = request.epoch();
     boolean isSameInstance = producer.epoch != 0 && producer.instanceId == request.instanceId();
     if (epoch == 0) {
-      epoch = isSameInstance ? producer.epoch : producer.epoch + 1;
+      epoch =
+          isSameInstance
+              ? producer.epoch
+              : Math.max(producer.epoch, journal.getHeader().getIdRangeStart()) + 1;
     } else if (epoch < producer.epoch) {
       throw createFencedException(producer, epoch);
     }
@@ -83,7 +86,7 @@ final class ProducerTable implements InputOutcomes {
       throw createFencedException(producer, batch.epoch());
     }
     // An outbox cannot resend the acknowledged messages that a forced recovery has lost.
-    boolean isGapAllowed = session.isPeer() && journal.getHeader().recoveryCount > 0;
+    boolean isGapAllowed = session.isPeer() && journal.getHeader().recoveryId > 0;
     if (batch.previousPosition() > producer.lastPosition && !isGapAllowed) {
       throw new RequestException(
           ErrorCode.POSITION_GAP,

@@ -22,7 +22,7 @@ final class Streams {
 
   private final LeaderContext context;
   private final Map<String, EmitStream> outputs = new LinkedHashMap<>();
-  private final Map<Integer, Outbox> outboxes = new LinkedHashMap<>();
+  private final Map<Long, Outbox> outboxes = new LinkedHashMap<>();
   private final Set<EmitStream> changedStreams = new LinkedHashSet<>();
 
   /** Loads all streams, and resumes the delivery of messages that earlier leaders committed. */
@@ -39,7 +39,7 @@ final class Streams {
         .scan(prefix, prefix, (key, _) -> storedNames.add(Table.readFields(key).readString()));
     for (String name : storedNames) {
       if (isOutbox(name)) {
-        getOutboxById(Integer.parseInt(name.substring(OUTBOX_PREFIX.length()))).sendMessages();
+        getOutboxById(Long.parseLong(name.substring(OUTBOX_PREFIX.length()))).sendMessages();
       } else {
         // An output that the application has dropped stays readable until it is drained.
         outputs.computeIfAbsent(name, _ -> loadOutput(name, List.of()));
@@ -86,10 +86,10 @@ final class Streams {
   /** Returns the outbox for new messages to {@code targetPartition}. */
   Outbox getOutbox(int targetPartition) {
     return getOutboxById(
-        Outbox.createId(targetPartition, context.journal().getHeader().recoveryCount));
+        Outbox.createId(targetPartition, context.journal().getHeader().recoveryId));
   }
 
-  Outbox getOutboxById(int id) {
+  Outbox getOutboxById(long id) {
     return outboxes.computeIfAbsent(
         id,
         _ ->

@@ -11,13 +11,13 @@ import dev.dockslip.engine.leader.LeaderHost;
 import dev.dockslip.engine.leader.LogScan;
 import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.replication.ClockBounds;
-import dev.dockslip.engine.replication.ForcedRecovery;
 import dev.dockslip.engine.spi.OptionalTask;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.FrameCodec;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.raft.Terms;
 import dev.dockslip.storage.state.RowReader;
 import dev.dockslip.storage.state.RowVisitor;
 import java.util.List;
@@ -155,7 +155,7 @@ final class Leadership implements LeaderHost, RowReader {
 
   @Override
   public int getRecoveryCount() {
-    return ForcedRecovery.countRecoveries(term);
+    return Terms.getRecoveryId(term);
   }
 
   @Override

@@ -4,11 +4,13 @@ import dev.dockslip.protocol.Placement;
 import dev.dockslip.raft.Entry;
 import dev.dockslip.raft.HardState;
 import dev.dockslip.raft.Membership;
+import dev.dockslip.raft.Terms;
 import dev.dockslip.storage.log.LogStore;
 import dev.dockslip.storage.log.PartitionLog;
 import dev.dockslip.storage.state.Checkpoint;
 import dev.dockslip.storage.state.PartitionStore;
 import dev.dockslip.storage.state.StateStore;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,12 +23,10 @@ import java.util.TreeMap;
  * the lost replicas held is gone.
  *
  * <p>The survivor appends a membership in which it is the only voter, and the group then grows back
- * like in any move. That entry's term starts a new range of terms, from which each later leader
- * knows how many recoveries the group has had.
+ * like in any move. That entry's term has a new recovery id (see {@link RecoveryIds}), from which
+ * each later leader knows of the recovery.
  */
 public final class ForcedRecovery {
-  private static final int TERM_RANGE_BITS = 32;
-
   /**
    * What a recovery did on one node.
    *
@@ -37,21 +37,16 @@ public final class ForcedRecovery {
 
   private ForcedRecovery() {}
 
-  /** Returns the number of forced recoveries before {@code term}. */
-  public static int countRecoveries(long term) {
-    return (int) (term >>> TERM_RANGE_BITS);
-  }
-
   /**
-   * Recovers the groups of a stopped node that have no quorum without {@code lostIds}. Of several
-   * survivors, the voter with the lowest id continues. The caller flushes the log, and discards it
-   * unflushed after an exception.
+   * Recovers the groups of a stopped node that cannot elect a leader without {@code lostIds}. Of
+   * several survivors, the voter with the lowest id continues. The caller flushes the log, and
+   * discards it unflushed after an exception.
    *
    * @throws IllegalArgumentException if {@code lostIds} names this node, or one that is no member
    * @throws IllegalStateException if this node's own data is incomplete
    */
   public static Result recoverGroups(
-      LogStore logStore, StateStore stateStore, int nodeId, Set<Integer> lostIds) {
+      LogStore logStore, StateStore stateStore, int nodeId, Set<Integer> lostIds, Instant now) {
     NodeMetadata metadata = new NodeMetadata(logStore);
     Placement placement = metadata.getPlacement();
     if (placement == null) {
@@ -74,7 +69,12 @@ public final class ForcedRecovery {
       Membership membership = findMembership(group, log, checkpoint);
       List<Integer> survivors =
           membership.voters().stream().filter(id -> !lostIds.contains(id)).sorted().toList();
-      if (survivors.size() >= membership.getQuorumSize() || survivors.isEmpty()) {
+      // The first election after a restore needs a response from every voter.
+      int requiredCount =
+          isRestored(log, metadata.getHardState(group.id()))
+              ? membership.voters().size()
+              : membership.getQuorumSize();
+      if (survivors.size() >= requiredCount || survivors.isEmpty()) {
         continue;
       }
       if (survivors.getFirst() != nodeId) {
@@ -89,13 +89,18 @@ public final class ForcedRecovery {
     }
     recovered.forEach(
         (group, checkpoint) ->
-            becomeSoleVoter(logStore.getLog(group), metadata, group, checkpoint, nodeId));
+            becomeSoleVoter(logStore.getLog(group), metadata, group, checkpoint, nodeId, now));
     for (int group : discarded) {
       metadata.setRecovering(group, true);
       logStore.getLog(group).reset(0, 0);
       stateStore.deletePartition(group);
     }
     return new Result(List.copyOf(recovered.keySet()), discarded);
+  }
+
+  private static boolean isRestored(PartitionLog log, HardState state) {
+    return !state.recovering()
+        && Terms.isBeforeRecovery(log.getTerm(log.getLastIndex()), state.term());
   }
 
   private static Membership findMembership(
@@ -108,12 +113,17 @@ public final class ForcedRecovery {
   }
 
   private static void becomeSoleVoter(
-      PartitionLog log, NodeMetadata metadata, int group, Checkpoint checkpoint, int nodeId) {
+      PartitionLog log,
+      NodeMetadata metadata,
+      int group,
+      Checkpoint checkpoint,
+      int nodeId,
+      Instant now) {
     if (!containsCheckpoint(log, checkpoint)) {
       log.reset(checkpoint.index(), checkpoint.term());
     }
     long lastTerm = Math.max(metadata.getHardState(group).term(), checkpoint.term());
-    long term = (countRecoveries(lastTerm) + 1L) << TERM_RANGE_BITS;
+    long term = RecoveryIds.createFirstTerm(lastTerm, now);
     metadata.putHardState(group, new HardState(term, nodeId, false));
     log.append(
         new Entry(

@@ -1,7 +1,10 @@
 package dev.dockslip.engine.replication;
 
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.raft.HardState;
 import dev.dockslip.storage.log.LogStore;
+import java.time.Instant;
+import java.util.List;
 
 /** Decides whether a node may vote with what its log holds, without recovering first. */
 public final class LogTrust {
@@ -23,17 +26,20 @@ public final class LogTrust {
           "node %d is not a founding member of cluster %s"
               .formatted(nodeId, placement.clusterId()));
     }
-    new NodeMetadata(logStore).putPlacement(placement);
-    trustStore(logStore, nodeId, placement);
+    NodeMetadata metadata = new NodeMetadata(logStore);
+    metadata.claimStore(placement.clusterId(), nodeId);
+    metadata.putPlacement(placement);
+    placement.listGroups(nodeId).forEach(group -> metadata.setRecovering(group.id(), false));
+    logStore.markIntact();
   }
 
   /**
-   * Records an operator's statement that the store holds everything this node ever wrote, so that
-   * it votes without recovery. This is needed when a majority of a partition's replicas were moved
-   * to new disks. If the statement is false, committed entries can be lost. The caller flushes and
-   * reopens the store.
+   * Lets the replicas in a copied store vote, which is needed when a majority of a partition's
+   * replicas are copies. Nothing in a copy proves that it is the newest, so each group gets a new
+   * recovery id, as in a {@link ForcedRecovery}. The caller flushes and reopens the store.
    */
-  public static void trustStore(LogStore logStore, int nodeId, Placement configuredPlacement) {
+  public static void trustStore(
+      LogStore logStore, int nodeId, Placement configuredPlacement, Instant now) {
     NodeMetadata metadata = new NodeMetadata(logStore);
     metadata.claimStore(configuredPlacement.clusterId(), nodeId);
     Placement placement = metadata.getPlacement();
@@ -41,28 +47,41 @@ public final class LogTrust {
       throw new IllegalStateException("the log of node " + nodeId + " holds no placement");
     }
     for (Placement.Partition group : placement.listGroups(nodeId)) {
-      // A joining replica's log may still be incomplete.
-      if (!group.joining().contains(nodeId)) {
-        metadata.setRecovering(group.id(), false);
-      }
+      long term = RecoveryIds.createFirstTerm(metadata.getHardState(group.id()).term(), now);
+      metadata.putHardState(group.id(), new HardState(term, 0, /* recovering= */ false));
     }
+    // A boot number above those of all lost boots outdates the positions that peers remember.
+    metadata.putBootStarts(
+        List.of(new DiskPosition(now.toEpochMilli(), 0, logStore.getWrittenPosition())));
+    forgetPeerPositions(metadata, placement);
+    metadata.putLossCause(DataLossCause.NONE);
     logStore.markIntact();
   }
 
   /**
-   * Sends every replica of a copied log into recovery. An empty or corrupt log holds no hard
-   * states, which already means recovery.
+   * Records why a log is not intact, and sends every replica of a copied log into recovery. An
+   * empty or corrupt log holds no hard states, which already means recovery.
    */
-  static void distrustIfCopied(HostContext host) {
-    if (host.logStore.getCondition() == LogStore.Condition.COPIED) {
-      host.placement
-          .listGroups(host.nodeId)
-          .forEach(group -> host.metadata.setRecovering(group.id(), true));
-      // A backup's peer positions can predate a loss that the peer has since recovered from.
-      host.placement
-          .members()
-          .forEach(member -> host.metadata.putPeerPosition(member.id(), DiskPosition.UNKNOWN));
+  static void applyLogCondition(HostContext host) {
+    switch (host.logStore.getCondition()) {
+      case INTACT -> {}
+      case EMPTY -> host.metadata.putLossCause(DataLossCause.EMPTY);
+      case CORRUPT -> host.metadata.putLossCause(DataLossCause.CORRUPT);
+      case COPIED -> {
+        host.metadata.putLossCause(DataLossCause.COPIED);
+        host.placement
+            .listGroups(host.nodeId)
+            .forEach(group -> host.metadata.setRecovering(group.id(), true));
+        forgetPeerPositions(host.metadata, host.placement);
+      }
     }
     host.logStore.markIntact();
+  }
+
+  /** A backup's peer positions can predate a loss that the peer has since recovered from. */
+  private static void forgetPeerPositions(NodeMetadata metadata, Placement placement) {
+    placement
+        .members()
+        .forEach(member -> metadata.putPeerPosition(member.id(), DiskPosition.UNKNOWN));
   }
 }

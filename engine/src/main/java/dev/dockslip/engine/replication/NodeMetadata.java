@@ -17,6 +17,7 @@ final class NodeMetadata {
   private static final String IDENTITY = "replication/identity";
   private static final String PLACEMENT = "replication/placement";
   private static final String BOOTS = "replication/boots";
+  private static final String LOSS_CAUSE = "replication/loss-cause";
   private static final String HARD_STATE_PREFIX = "replication/partition/";
   private static final String PEER_PREFIX = "replication/peer/";
 
@@ -62,6 +63,17 @@ final class NodeMetadata {
     HardState state = getHardState(partition);
     if (state.recovering() != isRecovering) {
       putHardState(partition, state.withRecovering(isRecovering));
+    }
+  }
+
+  DataLossCause getLossCause() {
+    ByteReader stored = read(LOSS_CAUSE);
+    return stored == null ? DataLossCause.NONE : stored.readEnum(DataLossCause.values());
+  }
+
+  void putLossCause(DataLossCause cause) {
+    if (cause != getLossCause()) {
+      write(LOSS_CAUSE, writer -> writer.writeEnum(cause));
     }
   }
 

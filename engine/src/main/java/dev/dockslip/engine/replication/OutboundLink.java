@@ -273,6 +273,7 @@ final class OutboundLink implements PeerConnections.Handler {
           peerId,
           seen);
       host.replicas.values().forEach(PartitionReplica::startRecovery);
+      host.metadata.putLossCause(DataLossCause.ROLLED_BACK);
     }
     if (host.replicas.values().stream().allMatch(PartitionReplica::isRecovering)) {
       host.bootHistory.restartAfter(seen);

@@ -94,7 +94,7 @@ public final class ReplicationHost {
     diskMonitor = new DiskMonitor(logStore);
     inboundConnections = new InboundConnections(host, listener);
     seedRotation = new SeedRotation(host, seeds, configuredPlacement);
-    LogTrust.distrustIfCopied(host);
+    LogTrust.applyLogCondition(host);
   }
 
   /** Opens the local replicas, which blocks, connects to their peers and starts the heartbeats. */

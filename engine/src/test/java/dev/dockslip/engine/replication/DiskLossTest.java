@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dockslip.storage.state.InMemoryStateStore;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -140,7 +141,7 @@ final class DiskLossTest extends ClusterScenario {
 
     for (TestNode node : nodes.subList(1, 3)) {
       node.crash();
-      LogTrust.trustStore(node.logStore, node.id, placement);
+      LogTrust.trustStore(node.logStore, node.id, placement, Instant.parse("2030-01-01T00:00:00Z"));
       node.logStore.syncUpTo(node.logStore.getWrittenPosition());
       node.logStore = node.logStore.reopen();
       node.start();

@@ -67,14 +67,16 @@ final class NodeCommands {
   @Command(
       name = "trust-data-directory",
       description = {
-        "Declare that a stopped node's copied data directory holds everything the node ever wrote.",
-        "Use this after moving a majority to new disks. Trusting an old backup can lose committed events."
+        "Let a stopped node vote with a copied data directory. Use this after moving or restoring a majority, on every copy before starting any.",
+        "Events after the newest copy are lost. The node's partitions make no outside calls until 'enable-calls'."
       })
   static final class TrustDataDirectory extends NodeCommand {
     @Override
     void run(ServerConfiguration configuration) throws IOException {
       DockslipServer.trustDataDirectory(configuration);
-      printResult("Trusted the data directory of " + configurationFile);
+      printResult(
+          "Trusted the data directory of %s. Start the nodes, check the outside services, and then run 'dockslip enable-calls'"
+              .formatted(configurationFile));
     }
   }
 }

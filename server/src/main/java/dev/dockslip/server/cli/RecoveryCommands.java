@@ -47,7 +47,8 @@ final class RecoveryCommands {
 
   @Command(
       name = "enable-calls",
-      description = "Let partitions make outside calls again after 'force-recover'.")
+      description =
+          "Let partitions make outside calls again after 'force-recover' or 'trust-data-directory'.")
   static final class EnableCalls extends AdminCommand {
     @Override
     void execute(DockslipClient client) {

@@ -3,6 +3,7 @@ package dev.dockslip.storage.disk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * One directory of files, locked for exclusive use until it is closed. Thread-safe; methods block.
@@ -16,8 +17,10 @@ public interface Disk extends Closeable {
    *
    * @param inode unchanged by writes and renames; a file created after a deletion may reuse it
    * @param changeTimeNanos the time of the last change, which no copying program can preserve
+   * @param creationTimeNanos unchanged by writes, renames and changes of attributes; empty if the
+   *     file system does not record it
    */
-  record FileIdentity(long inode, long changeTimeNanos) {}
+  record FileIdentity(long inode, long changeTimeNanos, OptionalLong creationTimeNanos) {}
 
   /**
    * Returns the power of two to which the offset, length and memory address of each read and write
@@ -31,6 +34,9 @@ public interface Disk extends Closeable {
   /** Opens the file {@code name}, which is created empty if it does not exist. */
   DiskFile openFile(String name) throws IOException;
 
+  /** Creates the symbolic link {@code name} to the file {@code target}. */
+  void createLink(String name, String target) throws IOException;
+
   /** Renames the file {@code source}, replacing any file {@code target}. */
   void renameFile(String source, String target) throws IOException;
 
@@ -40,7 +46,7 @@ public interface Disk extends Closeable {
   /** Makes all earlier creations, renames and deletions durable. */
   void syncDirectory() throws IOException;
 
-  /** Returns the identity of the file {@code name}. */
+  /** Returns the identity of the file {@code name}, without following a symbolic link. */
   FileIdentity getIdentity(String name) throws IOException;
 
   /** Returns an unpredictable number, with which a writer tells its blocks from stale ones. */

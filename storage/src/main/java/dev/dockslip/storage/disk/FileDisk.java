@@ -1,5 +1,6 @@
 package dev.dockslip.storage.disk;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -17,6 +18,7 @@ import java.security.SecureRandom;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -121,6 +123,11 @@ public final class FileDisk implements Disk {
   }
 
   @Override
+  public synchronized void createLink(String name, String target) throws IOException {
+    Files.createSymbolicLink(resolvePath(name), Path.of(target));
+  }
+
+  @Override
   public synchronized void renameFile(String source, String target) throws IOException {
     Files.move(resolvePath(source), resolvePath(target), StandardCopyOption.ATOMIC_MOVE);
   }
@@ -137,10 +144,27 @@ public final class FileDisk implements Disk {
 
   @Override
   public FileIdentity getIdentity(String name) throws IOException {
-    Map<String, Object> attributes = Files.readAttributes(resolvePath(name), "unix:ino,ctime");
+    Map<String, Object> attributes =
+        Files.readAttributes(resolvePath(name), "unix:ino,ctime,creationTime", NOFOLLOW_LINKS);
     FileTime changeTime = (FileTime) requireNonNull(attributes.get("ctime"));
+    FileTime creationTime = (FileTime) requireNonNull(attributes.get("creationTime"));
     return new FileIdentity(
-        (Long) requireNonNull(attributes.get("ino")), changeTime.to(TimeUnit.NANOSECONDS));
+        (Long) requireNonNull(attributes.get("ino")),
+        changeTime.to(TimeUnit.NANOSECONDS),
+        hasCreationTimes()
+            ? OptionalLong.of(creationTime.to(TimeUnit.NANOSECONDS))
+            : OptionalLong.empty());
+  }
+
+  /** Where a file system records no creation time, the JDK returns the modification time for it. */
+  private boolean hasCreationTimes() throws IOException {
+    try (Stream<Path> paths =
+        Files.find(
+            directory,
+            1,
+            (_, attributes) -> !attributes.creationTime().equals(attributes.lastModifiedTime()))) {
+      return paths.findAny().isPresent();
+    }
   }
 
   @Override

@@ -3,7 +3,6 @@ package dev.dockslip.storage.log;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.storage.disk.Disk;
-import dev.dockslip.storage.disk.DiskFile;
 import dev.dockslip.storage.log.LogStore.Condition;
 import dev.dockslip.storage.log.Manifest.SegmentReference;
 import java.io.IOException;
@@ -19,18 +18,16 @@ import org.slf4j.LoggerFactory;
  * Opens a log directory: creates, recovers or replaces its log. A crash at any step leaves a
  * directory that opens with the same condition.
  *
- * <p>The directory holds the two manifest files, the segment files, an {@code identity} file and,
- * after corruption, the files of the damaged log.
+ * <p>The directory holds the two manifest files, the segment files, the files of {@link
+ * DirectoryIdentity} and, after corruption, the files of the damaged log.
  */
 final class LogRecovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
 
-  /** Written once. Its change time therefore differs only in a copy, even in the same inode. */
-  private static final String IDENTITY_FILE = "identity";
-
   private static final String DAMAGED_PREFIX = "damaged-";
 
   private final Disk disk;
+  private final DirectoryIdentity identity;
 
   /** The segment files that are open. */
   private final Map<Long, SegmentFile> segmentFiles = new TreeMap<>();
@@ -39,6 +36,7 @@ final class LogRecovery {
 
   private LogRecovery(Disk disk) throws IOException {
     this.disk = disk;
+    identity = new DirectoryIdentity(disk);
     manifestStore = new ManifestStore(disk);
   }
 
@@ -71,8 +69,10 @@ final class LogRecovery {
   }
 
   private Manifest createLog(Condition condition) throws IOException {
+    identity.createFile();
     Manifest manifest =
-        new Manifest(0, computeFingerprint(), disk.createNonce(), 0, 0, condition, List.of());
+        new Manifest(
+            0, identity.computeFingerprint(), disk.createNonce(), 0, 0, condition, List.of());
     manifestStore.write(manifest);
     return manifest;
   }
@@ -95,21 +95,24 @@ final class LogRecovery {
     // If only the process died, the last batch may be readable without being durable.
     Segment head = segments.getLast();
     head.file.handle().sync();
-    long fingerprint = computeFingerprint();
-    if (condition == Condition.INTACT && fingerprint != manifest.fingerprint()) {
-      LOGGER.warn("The write-ahead log in {} is a copy, or its file attributes changed", disk);
+    identity.createFile();
+    boolean isCopy = !identity.matchesManifest(manifest);
+    identity.prepareLink(isCopy);
+    if (condition == Condition.INTACT && isCopy) {
+      LOGGER.warn("The write-ahead log in {} is a copy", disk);
       condition = Condition.COPIED;
     }
     Manifest newManifest =
         new Manifest(
             manifest.generation() + 1,
-            fingerprint,
+            identity.computeFingerprint(),
             disk.createNonce(),
             head.endAddress,
             position,
             condition,
             Segment.toReferences(segments));
     manifestStore.write(newManifest);
+    identity.recordGeneration(newManifest.generation());
     segments.forEach(segment -> segmentFiles.remove(segment.file.number()));
     return new RecoveredLog(
         manifestStore, newManifest, contents, segments, List.copyOf(segmentFiles.values()));
@@ -136,32 +139,6 @@ final class LogRecovery {
   }
 
   /**
-   * Makes the directory durable, and returns a hash of what a copy cannot reproduce. The manifest
-   * files' inodes expose a restore that skips unchanged files, as {@code rsync} does.
-   */
-  private long computeFingerprint() throws IOException {
-    try (DiskFile file = disk.openFile(IDENTITY_FILE);
-        Arena arena = Arena.ofConfined()) {
-      if (file.getSize() == 0) {
-        // A data sync persists the change time only together with a change of size.
-        file.write(0, Blocks.allocateBuffer(arena, 1, disk.getBlockBytes()));
-      }
-      file.sync();
-    }
-    disk.syncDirectory();
-    Disk.FileIdentity identity = disk.getIdentity(IDENTITY_FILE);
-    long fingerprint = mixHash(mixHash(0, identity.inode()), identity.changeTimeNanos());
-    for (String name : ManifestStore.FILE_NAMES) {
-      fingerprint = mixHash(fingerprint, disk.getIdentity(name).inode());
-    }
-    return fingerprint;
-  }
-
-  private static long mixHash(long hash, long value) {
-    return Long.rotateLeft((hash ^ value) * 0x9e37_79b9_7f4a_7c15L, 31);
-  }
-
-  /**
    * Renames the log's files, in place of those of an earlier damaged log. The identity file is
    * deleted in between, so that a repetition after a crash keeps the files already renamed.
    */
@@ -171,12 +148,12 @@ final class LogRecovery {
       file.handle().close();
     }
     segmentFiles.clear();
-    if (disk.listFiles().contains(IDENTITY_FILE)) {
+    if (disk.listFiles().contains(DirectoryIdentity.FILE_NAME)) {
       for (String name : listDamagedFiles()) {
         disk.deleteFile(name);
       }
       disk.syncDirectory();
-      disk.deleteFile(IDENTITY_FILE);
+      disk.deleteFile(DirectoryIdentity.FILE_NAME);
       disk.syncDirectory();
     }
     List<String> names = new ArrayList<>(ManifestStore.FILE_NAMES);

@@ -172,6 +172,38 @@ final class WriteAheadLogFileTest implements LogStore.Listener {
     checkEntries(0, 1, 1, 100);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"cp -RLp backup/. data/log", "cp -p backup/manifest-? backup/segment-* data/log"})
+  void reportsABackupThatReplacesNoInodeAsCopied(String command) throws Exception {
+    store.close();
+    runShell("cp -RLp data/log backup");
+    assertThat(openLog()).isEqualTo(Condition.INTACT);
+    store.close();
+    runShell(command);
+
+    assertThat(openLog()).isEqualTo(Condition.COPIED);
+
+    store.markIntact();
+    flushAndWait();
+    store.close();
+    assertThat(openLog()).isEqualTo(Condition.INTACT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "chmod -R go-rwx data",
+        "chown -hR $(id -u):$(id -g) data",
+        "touch data/log data/log/*",
+        "mkdir links; ln data/log/* links"
+      })
+  void doesNotReportChangedFileAttributes(String command) throws Exception {
+    store.close();
+    runShell("sleep 0.05; " + command);
+    assertThat(openLog()).isEqualTo(Condition.INTACT);
+  }
+
   @Test
   void doesNotReportARenamedOrBackedUpDirectory() throws Exception {
     store.close();

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -197,6 +198,11 @@ public final class SimulatedDisk {
     }
 
     @Override
+    public void createLink(String name, String target) throws IOException {
+      openFile(name).close();
+    }
+
+    @Override
     public void renameFile(String source, String target) throws IOException {
       beginOperation();
       SimulatedFile file = getFile(source);
@@ -224,7 +230,9 @@ public final class SimulatedDisk {
     @Override
     public FileIdentity getIdentity(String name) throws IOException {
       beginOperation();
-      return new FileIdentity(getFile(name).inode, getFile(name).changeTime);
+      SimulatedFile file = getFile(name);
+      // Inodes are random and never reused, so a creation time would distinguish nothing more.
+      return new FileIdentity(file.inode, file.changeTime, OptionalLong.of(0));
     }
 
     @Override

@@ -14,6 +14,7 @@ import dev.dockslip.storage.log.LogStore;
 import dev.dockslip.storage.log.WriteAheadLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Locale;
@@ -62,7 +63,18 @@ public final class SimulatedNode {
   /** Runs {@code force-recover} on the storage of this node, which must be down. */
   public ForcedRecovery.Result forceRecover(Set<Integer> lostIds) {
     return updateLog(
-        log -> ForcedRecovery.recoverGroups(log, storage.stateStore(), member.id(), lostIds));
+        log ->
+            ForcedRecovery.recoverGroups(
+                log, storage.stateStore(), member.id(), lostIds, getWallClockTime()));
+  }
+
+  /** Runs {@code trust-data-directory} on the storage of this node, which must be down. */
+  public void trustStorage() {
+    updateLog(
+        log -> {
+          LogTrust.trustStore(log, member.id(), cluster.getPlacement(), getWallClockTime());
+          return true;
+        });
   }
 
   /** Starts a process on the current storage, unless one is running. */
@@ -199,6 +211,10 @@ public final class SimulatedNode {
       ReplicationHost host = node.getReplication();
       process.execute(() -> host.transferLeadership(partition, target.getId()));
     }
+  }
+
+  private Instant getWallClockTime() {
+    return Instant.EPOCH.plusNanos(simulator.getEpochNanos() + clockOffsetNanos);
   }
 
   private <T> T updateLog(Function<LogStore, T> update) {

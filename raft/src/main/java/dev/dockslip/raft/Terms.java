@@ -1,0 +1,26 @@
+package dev.dockslip.raft;
+
+/**
+ * The two parts of a term. Elections increment the low 32 bits. The high bits are the <em>recovery
+ * id</em>, which rises when an operator continues a group from logs that may lack committed
+ * entries.
+ */
+public final class Terms {
+  private static final int ELECTION_BITS = 32;
+
+  private Terms() {}
+
+  /** Returns the id of the last recovery before {@code term}, or 0 if there was none. */
+  public static int getRecoveryId(long term) {
+    return (int) (term >>> ELECTION_BITS);
+  }
+
+  public static long getFirstTerm(int recoveryId) {
+    return (long) recoveryId << ELECTION_BITS;
+  }
+
+  /** Returns whether {@code term} has a lower recovery id than {@code currentTerm}. */
+  public static boolean isBeforeRecovery(long term, long currentTerm) {
+    return getRecoveryId(term) < getRecoveryId(currentTerm);
+  }
+}

@@ -1,0 +1,110 @@
+package dev.dockslip.storage.log;
+
+import dev.dockslip.storage.disk.Disk;
+import dev.dockslip.storage.disk.DiskFile;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Tells a log directory from a copy of it, without depending on owners, modes or labels.
+ *
+ * <p>The manifest stores a fingerprint of inodes and creation times, which exposes new files. A
+ * restore that overwrites the existing files keeps both, and is exposed by the symbolic link {@code
+ * generation-N}, where N is the manifest's generation when the log was last opened. A copying
+ * program either creates that link again, which changes the fingerprint, or leaves it beside a
+ * manifest of an earlier generation.
+ *
+ * <p>A file system without creation times gets a fingerprint of the change time of the file {@code
+ * identity}, which is written once.
+ */
+final class DirectoryIdentity {
+  static final String FILE_NAME = "identity";
+
+  private static final String LINK_PREFIX = "generation-";
+
+  private final Disk disk;
+
+  DirectoryIdentity(Disk disk) {
+    this.disk = disk;
+  }
+
+  /** Creates the identity file if it is missing, and makes the directory durable. */
+  void createFile() throws IOException {
+    try (DiskFile file = disk.openFile(FILE_NAME);
+        Arena arena = Arena.ofConfined()) {
+      if (file.getSize() == 0) {
+        // A data sync persists the change time only together with a change of size.
+        file.write(0, Blocks.allocateBuffer(arena, 1, disk.getBlockBytes()));
+      }
+      file.sync();
+    }
+    disk.syncDirectory();
+  }
+
+  /** Returns whether {@code manifest} was written in this directory, since it was last opened. */
+  boolean matchesManifest(Manifest manifest) throws IOException {
+    return listLinks().stream().allMatch(link -> parseGeneration(link) <= manifest.generation())
+        && (manifest.fingerprint() == computeFingerprint()
+            || manifest.fingerprint() == computeChangeTimeFingerprint());
+  }
+
+  /** Leaves exactly one link, which is a new one if {@code isCopy}. */
+  void prepareLink(boolean isCopy) throws IOException {
+    List<String> links = listLinks();
+    if (isCopy || links.size() != 1) {
+      for (String link : links) {
+        disk.deleteFile(link);
+      }
+      disk.createLink(LINK_PREFIX + 0, FILE_NAME);
+      disk.syncDirectory();
+    }
+  }
+
+  /** Renames the link, once the manifest of {@code generation} is durable. */
+  void recordGeneration(long generation) throws IOException {
+    disk.renameFile(listLinks().getFirst(), LINK_PREFIX + generation);
+    disk.syncDirectory();
+  }
+
+  /** Returns a hash of what a copy cannot reproduce. */
+  long computeFingerprint() throws IOException {
+    List<String> names = new ArrayList<>(ManifestStore.FILE_NAMES);
+    names.addAll(listLinks());
+    long fingerprint = 0;
+    for (String name : names) {
+      Disk.FileIdentity identity = disk.getIdentity(name);
+      if (identity.creationTimeNanos().isEmpty()) {
+        return computeChangeTimeFingerprint();
+      }
+      fingerprint =
+          mixHash(mixHash(fingerprint, identity.inode()), identity.creationTimeNanos().getAsLong());
+    }
+    return fingerprint;
+  }
+
+  /** The manifests' inodes expose a restore that skips unchanged files, as {@code rsync} does. */
+  private long computeChangeTimeFingerprint() throws IOException {
+    Disk.FileIdentity identity = disk.getIdentity(FILE_NAME);
+    long fingerprint = mixHash(mixHash(0, identity.inode()), identity.changeTimeNanos());
+    for (String name : ManifestStore.FILE_NAMES) {
+      fingerprint = mixHash(fingerprint, disk.getIdentity(name).inode());
+    }
+    return fingerprint;
+  }
+
+  private List<String> listLinks() throws IOException {
+    return disk.listFiles().stream()
+        .filter(name -> name.matches(LINK_PREFIX + "[0-9]{1,18}"))
+        .toList();
+  }
+
+  private static long parseGeneration(String link) {
+    return Long.parseLong(link.substring(LINK_PREFIX.length()));
+  }
+
+  private static long mixHash(long hash, long value) {
+    return Long.rotateLeft((hash ^ value) * 0x9e37_79b9_7f4a_7c15L, 31);
+  }
+}
