@@ -33,6 +33,9 @@ final class InputLedger {
 
   private long lastBatchedPosition;
 
+  /** The cost of {@link #acceptedInputs}. */
+  private long acceptedBytes;
+
   InputLedger(ProducerSettings.Acknowledgement acknowledgement, LongConsumer releaseBytes) {
     awaitsProcessing = acknowledgement == ProducerSettings.Acknowledgement.PROCESSED;
     this.releaseBytes = releaseBytes;
@@ -129,15 +132,24 @@ final class InputLedger {
     releaseBytes.accept(releasedBytes);
   }
 
-  /** Completes, as accepted, the accepted inputs that were submitted by {@code cutoffNanos}. */
-  void expireAccepted(long cutoffNanos) {
+  /**
+   * Completes, as accepted, the oldest accepted inputs that were submitted by {@code cutoffNanos},
+   * until the others cost at most {@code maxBytes}.
+   */
+  void expireAccepted(long cutoffNanos, long maxBytes) {
     PendingInput oldest;
-    while ((oldest = findOldestAccepted()) != null
+    while (acceptedBytes > maxBytes
+        && (oldest = findOldestAccepted()) != null
         && oldest.getSubmitTimeNanos() - cutoffNanos <= 0) {
       acceptedInputs.remove(oldest.getPosition());
+      acceptedBytes -= oldest.getCost();
       releaseBytes.accept(oldest.getCost());
       oldest.complete(Outcome.ACCEPTED);
     }
+  }
+
+  long getAcceptedBytes() {
+    return acceptedBytes;
   }
 
   @Nullable PendingInput findOldestAccepted() {
@@ -159,6 +171,7 @@ final class InputLedger {
     Outcome notApplied = new Outcome(Outcome.Status.NOT_APPLIED, null, error);
     acceptedInputs.values().forEach(input -> input.complete(Outcome.ACCEPTED));
     acceptedInputs.clear();
+    acceptedBytes = 0;
     for (InputBatch batch : batches) {
       completeAborted(batch.getInputs(), batch.mayBeDelivered() ? unknown : notApplied);
     }
@@ -170,7 +183,9 @@ final class InputLedger {
   private int completeSent(PendingInput input, Outcome outcome) {
     if (outcome.status() == Outcome.Status.ACCEPTED && awaitsProcessing && !input.isCompleted()) {
       acceptedInputs.put(input.getPosition(), input);
-      return input.discardPayload();
+      int payloadBytes = input.discardPayload();
+      acceptedBytes += input.getCost();
+      return payloadBytes;
     }
     input.complete(outcome);
     return input.getCost();
@@ -183,6 +198,7 @@ final class InputLedger {
     if (input == null) {
       return 0;
     }
+    acceptedBytes -= input.getCost();
     input.complete(outcome);
     return input.getCost();
   }

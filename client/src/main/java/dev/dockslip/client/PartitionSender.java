@@ -22,6 +22,9 @@ final class PartitionSender implements Route.Observer {
   static final int PIPELINE_STEP_BYTES = 64 << 10;
   static final int MAX_BATCH_BYTES = 512 << 10;
 
+  /** Lets new inputs pass the many queries that a blocked key needs after a change of leader. */
+  private static final int MAX_IN_FLIGHT_QUERY_COUNT = MAX_IN_FLIGHT_COUNT / 2;
+
   /** How long a small batch waits for the answer to the one before it. See journal/scaling.md. */
   private static final long MAX_LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
@@ -104,7 +107,7 @@ final class PartitionSender implements Route.Observer {
   void checkDeadlines(long nowNanos) {
     Duration timeout = session.getSettings().deliveryTimeout();
     long cutoffNanos = nowNanos - timeout.toNanos();
-    ledger.expireAccepted(cutoffNanos);
+    ledger.expireAccepted(cutoffNanos, /* maxBytes= */ 0);
     PendingInput unaccepted = findOldestUnaccepted();
     if (unaccepted != null && unaccepted.getSubmitTimeNanos() - cutoffNanos <= 0) {
       session.fail(
@@ -126,6 +129,15 @@ final class PartitionSender implements Route.Observer {
       ledger.queryOldestAccepted();
       sendBatches();
     }
+  }
+
+  long getAcceptedBytes() {
+    return ledger.getAcceptedBytes();
+  }
+
+  /** See {@link InputLedger#expireAccepted}. */
+  void expireAccepted(long cutoffNanos, long maxBytes) {
+    ledger.expireAccepted(cutoffNanos, maxBytes);
   }
 
   void stop() {
@@ -162,11 +174,13 @@ final class PartitionSender implements Route.Observer {
       return;
     }
     backingOff = false;
+    int queryCount = 0;
     for (InputBatch batch : ledger.getBatches()) {
       if (inFlightCount == MAX_IN_FLIGHT_COUNT) {
         return;
       }
-      if (!batch.isInFlight()) {
+      boolean mustWait = batch.isQuery() && ++queryCount > MAX_IN_FLIGHT_QUERY_COUNT;
+      if (!batch.isInFlight() && !mustWait) {
         sendBatch(batch);
       }
     }

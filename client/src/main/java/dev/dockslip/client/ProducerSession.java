@@ -19,6 +19,9 @@ import org.slf4j.LoggerFactory;
 final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver {
   private static final Logger LOGGER = LoggerFactory.getLogger(ProducerSession.class);
 
+  /** An accepted input that is unprocessed for this long counts as waiting for a blocked key. */
+  private static final long MIN_BLOCKED_NANOS = Duration.ofSeconds(5).toNanos();
+
   private record Flush(long position, CompletableFuture<Void> result) {}
 
   private final Router router;
@@ -144,12 +147,30 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
         return;
       }
     }
+    releaseBlockedInputs(nowNanos);
     updateSettledPosition();
   }
 
   @Override
   public void onClientClose(DockslipException cause) {
     fail(cause);
+  }
+
+  /**
+   * Keeps the inputs of blocked keys within half of the buffer, so that they never block those of
+   * other keys. The oldest complete as accepted, as they would at their timeout.
+   */
+  private void releaseBlockedInputs(long nowNanos) {
+    long maxBytes = settings.maxBufferedBytes() / 2;
+    long acceptedBytes =
+        senders.values().stream().mapToLong(PartitionSender::getAcceptedBytes).sum();
+    if (acceptedBytes > maxBytes) {
+      double keptFraction = (double) maxBytes / acceptedBytes;
+      for (PartitionSender sender : senders.values()) {
+        sender.expireAccepted(
+            nowNanos - MIN_BLOCKED_NANOS, (long) (keptFraction * sender.getAcceptedBytes()));
+      }
+    }
   }
 
   private void updateSettledPosition() {
