@@ -1,18 +1,20 @@
 package dev.dockslip.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 /**
  * The result of {@link Context#callAsync}.
  *
  * @param name the name that the call was given
- * @param refusalStatus the status of a refusal, or 0 for a response
+ * @param refusalStatus the status of a refusal, 0 for a response, or {@link #UNKNOWN_OUTCOME}
  */
 public record CallResult(String name, String callId, int refusalStatus, byte[] body) {
+  /** The {@code refusalStatus} of an at-most-once call that may or may not have taken effect. */
+  public static final int UNKNOWN_OUTCOME = -1;
+
   /**
    * Decodes the response.
    *
    * @throws CallRefusedException if the service refused the call
+   * @throws CallOutcomeUnknownException if {@link #isOutcomeUnknown}
    * @throws IllegalStateException if the service's codec rejects the response
    */
   public <R> R decodeResponse(Service<?, R> service) {
@@ -27,10 +29,25 @@ public record CallResult(String name, String callId, int refusalStatus, byte[] b
     }
   }
 
-  /** Throws {@link CallRefusedException} if the service refused the call. */
+  /**
+   * Returns whether the call may or may not have taken effect. {@code body} then has the reason.
+   */
+  public boolean isOutcomeUnknown() {
+    return refusalStatus == UNKNOWN_OUTCOME;
+  }
+
+  /**
+   * Returns only if the call has succeeded.
+   *
+   * @throws CallRefusedException if the service refused the call
+   * @throws CallOutcomeUnknownException if {@link #isOutcomeUnknown}
+   */
   public void throwIfRefused() {
+    if (isOutcomeUnknown()) {
+      throw new CallOutcomeUnknownException(name, callId, Codec.utf8().decode(body));
+    }
     if (refusalStatus != 0) {
-      throw new CallRefusedException(refusalStatus, new String(body, UTF_8));
+      throw new CallRefusedException(refusalStatus, body);
     }
   }
 }

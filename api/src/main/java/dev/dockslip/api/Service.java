@@ -1,8 +1,9 @@
 package dev.dockslip.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-/** An outside service that deduplicates requests by call id. {@link Application} binds it. */
+/**
+ * An outside service. It must deduplicate requests by call id, unless {@link Application} binds it
+ * with {@link ServicePolicy#withAtMostOnceDelivery}.
+ */
 public record Service<Q, R>(String name, Codec<Q> requestCodec, Codec<R> responseCodec) {
   public Service {
     Names.checkName("service", name);
@@ -15,11 +16,9 @@ public record Service<Q, R>(String name, Codec<Q> requestCodec, Codec<R> respons
 
   /**
    * Returns a service whose requests are JSON, and whose responses are returned as text, which is
-   * empty for {@code 204 No Content}.
+   * empty for {@code 204 No Content}. A response that is not text fails to decode.
    */
   public static <Q> Service<Q, String> of(String name, Class<Q> requestType) {
-    // Lenient, so that a response which the handler ignores cannot pause its key.
-    Codec<String> text = Codec.of(Codec.utf8()::encode, bytes -> new String(bytes, UTF_8));
-    return new Service<>(name, Codec.json(requestType), text);
+    return new Service<>(name, Codec.json(requestType), Codec.utf8());
   }
 }

@@ -10,26 +10,42 @@ public sealed interface ServiceEndpoint {
   /**
    * Each attempt is a {@code POST} of the request, with the call id in a header.
    *
-   * <p>A 2xx status is a response. A 4xx status is a refusal, except for 401, 403, 404, 405, 407,
-   * 408, 409, 425 and 429, which say nothing about an earlier attempt. Those, every other status,
-   * timeouts and connection failures are retried with the same id and bytes.
+   * <p>{@code classifier} decides what each response means. After a timeout or a lost connection,
+   * the attempt's outcome is unknown.
    *
    * @param headers evaluated for every attempt, and never journaled; use them for credentials, or
    *     for a {@code Content-Type} other than {@code application/json}
    */
-  record Http(URI uri, Supplier<Map<String, String>> headers, CallIdHeader callIdHeader)
+  record Http(
+      URI uri,
+      Supplier<Map<String, String>> headers,
+      CallIdHeader callIdHeader,
+      ResponseClassifier classifier)
       implements ServiceEndpoint {
     /** Creates an endpoint that sends {@link CallIdHeader#STANDARD}. */
     public Http(URI uri, Supplier<Map<String, String>> headers) {
       this(uri, headers, CallIdHeader.STANDARD);
     }
 
+    /** Creates an endpoint with {@link ResponseClassifier#classifyByStatus}. */
+    public Http(URI uri, Supplier<Map<String, String>> headers, CallIdHeader callIdHeader) {
+      this(uri, headers, callIdHeader, ResponseClassifier::classifyByStatus);
+    }
+
     public Http {
       if (uri.getHost() == null
+          || uri.getPort() == 0
+          || uri.getPort() > 65_535
           || !List.of("http", "https").contains(String.valueOf(uri.getScheme()))) {
         throw new IllegalArgumentException(
-            "service uri '" + uri + "' must be an absolute http or https URI");
+            "service uri '"
+                + uri
+                + "' must be an absolute http or https URI, with a port from 1 to 65535");
       }
+    }
+
+    public Http withClassifier(ResponseClassifier classifier) {
+      return new Http(uri, headers, callIdHeader, classifier);
     }
   }
 

@@ -7,11 +7,13 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * An HTTP service that records every attempt. The first word of a request is its topic. It refuses
@@ -25,6 +27,7 @@ public final class RecordingService implements AutoCloseable {
   private final HttpServer server;
   private final Map<String, List<Attempt>> attemptsByTopic = new ConcurrentHashMap<>();
   private final Set<String> unavailableTopics = ConcurrentHashMap.newKeySet();
+  private volatile Duration latency = Duration.ZERO;
 
   RecordingService() throws IOException {
     server =
@@ -38,6 +41,10 @@ public final class RecordingService implements AutoCloseable {
 
   String getUrl() {
     return "http://127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  void setLatency(Duration latency) {
+    this.latency = latency;
   }
 
   public void makeUnavailable(String topic) {
@@ -72,6 +79,7 @@ public final class RecordingService implements AutoCloseable {
           exchange.getRequestHeaders().getFirst("traceparent")
               + " "
               + exchange.getRequestHeaders().getFirst("tracestate"));
+      LockSupport.parkNanos(latency.toNanos());
       byte[] body = ("re: " + request).getBytes(UTF_8);
       exchange.sendResponseHeaders(status, body.length);
       exchange.getResponseBody().write(body);

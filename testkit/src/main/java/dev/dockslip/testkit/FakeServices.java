@@ -6,9 +6,11 @@ import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.api.ServiceFunction;
 import dev.dockslip.engine.spi.AttemptResult;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The outside services of one test. They outlive the node's crashes. */
 final class FakeServices {
@@ -17,6 +19,7 @@ final class FakeServices {
   private final Map<String, ServiceEndpoint.Local> fakes = new HashMap<>();
   private final Map<CallKey, ServiceCall<byte[]>> calls = new LinkedHashMap<>();
   private final Map<CallKey, AttemptResult> definiteResults = new HashMap<>();
+  private final Set<CallKey> ambiguousCalls = new HashSet<>();
 
   <Q, R> void setFake(Service<Q, R> service, ServiceFunction<Q, R> function) {
     fakes.put(service.name(), ServiceEndpoint.Local.of(service, function));
@@ -33,19 +36,31 @@ final class FakeServices {
     }
     ServiceEndpoint.Local fake = fakes.get(service.name());
     if (fake != null) {
-      AttemptResult result = AttemptResult.runFunction(fake, callId, request);
+      AttemptResult result = runFunction(fake, key, request);
       if (result instanceof AttemptResult.Definite) {
         definiteResults.put(key, result);
       }
       return result;
     }
     if (service.endpoint() instanceof ServiceEndpoint.Local function) {
-      return AttemptResult.runFunction(function, callId, request);
+      return runFunction(function, key, request);
     }
     throw new AssertionError(
         "a handler called the HTTP service '"
             + service.name()
             + "', which has no fake; pass one to TestRuntime.fakeService first");
+  }
+
+  /** No function runs during a crash, so only an ambiguous attempt postpones a refusal. */
+  private AttemptResult runFunction(ServiceEndpoint.Local function, CallKey key, byte[] request) {
+    AttemptResult result = AttemptResult.runFunction(function, key.callId(), request);
+    if (result instanceof AttemptResult.Ambiguous) {
+      ambiguousCalls.add(key);
+    }
+    return result instanceof AttemptResult.Refused(int status, byte[] body)
+            && !ambiguousCalls.contains(key)
+        ? new AttemptResult.Definite(status, body)
+        : result;
   }
 
   <Q> List<ServiceCall<Q>> listCalls(Service<Q, ?> service) {

@@ -3,7 +3,9 @@ package dev.dockslip.testkit;
 import dev.dockslip.api.Application;
 import dev.dockslip.engine.invocation.InvocationContext;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one scenario several times, each on a new {@link TestRuntime}, and compares everything that
@@ -28,16 +30,25 @@ public final class Scenarios {
     VirtualCluster baseline = runScenario(applicationFactory, scenario, CrashPlan.NONE);
     int pointCount = baseline.getCrashPointCount();
     History expected = captureBaseline(baseline);
-    for (int index = 0; index < pointCount; index++) {
-      int crashIndex = index;
-      assertSameOutcome(
-          expected,
-          () ->
-              runScenario(
-                  applicationFactory, scenario, (pointIndex, _) -> pointIndex == crashIndex),
-          "a crash %s commit %d of %d changes the outcome"
-              .formatted(index % 2 == 0 ? "before" : "after", index / 2 + 1, pointCount / 2));
-    }
+    runAtEachCrashPoint(
+        applicationFactory,
+        scenario,
+        pointCount,
+        run -> expected.describeDifference(History.capture(run)));
+    return pointCount;
+  }
+
+  /**
+   * Like {@link #assertSameOutcomeAfterAnyCrash}, but only the assertions of {@code scenario}
+   * apply. Use it with at-most-once services, where a crash can make the outcome of a call unknown.
+   *
+   * @return the number of crash points
+   * @throws AssertionError naming the first crash after which {@code scenario} fails
+   */
+  public static int assertPassesAfterAnyCrash(
+      Supplier<Application> applicationFactory, Consumer<TestRuntime> scenario) {
+    int pointCount = runScenario(applicationFactory, scenario, CrashPlan.NONE).getCrashPointCount();
+    runAtEachCrashPoint(applicationFactory, scenario, pointCount, _ -> null);
     return pointCount;
   }
 
@@ -51,10 +62,27 @@ public final class Scenarios {
       Supplier<Application> applicationFactory, Consumer<TestRuntime> scenario) {
     History expected = captureBaseline(runScenario(applicationFactory, scenario, CrashPlan.NONE));
     waitUntilSystemClockAdvances();
-    assertSameOutcome(
-        expected,
-        () -> runScenario(applicationFactory, scenario, CrashPlan.AFTER_EACH_RECORD),
+    assertNoDifference(
+        () ->
+            expected.describeDifference(
+                History.capture(
+                    runScenario(applicationFactory, scenario, CrashPlan.AFTER_EACH_RECORD))),
         "a handler is nondeterministic, since a second run with restarts has another outcome");
+  }
+
+  private static void runAtEachCrashPoint(
+      Supplier<Application> applicationFactory,
+      Consumer<TestRuntime> scenario,
+      int pointCount,
+      Function<VirtualCluster, @Nullable String> describeDifference) {
+    for (int index = 0; index < pointCount; index++) {
+      int crashIndex = index;
+      CrashPlan plan = (pointIndex, _) -> pointIndex == crashIndex;
+      assertNoDifference(
+          () -> describeDifference.apply(runScenario(applicationFactory, scenario, plan)),
+          "a crash %s commit %d of %d changes the outcome"
+              .formatted(index % 2 == 0 ? "before" : "after", index / 2 + 1, pointCount / 2));
+    }
   }
 
   private static VirtualCluster runScenario(
@@ -88,11 +116,10 @@ public final class Scenarios {
     return history;
   }
 
-  private static void assertSameOutcome(
-      History expected, Supplier<VirtualCluster> run, String message) {
+  private static void assertNoDifference(Supplier<@Nullable String> run, String message) {
     String difference;
     try {
-      difference = expected.describeDifference(History.capture(run.get()));
+      difference = run.get();
     } catch (AssertionError | RuntimeException failure) {
       throw new AssertionError(message + ": " + failure, failure);
     }

@@ -13,6 +13,11 @@ public interface CallOwner {
   /** Returns whether calls wait for an operator, after a forced recovery. */
   boolean areCallsSuspended();
 
+  /** Returns false if an attempt that times out at {@code endNanos} would delay a handover. */
+  default boolean allowsAttemptUntil(long endNanos) {
+    return true;
+  }
+
   /** Returns the partition's bounds on the time. */
   ClockBounds getClockBounds();
 }

@@ -66,6 +66,13 @@ public final class CallScheduler {
     return queues.values().stream().anyMatch(ServiceQueue::hasCalls);
   }
 
+  /** Returns the time until the last attempt of {@code owner} times out, or 0 if it has none. */
+  public long getRemainingAttemptNanos(CallOwner owner) {
+    return queues.values().stream()
+        .mapToLong(queue -> queue.getRemainingAttemptNanos(owner))
+        .reduce(0, Math::max);
+  }
+
   /** Handles timeouts, ended backoffs and refilled rate limits. */
   public void tick() {
     issuers.values().forEach(issuer -> issuer.tick(eventLoop.getNanoTime()));

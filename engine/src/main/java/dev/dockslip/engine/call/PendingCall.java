@@ -9,14 +9,22 @@ import org.jspecify.annotations.Nullable;
 
 /** A committed request, and the state of its attempts on this node. */
 public final class PendingCall {
+  /** A call that has had this many attempts is {@link Priority#FAILING}. */
+  private static final int FAILING_ATTEMPT_COUNT = 3;
+
   final CallOwner owner;
   final CallRequest request;
   final @Nullable TraceContext traceContext;
   final long deadline;
   final boolean isBacklog;
-  final Consumer<AttemptResult> callback;
+  final Consumer<AttemptResult.CallOutcome> callback;
   @Nullable Runnable renewalCallback;
+  @Nullable AttemptMarker marker;
   boolean isResumed;
+  boolean isInherited;
+
+  /** The time at which the last attempt with an unknown outcome was abandoned, if there was one. */
+  @Nullable Long lastAmbiguityNanos;
 
   /** The new calls that this one reports: itself or, if it is resumed, those that spilled. */
   int newCallCount = 1;
@@ -40,7 +48,7 @@ public final class PendingCall {
       @Nullable TraceContext traceContext,
       long deadline,
       boolean isBacklog,
-      Consumer<AttemptResult> callback) {
+      Consumer<AttemptResult.CallOutcome> callback) {
     this.owner = owner;
     this.request = request;
     this.traceContext = traceContext;
@@ -81,5 +89,26 @@ public final class PendingCall {
   public void markResumed(int spilledCount) {
     isResumed = true;
     newCallCount = spilledCount;
+  }
+
+  /** Marks a call for which an earlier leader may have started an attempt. */
+  public void markInherited() {
+    isInherited = true;
+  }
+
+  /** Marks an at-most-once call, whose every attempt waits until {@code marker} is set. */
+  public void markAtMostOnce(AttemptMarker marker) {
+    this.marker = marker;
+  }
+
+  public boolean isAtMostOnce() {
+    return marker != null;
+  }
+
+  Priority getPriority() {
+    if (getAttemptCount() >= FAILING_ATTEMPT_COUNT) {
+      return Priority.FAILING;
+    }
+    return isBacklog ? Priority.BACKLOG : Priority.LIVE;
   }
 }

@@ -4,46 +4,101 @@ import dev.dockslip.api.ServicePolicy;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A node's concurrency limit for one service, which doubles as a circuit breaker. Each failure
- * lowers the limit by one and each definite result raises it by one, so it stays at its maximum
- * unless most attempts fail. At one, the circuit is open: single probes go out, spaced apart, until
- * one succeeds.
+ * A node's concurrency limits for one service, which double as circuit breakers. Each failure
+ * lowers a limit by one. At one, single probes go out, spaced apart.
+ *
+ * <p>The failures of {@link Priority#FAILING} calls say little about the service, so they lower
+ * only the limit of those calls. An answer raises that limit by one, and restores the overall
+ * limit. See journal/failing-calls.md.
  */
 final class ServiceLimiter {
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  private final int maxConcurrency;
-  private int concurrencyLimit;
-  private boolean isCircuitOpen;
-  private long nextProbeNanos;
+  private final Limit overallLimit;
+  private final Limit failingLimit;
+  private long consecutiveFailureCount;
 
-  ServiceLimiter(ServicePolicy policy, long nowNanos) {
-    maxConcurrency = policy.maxConcurrency();
-    concurrencyLimit = maxConcurrency;
-
-    nextProbeNanos = nowNanos;
+  ServiceLimiter(ServicePolicy policy) {
+    overallLimit = new Limit(policy.maxConcurrency());
+    failingLimit =
+        new Limit(Math.ceilDiv(policy.maxConcurrency(), ServiceQueue.BACKLOG_TURN_INTERVAL));
   }
 
-  /** Returns how many more attempts may start. */
-  int countAllowedAttempts(int inFlightCount, long nowNanos) {
-    return nowNanos - nextProbeNanos >= 0 ? Math.max(0, concurrencyLimit - inFlightCount) : 0;
+  /** Returns how many more attempts of {@code priority} may start. */
+  int countFreeSlots(Priority priority, long nowNanos) {
+    int slotCount = overallLimit.countFreeSlots(nowNanos);
+    return priority == Priority.FAILING
+        ? Math.min(slotCount, failingLimit.countFreeSlots(nowNanos))
+        : slotCount;
   }
 
+  void acquireSlot(Priority priority) {
+    addUsedSlots(priority, 1);
+  }
+
+  void releaseSlot(Priority priority) {
+    addUsedSlots(priority, -1);
+  }
+
+  /** Returns whether {@code maxConcurrency} consecutive attempts of any priority have failed. */
   boolean isCircuitOpen() {
-    return isCircuitOpen;
+    return consecutiveFailureCount >= overallLimit.maxSlotCount;
   }
 
-  void onDefiniteResult() {
-    isCircuitOpen = false;
-    concurrencyLimit = Math.min(maxConcurrency, concurrencyLimit + 1);
+  /** Returns whether new calls, too, are limited to probes. */
+  boolean isProbing() {
+    return overallLimit.isProbing;
   }
 
-  void onAmbiguousResult(long nowNanos) {
-    if (concurrencyLimit > 1) {
-      concurrencyLimit--;
-    } else {
-      isCircuitOpen = true;
-      nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
+  void onAnswer() {
+    consecutiveFailureCount = 0;
+    overallLimit.addSlots(overallLimit.maxSlotCount);
+    failingLimit.addSlots(1);
+  }
+
+  void onFailure(Priority priority, long nowNanos) {
+    consecutiveFailureCount++;
+    (priority == Priority.FAILING && !isProbing() ? failingLimit : overallLimit)
+        .removeSlot(nowNanos);
+  }
+
+  private void addUsedSlots(Priority priority, int count) {
+    overallLimit.usedSlotCount += count;
+    if (priority == Priority.FAILING) {
+      failingLimit.usedSlotCount += count;
+    }
+  }
+
+  private static final class Limit {
+    final int maxSlotCount;
+    int slotCount;
+    int usedSlotCount;
+    boolean isProbing;
+    long nextProbeNanos;
+
+    Limit(int maxSlotCount) {
+      this.maxSlotCount = maxSlotCount;
+      slotCount = maxSlotCount;
+    }
+
+    int countFreeSlots(long nowNanos) {
+      return isProbing && nowNanos - nextProbeNanos < 0
+          ? 0
+          : Math.max(0, slotCount - usedSlotCount);
+    }
+
+    void addSlots(int count) {
+      isProbing = false;
+      slotCount += Math.min(count, maxSlotCount - slotCount);
+    }
+
+    void removeSlot(long nowNanos) {
+      if (slotCount > 1) {
+        slotCount--;
+      } else {
+        isProbing = true;
+        nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
+      }
     }
   }
 }

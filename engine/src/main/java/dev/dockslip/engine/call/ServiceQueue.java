@@ -1,32 +1,33 @@
 package dev.dockslip.engine.call;
 
 import dev.dockslip.api.Application;
+import dev.dockslip.api.CallResult;
 import dev.dockslip.engine.invocation.CallRequest;
 import dev.dockslip.engine.metrics.BacklogPacer;
 import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.metrics.ServiceSample;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.spi.ServiceTransport;
-import dev.dockslip.protocol.Limits;
 import dev.dockslip.protocol.message.PermitMessage;
 import dev.dockslip.protocol.transport.EventLoop;
-import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.EnumMap;
 import java.util.LinkedHashSet;
-import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs the attempts of one service's calls. The partitions bound how many calls it holds. */
 final class ServiceQueue {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServiceQueue.class);
-  private static final long INITIAL_BACKOFF_MILLIS = 50;
-  private static final long MAX_BACKOFF_MILLIS = 5_000;
-  private static final long MAX_RETRY_AFTER_MILLIS = 600_000;
   private static final long RECHECK_DELAY_MILLIS = 20;
   private static final long SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -37,22 +38,8 @@ final class ServiceQueue {
   /** A call that has waited longer is paced. */
   private static final long MAX_FRESH_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** A call that keeps failing joins the backlog, so that it does not delay other keys' calls. */
-  private static final int MAX_LIVE_ATTEMPT_COUNT = 3;
-
-  /** While both kinds of calls wait, the backlog gets one turn in this many. */
+  /** While live calls wait, the other priorities together get one turn in this many. */
   static final int BACKLOG_TURN_INTERVAL = 4;
-
-  /** Compared by identity, so that the late result of an attempt that timed out is ignored. */
-  private static final class Attempt {
-    final PendingCall call;
-    final long startNanos;
-
-    Attempt(PendingCall call, long startNanos) {
-      this.call = call;
-      this.startNanos = startNanos;
-    }
-  }
 
   private final Application.ServiceBinding service;
   private final ServiceLimiter limiter;
@@ -61,13 +48,19 @@ final class ServiceQueue {
   private final PermitHolder backlogPermits;
   private final EventLoop eventLoop;
   private final ServiceTransport transport;
-  private final RandomGenerator random;
-  private final ArrayDeque<PendingCall> liveCalls = new ArrayDeque<>();
-  private final ArrayDeque<PendingCall> backlogCalls = new ArrayDeque<>();
+  private final AttemptEvaluator evaluator;
+  private final Map<Priority, ArrayDeque<PendingCall>> dueCalls = new EnumMap<>(Priority.class);
   private final PriorityQueue<PendingCall> delayedCalls =
       new PriorityQueue<>(
           (first, second) -> Long.signum(first.nextAttemptNanos - second.nextAttemptNanos));
-  private final LinkedHashSet<Attempt> attempts = new LinkedHashSet<>();
+
+  /** The at-most-once attempts that wait for the commit of their markers. */
+  private final Set<Attempt> markingAttempts = new LinkedHashSet<>();
+
+  /** The at-most-once attempts whose markers have committed. They wait for a permit. */
+  private final Queue<Attempt> markedAttempts = new ArrayDeque<>();
+
+  private final LinkedHashSet<Attempt> sentAttempts = new LinkedHashSet<>();
   private long sweepNanos;
   private long nextWarningNanos;
   private long turnCount;
@@ -84,20 +77,33 @@ final class ServiceQueue {
       EngineMetrics metrics) {
     this.service = service;
     pacer = new BacklogPacer(metrics, MIN_DRAIN_RATE, eventLoop.getNanoTime());
-    limiter = new ServiceLimiter(service.policy(), eventLoop.getNanoTime());
+    limiter = new ServiceLimiter(service.policy());
     livePermits = new PermitHolder(service, /* isBacklog= */ false, network);
     backlogPermits = new PermitHolder(service, /* isBacklog= */ true, network);
     this.eventLoop = eventLoop;
     this.transport = transport;
-    this.random = random;
+    evaluator = new AttemptEvaluator(service.policy(), random);
     sweepNanos = eventLoop.getNanoTime();
     nextWarningNanos = sweepNanos;
   }
 
   void submitCall(PendingCall call) {
+    if (call.isInherited && call.isAtMostOnce()) {
+      call.callback.accept(
+          AttemptEvaluator.createUnknownOutcome("an earlier leader may have sent the request"));
+      return;
+    }
     call.submitNanos = eventLoop.getNanoTime();
+    if (call.isInherited) {
+      call.lastAmbiguityNanos = call.submitNanos;
+    }
     pacer.addTokens(call.newCallCount);
-    enqueueCall(call);
+    if (limiter.isProbing()) {
+      // The waiting calls may all fail by themselves, so the newest is the better probe.
+      getDueCalls(call.getPriority()).addFirst(call);
+    } else {
+      enqueueCall(call);
+    }
     startAttempts();
   }
 
@@ -108,10 +114,20 @@ final class ServiceQueue {
   }
 
   boolean hasCalls() {
-    return !(attempts.isEmpty()
-        && liveCalls.isEmpty()
-        && backlogCalls.isEmpty()
-        && delayedCalls.isEmpty());
+    return !sentAttempts.isEmpty() || countWaitingCalls() > 0;
+  }
+
+  /** See {@link CallScheduler#getRemainingAttemptNanos}. An unsent attempt counts as 1 ns. */
+  long getRemainingAttemptNanos(CallOwner owner) {
+    boolean hasAttempt =
+        Stream.of(markingAttempts, markedAttempts, sentAttempts)
+            .flatMap(Collection::stream)
+            .anyMatch(attempt -> attempt.call.owner.equals(owner));
+    long nowNanos = eventLoop.getNanoTime();
+    return sentAttempts.stream()
+        .filter(attempt -> attempt.call.owner.equals(owner))
+        .mapToLong(attempt -> computeEndNanos(attempt.startNanos) - nowNanos)
+        .reduce(hasAttempt ? 1 : 0, Math::max);
   }
 
   void tick() {
@@ -120,67 +136,95 @@ final class ServiceQueue {
     if (limiter.isCircuitOpen()) {
       pacer.resetDrainRate();
     }
-    Duration timeout = service.policy().timeout();
-    while (!attempts.isEmpty() && nowNanos - attempts.getFirst().startNanos >= timeout.toNanos()) {
+    while (!sentAttempts.isEmpty()
+        && nowNanos - computeEndNanos(sentAttempts.getFirst().startNanos) >= 0) {
       finishAttempt(
-          attempts.getFirst(), new AttemptResult.Ambiguous("no answer within " + timeout, 0));
+          sentAttempts.getFirst(),
+          new AttemptResult.Ambiguous("no answer within " + service.policy().timeout(), 0));
     }
     while (!delayedCalls.isEmpty() && nowNanos - delayedCalls.element().nextAttemptNanos >= 0) {
       enqueueCall(delayedCalls.remove());
     }
+    markingAttempts.removeIf(attempt -> cancelIfUnsendable(attempt, nowNanos));
+    markedAttempts.removeIf(attempt -> cancelIfUnsendable(attempt, nowNanos));
     if (nowNanos - sweepNanos >= SWEEP_INTERVAL_NANOS) {
       sweepNanos = nowNanos;
-      for (Queue<PendingCall> calls : List.of(liveCalls, backlogCalls, delayedCalls)) {
-        calls.removeIf(call -> endIfObsolete(call, nowNanos));
-      }
+      dueCalls.values().forEach(calls -> calls.removeIf(call -> endIfObsolete(call, nowNanos)));
+      delayedCalls.removeIf(call -> endIfObsolete(call, nowNanos));
     }
     startAttempts();
   }
 
   ServiceSample takeSample() {
-    int waitingCount = liveCalls.size() + backlogCalls.size() + delayedCalls.size();
     return new ServiceSample(
         service.name(),
         responseCount,
         refusalCount,
         ambiguousCount,
-        attempts.size(),
-        waitingCount,
+        sentAttempts.size(),
+        countWaitingCalls(),
         limiter.isCircuitOpen());
   }
 
+  private int countWaitingCalls() {
+    return dueCalls.values().stream().mapToInt(Queue::size).sum()
+        + delayedCalls.size()
+        + countUnsentAttempts();
+  }
+
+  private int countUnsentAttempts() {
+    return markingAttempts.size() + markedAttempts.size();
+  }
+
+  private ArrayDeque<PendingCall> getDueCalls(Priority priority) {
+    return dueCalls.computeIfAbsent(priority, _ -> new ArrayDeque<>());
+  }
+
+  private PermitHolder getPermits(Priority priority) {
+    return priority == Priority.LIVE ? livePermits : backlogPermits;
+  }
+
+  private long computeEndNanos(long startNanos) {
+    return startNanos + service.policy().timeout().toNanos();
+  }
+
   private void enqueueCall(PendingCall call) {
-    (call.isBacklog || call.getAttemptCount() >= MAX_LIVE_ATTEMPT_COUNT ? backlogCalls : liveCalls)
-        .add(call);
+    getDueCalls(call.getPriority()).add(call);
   }
 
   private void startAttempts() {
-    while (!liveCalls.isEmpty() || !backlogCalls.isEmpty()) {
-      long nowNanos = eventLoop.getNanoTime();
-      int allowedCount = limiter.countAllowedAttempts(attempts.size(), nowNanos);
-      if (allowedCount == 0) {
-        return;
-      }
-      boolean isLiveReady = prepareNextCall(liveCalls, livePermits, allowedCount, nowNanos);
-      boolean isBacklogReady =
-          prepareNextCall(backlogCalls, backlogPermits, allowedCount, nowNanos);
-      if (!isLiveReady && !isBacklogReady) {
-        return;
-      }
-      boolean isBacklogTurn =
-          !isLiveReady || (isBacklogReady && ++turnCount % BACKLOG_TURN_INTERVAL == 0);
-      (isBacklogTurn ? backlogPermits : livePermits).usePermit();
-      startAttempt(new Attempt((isBacklogTurn ? backlogCalls : liveCalls).remove(), nowNanos));
+    sendMarkedAttempts();
+    for (Priority priority = choosePriority(); priority != null; priority = choosePriority()) {
+      startAttempt(new Attempt(getDueCalls(priority).remove()));
     }
   }
 
+  /** Returns the priority whose first call starts next, or null if none can. */
+  private @Nullable Priority choosePriority() {
+    long nowNanos = eventLoop.getNanoTime();
+    boolean isLiveReady = prepareNextCall(Priority.LIVE, nowNanos);
+    boolean isBacklogReady = prepareNextCall(Priority.BACKLOG, nowNanos);
+    boolean isFailingReady = prepareNextCall(Priority.FAILING, nowNanos);
+    if (!isBacklogReady && !isFailingReady) {
+      return isLiveReady ? Priority.LIVE : null;
+    }
+    if (++turnCount % BACKLOG_TURN_INTERVAL != 0 && isLiveReady) {
+      return Priority.LIVE;
+    }
+    boolean isBacklogTurn = turnCount / BACKLOG_TURN_INTERVAL % 2 == 0;
+    return isBacklogReady && (isBacklogTurn || !isFailingReady)
+        ? Priority.BACKLOG
+        : Priority.FAILING;
+  }
+
   /**
-   * Removes the calls that cannot be sent from the front of {@code calls}. Returns whether the next
-   * has a permit, and asks for up to {@code allowedCount} permits if not.
+   * Removes the calls that cannot be sent from the front of the queue of {@code priority}. Returns
+   * whether the next can start, and asks for permits if it lacks only that.
    */
-  private boolean prepareNextCall(
-      Queue<PendingCall> calls, PermitHolder permits, int allowedCount, long nowNanos) {
-    while (!calls.isEmpty()) {
+  private boolean prepareNextCall(Priority priority, long nowNanos) {
+    Queue<PendingCall> calls = getDueCalls(priority);
+    int slotCount = limiter.countFreeSlots(priority, nowNanos);
+    while (slotCount > 0 && !calls.isEmpty()) {
       PendingCall call = calls.element();
       if (endIfObsolete(call, nowNanos)) {
         calls.remove();
@@ -188,14 +232,24 @@ final class ServiceQueue {
         delayCall(calls.remove(), RECHECK_DELAY_MILLIS);
       } else if (isOld(call, nowNanos) && !pacer.hasToken(nowNanos)) {
         return false;
-      } else if (permits.hasPermit(nowNanos)) {
-        return true;
+      } else if (call.isAtMostOnce()) {
+        // A crash makes each marked call unknown, so only as many as can soon be sent are marked.
+        return countUnsentAttempts()
+            < service.policy().maxRatePerSecond() * PermitIssuer.VALIDITY_NANOS / 1e9;
       } else {
-        permits.requestPermits(Math.min(calls.size(), allowedCount), nowNanos);
-        return false;
+        return preparePermit(priority, Math.min(calls.size(), slotCount), nowNanos);
       }
     }
     return false;
+  }
+
+  /** Returns whether {@code priority} has a permit, and asks for {@code count} if not. */
+  private boolean preparePermit(Priority priority, int count, long nowNanos) {
+    boolean hasPermit = getPermits(priority).hasPermit(nowNanos);
+    if (!hasPermit) {
+      getPermits(priority).requestPermits(count, nowNanos);
+    }
+    return hasPermit;
   }
 
   private static boolean isOld(PendingCall call, long nowNanos) {
@@ -208,6 +262,8 @@ final class ServiceQueue {
             + service.policy().timeout().toMillis();
     return call.owner.hasLease()
         && !call.owner.areCallsSuspended()
+        && call.owner.allowsAttemptUntil(computeEndNanos(nowNanos))
+        && call.stopCallback == null
         && latestEndTime < call.deadline;
   }
 
@@ -237,11 +293,55 @@ final class ServiceQueue {
   }
 
   private void startAttempt(Attempt attempt) {
-    CallRequest request = attempt.call.request;
-    attempt.call.attemptCount.incrementAndGet();
-    attempts.add(attempt);
+    limiter.acquireSlot(attempt.priority);
     pacer.takeToken();
+    AttemptMarker marker = attempt.call.marker;
+    if (marker == null) {
+      sendAttempt(attempt);
+      return;
+    }
+    markingAttempts.add(attempt);
+    marker.set(
+        () ->
+            eventLoop.execute(
+                () -> {
+                  if (markingAttempts.remove(attempt)) {
+                    markedAttempts.add(attempt);
+                    startAttempts();
+                  }
+                }));
+  }
 
+  /** The permit is taken after the commit, whose latency would otherwise distort the rate. */
+  private void sendMarkedAttempts() {
+    while (!markedAttempts.isEmpty()) {
+      long nowNanos = eventLoop.getNanoTime();
+      Attempt attempt = markedAttempts.element();
+      if (cancelIfUnsendable(attempt, nowNanos)) {
+        markedAttempts.remove();
+      } else if (preparePermit(attempt.priority, markedAttempts.size(), nowNanos)) {
+        sendAttempt(markedAttempts.remove());
+      } else {
+        return;
+      }
+    }
+  }
+
+  private boolean cancelIfUnsendable(Attempt attempt, long nowNanos) {
+    if (isSendable(attempt.call, nowNanos)) {
+      return false;
+    }
+    limiter.releaseSlot(attempt.priority);
+    retryCall(attempt.call, RECHECK_DELAY_MILLIS);
+    return true;
+  }
+
+  private void sendAttempt(Attempt attempt) {
+    CallRequest request = attempt.call.request;
+    getPermits(attempt.priority).usePermit();
+    attempt.startNanos = eventLoop.getNanoTime();
+    attempt.call.attemptCount.incrementAndGet();
+    sentAttempts.add(attempt);
     transport.send(
         service,
         request.callId(),
@@ -250,65 +350,50 @@ final class ServiceQueue {
         result ->
             eventLoop.execute(
                 () -> {
-                  finishAttempt(attempt, rejectIfOversized(result));
+                  finishAttempt(attempt, result);
                   startAttempts();
                 }));
   }
 
-  private static AttemptResult rejectIfOversized(AttemptResult result) {
-    return result instanceof AttemptResult.Definite definite
-            && definite.body().length > Limits.MAX_PAYLOAD_BYTES
-        ? new AttemptResult.Ambiguous(
-            "the response has "
-                + definite.body().length
-                + " bytes; the limit is "
-                + Limits.MAX_PAYLOAD_BYTES,
-            MAX_BACKOFF_MILLIS)
-        : result;
-  }
-
   private void finishAttempt(Attempt attempt, AttemptResult result) {
-    if (!attempts.remove(attempt)) {
+    if (!sentAttempts.remove(attempt)) {
       return;
     }
+    limiter.releaseSlot(attempt.priority);
     PendingCall call = attempt.call;
+    long nowNanos = eventLoop.getNanoTime();
     switch (result) {
-      case AttemptResult.Definite definite -> {
-        if (definite.refusalStatus() == 0) {
-          responseCount++;
-        } else {
-          refusalCount++;
+      case AttemptResult.Definite _, AttemptResult.Refused _ -> limiter.onAnswer();
+      case AttemptResult.Ambiguous _, AttemptResult.NotProcessed _ ->
+          limiter.onFailure(attempt.priority, nowNanos);
+    }
+    switch (evaluator.evaluateResult(attempt, result, nowNanos)) {
+      case AttemptEvaluator.Complete(AttemptResult.Definite definite) -> {
+        switch (definite.refusalStatus()) {
+          case 0 -> responseCount++;
+          case CallResult.UNKNOWN_OUTCOME -> ambiguousCount++;
+          default -> refusalCount++;
         }
-        limiter.onDefiniteResult();
         call.callback.accept(definite);
       }
-      case AttemptResult.Ambiguous(String reason, long retryAfterMillis) -> {
+      case AttemptEvaluator.Retry(String reason, long delayMillis) -> {
         ambiguousCount++;
         pacer.addTokens(1);
-        limiter.onAmbiguousResult(eventLoop.getNanoTime());
         call.lastFailure = reason;
         warnOfRetry(call);
-        delayCall(call, chooseRetryDelayMillis(call, retryAfterMillis));
+        retryCall(call, delayMillis);
       }
     }
   }
 
-  /**
-   * A delay that the service asks for replaces the backoff. A throttled call would otherwise wait
-   * longer after each attempt, while newer calls use the service's capacity.
-   */
-  private long chooseRetryDelayMillis(PendingCall call, long retryAfterMillis) {
-    if (retryAfterMillis > 0) {
-      return Math.clamp(retryAfterMillis, INITIAL_BACKOFF_MILLIS, MAX_RETRY_AFTER_MILLIS)
-          + random.nextLong(INITIAL_BACKOFF_MILLIS);
+  /** An at-most-once call gets here only if its attempt has certainly had no effect. */
+  private void retryCall(PendingCall call, long delayMillis) {
+    if (call.marker != null) {
+      call.marker.clear();
     }
-    long backoffMillis =
-        Math.min(
-            MAX_BACKOFF_MILLIS, INITIAL_BACKOFF_MILLIS << Math.min(call.getAttemptCount() - 1, 16));
-    return backoffMillis / 2 + random.nextLong(backoffMillis / 2);
+    delayCall(call, delayMillis);
   }
 
-  /** A key shows a call's failure only at the deadline, so the log has to show it before. */
   private void warnOfRetry(PendingCall call) {
     long nowNanos = eventLoop.getNanoTime();
     if (nowNanos - nextWarningNanos >= 0) {

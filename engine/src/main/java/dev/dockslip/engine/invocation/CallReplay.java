@@ -107,14 +107,15 @@ final class CallReplay {
    */
   RunResult.Failed describeUncaughtRefusal(CallRefusedException refusal) {
     for (JournaledCall call : journal) {
-      if (call.hasWaitTimedOut() || (call.result() != null && call.result().refusalStatus() == 0)) {
+      if (call.mayHaveEffect()) {
+        boolean hasSucceeded = call.result() != null && call.result().refusalStatus() == 0;
         return new RunResult.Failed(
             RunResult.Recovery.PAUSE,
             "call '%s' with id %s %s, and the handler did not catch the refusal of another call: %s"
                 .formatted(
                     call.request().name(),
                     call.request().callId(),
-                    call.hasWaitTimedOut() ? "may take effect" : "took effect",
+                    hasSucceeded ? "took effect" : "may take effect",
                     refusal),
             refusal);
       }

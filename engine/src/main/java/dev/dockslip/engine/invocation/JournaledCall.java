@@ -27,9 +27,14 @@ public record JournaledCall(
     return new JournaledCall(
         request,
         state == State.FINISHED
-            ? new AttemptResult.Definite(reader.readVarintAsInt(), reader.readBytes())
+            ? new AttemptResult.Definite(Math.toIntExact(reader.readVarint()), reader.readBytes())
             : null,
         state == State.WAIT_TIMED_OUT);
+  }
+
+  /** Returns whether the call has succeeded, or has an unknown outcome. */
+  boolean mayHaveEffect() {
+    return result == null ? hasWaitTimedOut : result.refusalStatus() <= 0;
   }
 
   /** Returns whether the invocation waits for this call. */

@@ -106,6 +106,8 @@ final class StateViews {
   record TimerView(Invocation invocation, KeyData data, RunGuard guard, Runnable checkEffectSize)
       implements Timers {
     private static final Instant MAX_DUE_TIME = Instant.parse("9999-12-31T00:00:00Z");
+    private static final Duration MAX_DELAY = Duration.ofSeconds(MAX_DUE_TIME.getEpochSecond());
+    private static final Duration MIN_DELAY = MAX_DELAY.negated();
 
     @Override
     public void set(String name, Instant dueTime) {
@@ -132,6 +134,10 @@ final class StateViews {
 
     @Override
     public Instant computeDueTime(Duration delay) {
+      if (delay.compareTo(MAX_DELAY) > 0 || delay.compareTo(MIN_DELAY) < 0) {
+        throw new IllegalArgumentException(
+            "delay " + delay + " does not end between " + Instant.EPOCH + " and " + MAX_DUE_TIME);
+      }
       return Instant.ofEpochMilli(invocation.time() + invocation.clockUncertainty()).plus(delay);
     }
 

@@ -35,7 +35,7 @@ public sealed interface Trigger {
           new AsyncResult(
               reader.readString(),
               reader.readString(),
-              reader.readVarintAsInt(),
+              Math.toIntExact(reader.readVarint()),
               reader.readBytes(),
               TraceContext.readNullable(reader));
       default -> throw new MalformedDataException("unknown trigger tag " + tag);

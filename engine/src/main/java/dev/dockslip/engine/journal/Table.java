@@ -44,7 +44,11 @@ public enum Table {
   /** Key, call id: the row key of that {@link #CALL} row. */
   CALL_BY_KEY(16),
   /** Time, the row key of a {@link #CALL} row: when a wait for that call or its attempts ends. */
-  CALL_TIMEOUT(17);
+  CALL_TIMEOUT(17),
+  /** Sequence: whether that at-most-once call may have been sent. */
+  CALL_MARKER(18),
+  /** No field: the last call that may have had an attempt, from a handover to the next commit. */
+  CALL_HANDOVER(19);
 
   private final int tag;
 

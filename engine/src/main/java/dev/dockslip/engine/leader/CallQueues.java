@@ -16,6 +16,7 @@ import dev.dockslip.storage.state.RowVisitor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -39,7 +40,7 @@ final class CallQueues {
   private final Journal journal;
   private final CallTable table;
   private final CallResults results;
-  private final Map<QueueId, CallQueue> queues = new HashMap<>();
+  private final Map<QueueId, CallQueue> queues = new LinkedHashMap<>();
 
   /** The calls in the windows, by sequence. */
   private final Map<Long, ActiveCall> activeCalls = new HashMap<>();
@@ -61,9 +62,9 @@ final class CallQueues {
       for (QueueId id : List.of(new QueueId(service, false), new QueueId(service, true))) {
         CallQueue queue = new CallQueue(id);
         queues.put(id, queue);
-        queue.fillWindow();
       }
     }
+    table.getAttemptRows().consumeHandover(() -> queues.values().forEach(CallQueue::fillWindow));
     warnOfUnknownServices();
   }
 
@@ -124,6 +125,17 @@ final class CallQueues {
           committedSequence = sequence;
           queue.offerCall(sequence, call);
         });
+  }
+
+  /** Tells the next leader which calls have had no attempt. None may start afterwards. */
+  void recordHandover() {
+    table
+        .getAttemptRows()
+        .recordHandover(
+            activeCalls.values().stream()
+                .filter(call -> call.pendingCall.getAttemptCount() > 0)
+                .mapToLong(call -> call.sequence)
+                .reduce(0, Math::max));
   }
 
   boolean isCommitted(byte[] rowKey) {
@@ -342,6 +354,7 @@ final class CallQueues {
               call.deadline(),
               queue.isBacklog,
               result -> host.post(() -> finishCall(result)));
+      table.getAttemptRows().configureCall(sequence, call.request().service(), newCall);
       if (sequence > lastInheritedSequence) {
         newCall.setRenewalCallback(() -> host.post(this::renewDeadline));
       }
@@ -363,7 +376,7 @@ final class CallQueues {
       journal.afterCommit(() -> context.host().submitCall(pendingCall));
     }
 
-    private void finishCall(AttemptResult result) {
+    private void finishCall(AttemptResult.CallOutcome result) {
       results.recordResult(
           table.remove(queue.createKey(sequence)).withAttempts(getAttempts()), result);
       queue.removeFromWindow(this);

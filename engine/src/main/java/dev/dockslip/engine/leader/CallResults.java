@@ -33,7 +33,7 @@ final class CallResults {
   }
 
   /** Records a definite result, or the expiry of a call whose last result was ambiguous. */
-  void recordResult(StoredCall call, AttemptResult result) {
+  void recordResult(StoredCall call, AttemptResult.CallOutcome result) {
     switch (result) {
       case AttemptResult.Definite definite ->
           deliverResult(keys.load(call.keyId()), call, definite);

@@ -13,8 +13,10 @@ import org.jspecify.annotations.Nullable;
 final class CallTable {
   private final Journal journal;
   private final TimeIndex timeouts;
+  private final CallAttemptRows attemptRows;
 
-  CallTable(Journal journal) {
+  CallTable(Journal journal, CallAttemptRows attemptRows) {
+    this.attemptRows = attemptRows;
     this.journal = journal;
     timeouts = new TimeIndex(journal, Table.CALL_TIMEOUT);
   }
@@ -38,6 +40,7 @@ final class CallTable {
   void add(byte[] rowKey, StoredCall call) {
     putRow(rowKey, call);
     journal.insert(createIndexKey(call.keyId(), call.request().callId()), rowKey);
+    attemptRows.addCall(getSequence(rowKey), call.request().service());
   }
 
   void replace(byte[] rowKey, StoredCall call) {
@@ -48,6 +51,7 @@ final class CallTable {
   StoredCall remove(byte[] rowKey) {
     StoredCall call = removeRow(rowKey);
     journal.delete(createIndexKey(call.keyId(), call.request().callId()));
+    attemptRows.removeCall(getSequence(rowKey), call.request().service());
     return call;
   }
 
@@ -66,6 +70,10 @@ final class CallTable {
   /** Returns the index of {@link StoredCall#getTimeoutTime}, whose suffixes are row keys. */
   TimeIndex getTimeouts() {
     return timeouts;
+  }
+
+  CallAttemptRows getAttemptRows() {
+    return attemptRows;
   }
 
   private void putRow(byte[] rowKey, StoredCall call) {

@@ -4,7 +4,7 @@ package dev.dockslip.engine.leader;
 record Calls(CallQueues queues, CallResults results, CallTimeouts timeouts, CallQueries queries) {
   /** Resumes the calls that earlier leaders left open. */
   static Calls resume(LeaderContext context, KeyStore keys) {
-    CallTable table = new CallTable(context.journal());
+    CallTable table = new CallTable(context.journal(), new CallAttemptRows(context));
     CallResults results = new CallResults(context, keys);
     CallQueues queues = new CallQueues(context, table, results);
     return new Calls(

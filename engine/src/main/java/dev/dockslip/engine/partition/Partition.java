@@ -33,6 +33,9 @@ public final class Partition implements ReplicaListener {
   /** Set by the leader. */
   volatile boolean areCallsSuspended;
 
+  /** That of the current leadership, if there is one. */
+  volatile @Nullable CallDrain callDrain;
+
   private final int id;
   private final Replica replica;
   private final NodeServices services;
@@ -63,16 +66,20 @@ public final class Partition implements ReplicaListener {
     boolean isExternalInput =
         (request instanceof Request.Produce || request instanceof Request.SubmitEvent)
             && !caller.session().isPeer();
-    long maxBytes =
-        services.settings().maxQueuedInputBytes() + (isExternalInput ? 0 : RESERVED_QUEUE_BYTES);
+    long maxBytes = services.settings().maxQueuedInputBytes();
+    int reservedBytes = isExternalInput ? 0 : RESERVED_QUEUE_BYTES;
     if (!isElected) {
       refuseAsFollower(caller);
-    } else if (engine.getQueuedBytes() >= maxBytes) {
+    } else if (engine.getQueuedBytes() - reservedBytes >= maxBytes) {
       services.metrics().countRefusal(ErrorCode.OVERLOADED);
       caller.respond(
           new Response.Failure(
               ErrorCode.OVERLOADED,
-              "the request queue of partition " + id + " is full at " + maxBytes + " bytes",
+              "the request queue of partition "
+                  + id
+                  + " is full at "
+                  + (maxBytes + reservedBytes)
+                  + " bytes",
               0,
               RETRY_AFTER_MILLIS));
     } else {
@@ -154,6 +161,21 @@ public final class Partition implements ReplicaListener {
   public void onElected(long term) {
     isElected = true;
     engine.post(() -> engine.onElected(term));
+  }
+
+  @Override
+  public boolean prepareHandover() {
+    CallDrain drain = callDrain;
+    return drain == null || drain.advance(services.environment().eventLoop().getNanoTime());
+  }
+
+  @Override
+  public void cancelHandover() {
+    CallDrain drain = callDrain;
+    // After a resignation, the drain stays in effect until the worker has closed its leadership.
+    if (drain != null && isElected) {
+      drain.cancel();
+    }
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.dockslip.engine.replay;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.dockslip.api.CallResult;
 import dev.dockslip.protocol.message.JournalRecord;
 import java.time.Instant;
 import java.util.Arrays;
@@ -89,7 +90,11 @@ public enum Aspect {
   }
 
   private static String describeResult(int refusalStatus) {
-    return refusalStatus == 0 ? "result" : "refusal " + refusalStatus;
+    return switch (refusalStatus) {
+      case 0 -> "result";
+      case CallResult.UNKNOWN_OUTCOME -> "unknown outcome";
+      default -> "refusal " + refusalStatus;
+    };
   }
 
   private static String describeTimerChange(JournalRecord.TimerChange change) {

@@ -151,7 +151,7 @@ final class JournalFormats {
           new JournalRecord.CallResult(
               reader.readString(),
               reader.readString(),
-              reader.readVarintAsInt(),
+              Math.toIntExact(reader.readVarint()),
               reader.readBytes());
       default -> throw new MalformedDataException("unknown trigger tag " + tag);
     };
@@ -212,7 +212,7 @@ final class JournalFormats {
         reader.readString(),
         reader.readString(),
         reader.readBytes(),
-        reader.readVarintAsInt(),
+        Math.toIntExact(reader.readVarint()),
         reader.readNullableBytes());
   }
 }

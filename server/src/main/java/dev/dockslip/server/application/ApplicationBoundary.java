@@ -9,7 +9,9 @@ import dev.dockslip.api.Context;
 import dev.dockslip.api.FiredTimer;
 import dev.dockslip.api.KeyType;
 import dev.dockslip.api.KeyedHandler;
+import dev.dockslip.api.ResponseClassifier;
 import dev.dockslip.api.ServiceEndpoint;
+import dev.dockslip.api.ServiceResponse;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -88,8 +90,9 @@ public final class ApplicationBoundary {
   private ServiceEndpoint wrapEndpoint(ServiceEndpoint endpoint) {
     // Record patterns, so that a new component cannot be left out.
     return switch (endpoint) {
-      case ServiceEndpoint.Http(var uri, var headers, var callIdHeader) ->
-          new ServiceEndpoint.Http(uri, () -> callInScope(headers), callIdHeader);
+      case ServiceEndpoint.Http(var uri, var headers, var callIdHeader, var classifier) ->
+          new ServiceEndpoint.Http(
+              uri, () -> callInScope(headers), callIdHeader, wrapClassifier(classifier));
       case ServiceEndpoint.Local(var function) ->
           new ServiceEndpoint.Local(
               (callId, request) -> {
@@ -97,6 +100,20 @@ public final class ApplicationBoundary {
                   return function.call(callId, request);
                 }
               });
+    };
+  }
+
+  private ResponseClassifier wrapClassifier(ResponseClassifier classifier) {
+    return new ResponseClassifier() {
+      @Override
+      public Verdict classify(ServiceResponse response) {
+        return callInScope(() -> classifier.classify(response));
+      }
+
+      @Override
+      public boolean isBodyComplete(ServiceResponse response) {
+        return callInScope(() -> classifier.isBodyComplete(response));
+      }
     };
   }
 

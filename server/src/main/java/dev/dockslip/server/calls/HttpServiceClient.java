@@ -3,77 +3,49 @@ package dev.dockslip.server.calls;
 import dev.dockslip.api.CallIdHeader;
 import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.engine.spi.AttemptResult;
-import dev.dockslip.protocol.Limits;
 import dev.dockslip.protocol.TraceContext;
-import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
-import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AsciiString;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
 import java.net.URI;
-import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
-import java.util.LinkedHashSet;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One thread, and its HTTP/1.1 keep-alive connections to one service. A connection carries one
  * attempt at a time, so the service's concurrency limit bounds their number.
  *
- * <p>Services share no thread. A header supplier, DNS look-up or TLS handshake that blocks
- * therefore delays its own service alone.
+ * <p>Services share no thread. A header supplier, classifier or TLS handshake that blocks therefore
+ * delays its own service alone.
  */
 final class HttpServiceClient {
-  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
-
-  private final Supplier<Map<String, String>> headerSupplier;
-  private final CallIdHeader callIdHeader;
+  private final ServiceEndpoint.Http endpoint;
   private final Duration timeout;
-  private final String host;
-  private final int port;
-  private final boolean usesTls;
   private final String requestTarget;
   private final AsciiString hostHeader;
   private final EventLoop eventLoop;
   private final AtomicInteger queuedAttemptCount = new AtomicInteger();
-
-  /** Ordered from the most to the least recently used. */
-  private final LinkedHashSet<HttpServiceConnection> idleConnections = new LinkedHashSet<>();
+  private final HttpConnectionPool pool;
 
   HttpServiceClient(String serviceName, ServiceEndpoint.Http endpoint, Duration timeout) {
     URI uri = URI.create(endpoint.uri().toASCIIString());
-    this.headerSupplier = endpoint.headers();
-    callIdHeader = endpoint.callIdHeader();
+    this.endpoint = endpoint;
     this.timeout = timeout;
-    host = uri.getHost().replaceAll("[\\[\\]]", "");
-    usesTls = uri.getScheme().equals("https");
-    port = uri.getPort() >= 0 ? uri.getPort() : usesTls ? 443 : 80;
-    hostHeader = new AsciiString(uri.getHost() + (uri.getPort() >= 0 ? ":" + port : ""));
+    hostHeader = new AsciiString(uri.getHost() + (uri.getPort() >= 0 ? ":" + uri.getPort() : ""));
     requestTarget =
         (uri.getRawPath().isEmpty() ? "/" : uri.getRawPath())
             + (uri.getRawQuery() == null ? "" : "?" + uri.getRawQuery());
@@ -83,12 +55,7 @@ final class HttpServiceClient {
                 new DefaultThreadFactory("service-" + serviceName, true),
                 NioIoHandler.newFactory())
             .next();
-    var _ =
-        eventLoop.scheduleWithFixedDelay(
-            this::closeExpiredConnections,
-            IDLE_TIMEOUT.toSeconds(),
-            IDLE_TIMEOUT.toSeconds(),
-            TimeUnit.SECONDS);
+    pool = new HttpConnectionPool(uri, eventLoop);
   }
 
   void send(
@@ -96,12 +63,12 @@ final class HttpServiceClient {
       byte[] body,
       @Nullable TraceContext traceContext,
       Consumer<AttemptResult> callback) {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    long startNanos = System.nanoTime();
     queuedAttemptCount.incrementAndGet();
     eventLoop.execute(
         () -> {
           queuedAttemptCount.decrementAndGet();
-          startAttempt(callId, body, traceContext, deadlineNanos, callback);
+          startAttempt(callId, body, traceContext, startNanos, callback);
         });
   }
 
@@ -118,7 +85,7 @@ final class HttpServiceClient {
       String callId,
       byte[] body,
       @Nullable TraceContext traceContext,
-      long deadlineNanos,
+      long startNanos,
       Consumer<AttemptResult> callback) {
     FullHttpRequest request;
     try {
@@ -126,13 +93,42 @@ final class HttpServiceClient {
     } catch (RuntimeException exception) {
       // The message may quote a credential, and the reason is logged and journaled.
       callback.accept(
-          new AttemptResult.Ambiguous(
+          new AttemptResult.NotProcessed(
               "cannot create the headers: " + exception.getClass().getName(), 0));
       return;
     }
-    HttpServiceConnection connection =
-        idleConnections.isEmpty() ? connect() : idleConnections.removeFirst();
-    connection.send(request, deadlineNanos, callback);
+    sendRequest(
+        new HttpServiceConnection.Attempt(
+            request, startNanos, timeout, endpoint.classifier(), callback));
+  }
+
+  /**
+   * Writes the request only in the first nine tenths of the timeout. A late request could reach the
+   * service after the engine has settled the call, and the engine should learn before its own
+   * timeout that nothing was sent.
+   */
+  private void sendRequest(HttpServiceConnection.Attempt attempt) {
+    long deadlineNanos = attempt.startNanos() + timeout.toNanos() / 10 * 9;
+    Future<HttpServiceConnection> connection = pool.acquireConnection(deadlineNanos);
+    var _ =
+        connection.addListener(
+            _ -> {
+              if (!connection.isSuccess()) {
+                attempt
+                    .callback()
+                    .accept(
+                        new AttemptResult.NotProcessed("cannot connect: " + connection.cause(), 0));
+              } else if (System.nanoTime() - deadlineNanos >= 0) {
+                connection.getNow().close();
+                attempt
+                    .callback()
+                    .accept(
+                        new AttemptResult.NotProcessed(
+                            "not sent within the timeout of " + timeout.toMillis() + " ms", 0));
+              } else {
+                connection.getNow().sendRequest(attempt);
+              }
+            });
   }
 
   private FullHttpRequest createRequest(
@@ -149,56 +145,12 @@ final class HttpServiceClient {
         headers.set(TraceContext.TRACESTATE_HEADER, traceContext.tracestate());
       }
     }
-    headerSupplier.get().forEach(headers::set);
+    endpoint.headers().get().forEach(headers::set);
     // Set last, so that the application cannot change the call's identity or framing.
     headers.remove(HttpHeaderNames.TRANSFER_ENCODING);
     headers.setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+    CallIdHeader callIdHeader = endpoint.callIdHeader();
     headers.set(callIdHeader.name(), callIdHeader.formatValue(callId));
     return request;
-  }
-
-  private HttpServiceConnection connect() {
-    HttpServiceConnection connection =
-        new HttpServiceConnection(eventLoop, timeout, idleConnections);
-    ChannelFuture connecting =
-        new Bootstrap()
-            .group(eventLoop)
-            .channel(NioSocketChannel.class)
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0) // The attempt's timeout covers it.
-            .handler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel channel) throws NoSuchAlgorithmException {
-                    if (usesTls) {
-                      channel.pipeline().addLast(createTlsHandler());
-                    }
-                    channel
-                        .pipeline()
-                        .addLast(
-                            new HttpClientCodec(),
-                            new HttpObjectAggregator(Limits.MAX_PAYLOAD_BYTES),
-                            connection);
-                  }
-                })
-            .connect(host, port);
-    connection.attach(connecting);
-    return connection;
-  }
-
-  /** Verifies the certificate against the JVM's default trust store, and the host name. */
-  private SslHandler createTlsHandler() throws NoSuchAlgorithmException {
-    SSLEngine engine = SSLContext.getDefault().createSSLEngine(host, port);
-    engine.setUseClientMode(true);
-    SSLParameters parameters = engine.getSSLParameters();
-    parameters.setEndpointIdentificationAlgorithm("HTTPS");
-    engine.setSSLParameters(parameters);
-    return new SslHandler(engine);
-  }
-
-  private void closeExpiredConnections() {
-    while (!idleConnections.isEmpty()
-        && idleConnections.getLast().getIdleNanos() >= IDLE_TIMEOUT.toNanos()) {
-      idleConnections.removeLast().close();
-    }
   }
 }

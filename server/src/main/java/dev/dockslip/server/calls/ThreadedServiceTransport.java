@@ -7,18 +7,12 @@ import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.protocol.TraceContext;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,14 +28,9 @@ public final class ThreadedServiceTransport implements ServiceTransport, AutoClo
   private static final int SPILL_ATTEMPT_COUNT = 32;
 
   private final Map<String, List<HttpServiceClient>> httpClients = new HashMap<>();
-  private final ExecutorService functionThreads =
-      Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("service-function").factory());
-  private final ScheduledThreadPoolExecutor functionTimeouts =
-      new ScheduledThreadPoolExecutor(
-          1, Thread.ofPlatform().name("service-function-timeouts").daemon().factory());
+  private final FunctionRunner functions = new FunctionRunner();
 
   public ThreadedServiceTransport(Collection<Application.ServiceBinding> services) {
-    functionTimeouts.setRemoveOnCancelPolicy(true);
     for (Application.ServiceBinding service : services) {
       if (service.endpoint() instanceof ServiceEndpoint.Http endpoint) {
         httpClients.put(
@@ -66,9 +55,7 @@ public final class ThreadedServiceTransport implements ServiceTransport, AutoClo
       case ServiceEndpoint.Http _ ->
           chooseClient(service.name()).send(callId, request, traceContext, callback);
       case ServiceEndpoint.Local endpoint ->
-          runInterruptibly(
-              service.policy().timeout(),
-              () -> callback.accept(AttemptResult.runFunction(endpoint, callId, request)));
+          functions.startAttempt(endpoint, service.policy().timeout(), callId, request, callback);
     }
   }
 
@@ -78,30 +65,10 @@ public final class ThreadedServiceTransport implements ServiceTransport, AutoClo
         Comparator.comparingInt(client -> client.getQueuedAttemptCount() / SPILL_ATTEMPT_COUNT));
   }
 
-  private void runInterruptibly(Duration timeout, Runnable attempt) {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    functionThreads.execute(
-        () -> {
-          long remainingNanos = deadlineNanos - System.nanoTime();
-          if (remainingNanos <= 0) {
-            return;
-          }
-          Future<?> interruption =
-              functionTimeouts.schedule(
-                  Thread.currentThread()::interrupt, remainingNanos, TimeUnit.NANOSECONDS);
-          try {
-            attempt.run();
-          } finally {
-            interruption.cancel(false);
-          }
-        });
-  }
-
   /** Closes all connections, and interrupts the functions that are running. */
   @Override
   public void close() {
     httpClients.values().forEach(clients -> clients.forEach(HttpServiceClient::close));
-    functionThreads.shutdownNow();
-    functionTimeouts.shutdownNow();
+    functions.close();
   }
 }

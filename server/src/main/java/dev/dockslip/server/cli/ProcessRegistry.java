@@ -19,7 +19,7 @@ final class ProcessRegistry {
   private static final String FILE_NAME = "processes.properties";
   private static final String PID_PREFIX = "pid.";
   private static final String TOKEN_SETTING = "token";
-  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   private final Path file;

@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
  * JVM ends, even if this JVM is killed or the process is paused.
  */
 public final class ChildProcess implements AutoCloseable {
-  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
   private static final int LOG_TAIL_LINE_COUNT = 20;
 
   /** Kills process $1 once standard input, a pipe from this JVM, is closed. */

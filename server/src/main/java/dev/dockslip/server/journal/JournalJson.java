@@ -1,5 +1,6 @@
 package dev.dockslip.server.journal;
 
+import dev.dockslip.api.CallResult;
 import dev.dockslip.protocol.message.JournalRecord;
 import dev.dockslip.protocol.message.Response;
 import java.time.Instant;
@@ -137,7 +138,9 @@ public final class JournalJson {
   }
 
   private static void putRefusalStatus(ObjectNode json, int refusalStatus) {
-    if (refusalStatus != 0) {
+    if (refusalStatus == CallResult.UNKNOWN_OUTCOME) {
+      json.put("outcome_unknown", true);
+    } else if (refusalStatus != 0) {
       json.put("refusal_status", refusalStatus);
     }
   }

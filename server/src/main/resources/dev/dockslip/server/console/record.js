@@ -98,7 +98,8 @@ function listDifferences(path, previous, current) {
   return createBox("", createCode(path, createVersion("del", previous), createVersion("ins", current)));
 }
 
-function createRefusalBadge({ refusal_status }) {
+function createRefusalBadge({ refusal_status, outcome_unknown }) {
+  if (outcome_unknown) return createBadge("outcome unknown", "bad");
   return refusal_status !== undefined && createBadge(`refused with ${refusal_status}`, "bad");
 }
 

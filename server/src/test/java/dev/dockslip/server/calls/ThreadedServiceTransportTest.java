@@ -1,6 +1,7 @@
 package dev.dockslip.server.calls;
 
 import static dev.dockslip.server.Conditions.awaitResult;
+import static dev.dockslip.server.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,11 +12,14 @@ import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import dev.dockslip.api.Application;
 import dev.dockslip.api.CallIdHeader;
+import dev.dockslip.api.CallRefusedException;
 import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.spi.AttemptResult.Ambiguous;
 import dev.dockslip.engine.spi.AttemptResult.Definite;
+import dev.dockslip.engine.spi.AttemptResult.NotProcessed;
+import dev.dockslip.engine.spi.AttemptResult.Refused;
 import dev.dockslip.protocol.Limits;
 import java.io.IOException;
 import java.io.InputStream;
@@ -47,7 +51,11 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ThreadedServiceTransportTest {
   private static final InetSocketAddress ANY_LOOPBACK_PORT =
@@ -56,6 +64,9 @@ class ThreadedServiceTransportTest {
       ServicePolicy.DEFAULT.withTimeout(Duration.ofSeconds(50));
   private static final ServicePolicy SHORT_TIMEOUT =
       ServicePolicy.DEFAULT.withTimeout(Duration.ofMillis(500));
+
+  /** The tests' resolver returns 127.0.0.2 and then 127.0.0.1 for this host. */
+  private static final String TWO_ADDRESS_URL = "http://two-addresses.invalid:";
 
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
   private final Queue<HttpExchange> exchanges = new ConcurrentLinkedQueue<>();
@@ -147,8 +158,8 @@ class ThreadedServiceTransportTest {
         DateTimeFormatter.RFC_1123_DATE_TIME.format(
             Instant.now().plusSeconds(3600).atOffset(ZoneOffset.UTC));
 
-    assertThat(((Definite) sendAttempt("id", "402;0")).refusalStatus()).isEqualTo(402);
-    assertThat(sendAttempt("id", "429;7")).isEqualTo(new Ambiguous("HTTP status 429", 7000));
+    assertThat(((Refused) sendAttempt("id", "402;0")).status()).isEqualTo(402);
+    assertThat(sendAttempt("id", "429;7")).isEqualTo(new NotProcessed("HTTP status 429", 7000));
     assertThat(sendAttempt("id", "503;soon")).isEqualTo(new Ambiguous("HTTP status 503", 0));
     assertThat(((Ambiguous) sendAttempt("id", "503;" + inOneHour)).retryAfterMillis())
         .isBetween(3_000_000L, 3_600_000L);
@@ -188,7 +199,7 @@ class ThreadedServiceTransportTest {
             readBody(
                 answerRaw(
                     listener,
-                    "HTTP/1.1 103 Early Hints\r\n\r\nHTTP/1.1 200 OK\r\nConnection: close\r\n\r\ndone")))
+                    "HTTP/1.1 103 Early Hints\r\n\r\nHTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 4\r\n\r\ndone")))
         .isEqualTo("done");
     assertThat(answerRaw(listener, "HTTP/1.1 200 OK\r\nContent-Length: 10\r\n\r\nhalf"))
         .isInstanceOf(Ambiguous.class);
@@ -227,7 +238,7 @@ class ThreadedServiceTransportTest {
             }),
         SHORT_TIMEOUT);
 
-    assertThat(readReason(sendAttempt("id", ""))).isEqualTo("no response within 500 ms");
+    assertThat(readUnsentReason(sendAttempt("id", ""))).isNotEmpty();
     assertThat(exchanges).isEmpty();
   }
 
@@ -238,17 +249,17 @@ class ThreadedServiceTransportTest {
         new ServiceEndpoint.Http(uri, () -> Map.of("Authorization", "secret\r\nOther: 1")),
         LONG_TIMEOUT);
 
-    assertThat(readReason(sendAttempt("id", "")))
+    assertThat(readUnsentReason(sendAttempt("id", "")))
         .startsWith("cannot create the headers")
         .doesNotContain("secret");
     assertThat(exchanges).isEmpty();
   }
 
   @Test
-  void refusedConnectionIsAmbiguous() throws IOException {
+  void refusedConnectionHasNoEffect() throws IOException {
     bindRawService(LONG_TIMEOUT).close();
 
-    assertThat(readReason(sendAttempt("id", ""))).startsWith("cannot connect");
+    assertThat(readUnsentReason(sendAttempt("id", ""))).startsWith("cannot connect");
   }
 
   @Test
@@ -258,7 +269,7 @@ class ThreadedServiceTransportTest {
     server.setHttpsConfigurator(new HttpsConfigurator(context));
     int port = startServer(server, ThreadedServiceTransportTest::echoRequest).getPort();
     bindHttpService(URI.create("https://127.0.0.1:" + port), LONG_TIMEOUT);
-    assertThat(readReason(sendAttempt("id", "untrusted"))).contains("SSLHandshakeException");
+    assertThat(readUnsentReason(sendAttempt("id", "untrusted"))).contains("SSLHandshakeException");
 
     SSLContext defaultContext = SSLContext.getDefault();
     resources.push(() -> SSLContext.setDefault(defaultContext));
@@ -266,7 +277,8 @@ class ThreadedServiceTransportTest {
     assertThat(readBody(sendAttempt("id", "trusted"))).isEqualTo("trusted");
 
     bindHttpService(URI.create("https://localhost:" + port), LONG_TIMEOUT);
-    assertThat(readReason(sendAttempt("id", "other name"))).contains("No name matching localhost");
+    assertThat(readUnsentReason(sendAttempt("id", "other name")))
+        .contains("No name matching localhost");
     assertThat(exchanges).hasSize(1);
   }
 
@@ -291,6 +303,49 @@ class ThreadedServiceTransportTest {
         SHORT_TIMEOUT);
 
     assertThat(readReason(sendAttempt("id", ""))).contains("InterruptedException");
+  }
+
+  @Test
+  void refusalIsAmbiguousWhileAnEarlierAttemptOfTheFunctionRuns() {
+    CompletableFuture<Void> firstStart = new CompletableFuture<>();
+    CompletableFuture<byte[]> firstResponse = new CompletableFuture<>();
+    bindService(
+        new ServiceEndpoint.Local(
+            (_, _) -> {
+              if (firstStart.complete(null)) {
+                return firstResponse.join();
+              }
+              throw new CallRefusedException(422, "in progress");
+            }),
+        LONG_TIMEOUT);
+    CompletableFuture<AttemptResult> firstAttempt = startAttempt("id", "");
+    awaitResult(firstStart);
+
+    assertThat(sendAttempt("id", "")).isInstanceOf(Ambiguous.class);
+    firstResponse.complete(new byte[0]);
+    awaitResult(firstAttempt);
+    assertThat(sendAttempt("id", "")).isInstanceOf(Refused.class);
+  }
+
+  @Test
+  void attemptGoesToTheSecondAddressIfTheFirstRefuses() throws IOException {
+    int port = startServer(ThreadedServiceTransportTest::echoRequest).getPort();
+    bindHttpService(URI.create(TWO_ADDRESS_URL + port), LONG_TIMEOUT);
+
+    assertThat(readBody(sendAttempt("id", "body"))).isEqualTo("body");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @EnabledOnOs(value = OS.LINUX, disabledReason = "binds a second loopback address")
+  void retriesLeaveAnAddressThatAcceptsButFails(boolean isResponding) throws IOException {
+    int port = startServer(ThreadedServiceTransportTest::echoRequest).getPort();
+    startServer(
+        HttpServer.create(new InetSocketAddress("127.0.0.2", port), 0),
+        isResponding ? exchange -> respond(exchange, 503, new byte[0]) : _ -> {});
+    bindHttpService(URI.create(TWO_ADDRESS_URL + port), SHORT_TIMEOUT);
+
+    waitUntil("an attempt succeeds", () -> sendAttempt("id", "") instanceof Definite);
   }
 
   private URI startServer(HttpHandler handler) throws IOException {
@@ -368,6 +423,10 @@ class ThreadedServiceTransportTest {
 
   private static String readReason(AttemptResult result) {
     return ((Ambiguous) result).reason();
+  }
+
+  private static String readUnsentReason(AttemptResult result) {
+    return ((NotProcessed) result).reason();
   }
 
   private static SSLContext createSelfSignedContext(Path directory, String subjectName)

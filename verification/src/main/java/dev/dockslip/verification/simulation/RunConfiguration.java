@@ -9,6 +9,7 @@ import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
 import dev.dockslip.verification.simulation.kernel.SimulatedNetwork;
 import dev.dockslip.verification.simulation.kernel.SimulatedWorkerScheduler;
 import dev.dockslip.verification.simulation.kernel.Simulator;
+import dev.dockslip.verification.simulation.workload.SimulatedServices;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -34,10 +35,11 @@ record RunConfiguration(
     return new RunConfiguration(
         drawCluster(simulator),
         new ServicePolicy(
-            Duration.ofMillis(300),
-            Duration.ofSeconds(simulator.drawElement(List.of(3, 86_400, 86_400))),
-            simulator.drawElement(List.of(2, 1024, 1024)),
-            simulator.drawElement(List.of(200.0, Double.POSITIVE_INFINITY))),
+                Duration.ofMillis(300),
+                Duration.ofSeconds(simulator.drawElement(List.of(3, 86_400, 86_400))),
+                simulator.drawElement(List.of(2, 1024, 1024)),
+                simulator.drawElement(List.of(200.0, Double.POSITIVE_INFINITY)))
+            .withMaxProcessingTime(SimulatedServices.MAX_PROCESSING_TIME),
         simulator.drawElement(List.of(1.0, 20.0, 100.0)),
         Arrays.stream(FaultType.values()).filter(_ -> simulator.drawChance(faultShare)).toList(),
         simulator.drawElement(List.of(150.0, 400.0, 1_000.0)),

@@ -7,9 +7,9 @@ import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.verification.simulation.kernel.Simulator;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -18,14 +18,14 @@ import org.jspecify.annotations.Nullable;
 final class RecordingServices implements ServiceTransport {
   static final AttemptResult UNAVAILABLE = AttemptResult.classifyHttpResponse(503, new byte[0], 0);
 
-  private static final long LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
-
   /** {@code index} counts the attempts of all services, and {@code processId} is the sender's. */
   record Attempt(
       int index, String service, String callId, String request, long nanos, int processId) {}
 
   /** Returns an attempt's answer, or null to drop it. */
   Function<Attempt, @Nullable AttemptResult> responder = RecordingServices::answerWithIndex;
+
+  Duration latency = Duration.ofMillis(5);
 
   private final Simulator simulator;
   private final List<Attempt> attempts = new ArrayList<>();
@@ -57,7 +57,7 @@ final class RecordingServices implements ServiceTransport {
     attempts.add(attempt);
     AttemptResult result = responder.apply(attempt);
     if (result != null) {
-      simulator.schedule(LATENCY_NANOS, () -> callback.accept(result));
+      simulator.schedule(latency.toNanos(), () -> callback.accept(result));
     }
   }
 

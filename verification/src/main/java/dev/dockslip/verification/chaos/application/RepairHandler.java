@@ -48,7 +48,8 @@ public final class RepairHandler implements KeyedHandler<RepairEvent> {
   public static final ServicePolicy SERVICE_POLICY =
       ServicePolicy.DEFAULT
           .withTimeout(Duration.ofMillis(150))
-          .withIdempotencyWindow(Duration.ofMillis(1500));
+          .withIdempotencyWindow(Duration.ofMillis(1500))
+          .withMaxProcessingTime(Duration.ZERO);
 
   /** Returns whether a key's {@code error} shows that its open invocation is that of an event. */
   public static boolean isErrorOfEvent(String error) {

@@ -1,5 +1,6 @@
 package dev.dockslip.verification.simulation.application;
 
+import dev.dockslip.api.CallOutcomeUnknownException;
 import dev.dockslip.api.CallRefusedException;
 import dev.dockslip.api.Codec;
 import dev.dockslip.api.Context;
@@ -123,6 +124,8 @@ final class ScriptRun {
         throw new TerminalException(application.describeFailure("refused call"), refusal);
       }
       response = refusal.getBody();
+    } catch (CallOutcomeUnknownException _) {
+      response = ScriptedApplication.UNKNOWN_OUTCOME;
     }
     callResultHash = 31 * callResultHash + response.hashCode();
     return request + InvocationReport.CALL_SEPARATOR + response;

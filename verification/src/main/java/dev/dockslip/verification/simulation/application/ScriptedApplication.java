@@ -46,13 +46,19 @@ public final class ScriptedApplication {
   /** The subscription of {@link #NOTES} whose consumers crash and compete. */
   public static final String SINK_SUBSCRIPTION = "sink";
 
+  public static final String AT_MOST_ONCE_SERVICE = "texts";
+
+  /** What a script reports as the result of a call with an unknown outcome. */
+  public static final String UNKNOWN_OUTCOME = "unknown";
+
   public static final Output<InvocationReport> REPORTS =
       new Output<>("reports", InvocationReport.CODEC);
   public static final Output<String> NOTES = new Output<>("notes", Codec.utf8());
 
   // One name is a prefix of the other, to expose row keys that are not prefix-free.
   public static final List<String> MAP_NAMES = List.of("map", "map2");
-  public static final List<String> SERVICE_NAMES = List.of("payments", "texts");
+  public static final List<String> SERVICE_NAMES =
+      List.of("payments", "docks", AT_MOST_ONCE_SERVICE);
   static final List<String> VALUE_NAMES = List.of("v", "v1", "v2");
 
   /** Learns of every handler run, whether or not it commits. */
@@ -108,7 +114,16 @@ public final class ScriptedApplication {
             .addOutput(Output.DEAD_LETTERS, AUDIT_SUBSCRIPTION);
     // The simulated transport answers by service name, and never resolves this URI.
     URI unusedUri = URI.create("http://service.invalid/");
-    services.values().forEach(service -> builder.addService(service, unusedUri, servicePolicy));
+    services
+        .values()
+        .forEach(
+            service ->
+                builder.addService(
+                    service,
+                    unusedUri,
+                    service.name().equals(AT_MOST_ONCE_SERVICE)
+                        ? servicePolicy.withAtMostOnceDelivery()
+                        : servicePolicy));
     return builder.build();
   }
 
@@ -171,7 +186,9 @@ public final class ScriptedApplication {
     @Override
     public void onCallResult(Context context, CallResult result) {
       String detail =
-          result.callId() + InvocationReport.CALL_SEPARATOR + new String(result.body(), UTF_8);
+          result.callId()
+              + InvocationReport.CALL_SEPARATOR
+              + (result.isOutcomeUnknown() ? UNKNOWN_OUTCOME : new String(result.body(), UTF_8));
       runScript(
           context, InvocationReport.Trigger.CALL_RESULT, detail, new Command(result.name(), 0));
     }

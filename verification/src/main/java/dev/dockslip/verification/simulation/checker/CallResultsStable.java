@@ -1,6 +1,7 @@
 package dev.dockslip.verification.simulation.checker;
 
 import dev.dockslip.verification.simulation.application.InvocationReport;
+import dev.dockslip.verification.simulation.application.ScriptedApplication;
 import dev.dockslip.verification.simulation.application.Step;
 import dev.dockslip.verification.simulation.history.History;
 import java.util.HashMap;
@@ -23,7 +24,7 @@ final class CallResultsStable implements Checker {
         attempt -> callIdsByRequest.put(attempt.request(), attempt.callId()));
     for (CommittedStep step : run.getSteps(Step.Kind.CALL)) {
       String callId = callIdsByRequest.get(step.getRequest());
-      if (!isAnswer(history, callId, step.getReturnValue())) {
+      if (!isAnswer(history, step, callId, step.getReturnValue())) {
         violations.accept(step + " holds " + step.result() + ", which is no answer to " + callId);
       }
     }
@@ -58,13 +59,20 @@ final class CallResultsStable implements Checker {
     if (report != null
         && !(report.triggerDetail().startsWith(prefix)
             && isAnswer(
-                run.getHistory(), sentId, report.triggerDetail().substring(prefix.length())))) {
+                run.getHistory(),
+                step,
+                sentId,
+                report.triggerDetail().substring(prefix.length())))) {
       violations.accept(step + " got " + report.triggerDetail() + ", which is no answer to it");
     }
   }
 
   /** An operator may resolve a call that was never sent, in which case {@code callId} is null. */
-  private static boolean isAnswer(History history, @Nullable String callId, String body) {
+  private static boolean isAnswer(
+      History history, CommittedStep step, @Nullable String callId, String body) {
+    if (body.equals(ScriptedApplication.UNKNOWN_OUTCOME)) {
+      return step.step().scope().equals(ScriptedApplication.AT_MOST_ONCE_SERVICE);
+    }
     String answeredId = callId != null ? callId : body.replaceFirst("^resolved ", "");
     return history.callAnswers.contains(new History.CallAnswer(answeredId, body));
   }

@@ -71,6 +71,7 @@ public final class History {
   public final Map<String, List<Delivery<String>>> notes = new TreeMap<>();
 
   public final List<CallAttempt> callAttempts = new ArrayList<>();
+  public final Set<CallAttempt> throttledAttempts = new HashSet<>();
   public final Set<CallAnswer> callAnswers = new HashSet<>();
 
   /** By call id, when an operator's resolution was confirmed. */

@@ -9,6 +9,7 @@ import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.verification.simulation.application.ScriptedApplication;
 import dev.dockslip.verification.simulation.history.History;
 import dev.dockslip.verification.simulation.kernel.Simulator;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -18,9 +19,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The outside services. They record every attempt. Whether a call is refused depends only on the
- * call, but each answer names its attempt, which reveals a replay that got a second answer.
+ * call, but each answer names its attempt, which reveals a replay that got a second answer. While a
+ * service processes a slow attempt, it refuses the duplicates, and those refusals are no answers.
  */
 public final class SimulatedServices implements ServiceTransport {
+  /** The longest time for which a service processes an attempt. */
+  public static final Duration MAX_PROCESSING_TIME = Duration.ofSeconds(5);
+
   private static final int REFUSAL_STATUS = 422;
   private static final int REFUSAL_INTERVAL = 12;
 
@@ -38,6 +43,7 @@ public final class SimulatedServices implements ServiceTransport {
   private final double maxLatencyMillis;
   private final List<Outage> outages = new ArrayList<>();
   private final Set<String> seenCallIds = new HashSet<>();
+  private final Set<String> inProgressCallIds = new HashSet<>();
 
   public SimulatedServices(Simulator simulator, History history, double maxLatencyMillis) {
     this.simulator = simulator;
@@ -69,10 +75,17 @@ public final class SimulatedServices implements ServiceTransport {
     history.callAttempts.add(attempt);
     simulator.trace("services", attempt::toString);
     simulator.incrementCounter(seenCallIds.add(callId) ? "call.first_attempts" : "call.repeats");
+    if (inProgressCallIds.contains(callId)) {
+      refuseDuplicate(callback);
+      return;
+    }
     Misbehavior misbehavior = drawMisbehavior(service.name());
     AttemptResult result =
         switch (misbehavior) {
-          case THROTTLING -> AttemptResult.classifyHttpResponse(429, new byte[0], 300);
+          case THROTTLING -> {
+            history.throttledAttempts.add(attempt);
+            yield AttemptResult.classifyHttpResponse(429, new byte[0], 300);
+          }
           case FAILING ->
               AttemptResult.classifyHttpResponse(
                   simulator.drawElement(List.of(409, 500, 503)), new byte[0], 0);
@@ -82,11 +95,22 @@ public final class SimulatedServices implements ServiceTransport {
         };
     long latencyNanos =
         misbehavior == Misbehavior.SLOW
-            ? simulator.drawNanos(100, 5_000)
+            ? simulator.drawNanos(100, (double) MAX_PROCESSING_TIME.toMillis())
             : simulator.drawNanos(0.1, maxLatencyMillis);
+    if (misbehavior == Misbehavior.SLOW) {
+      inProgressCallIds.add(callId);
+      simulator.schedule(latencyNanos, () -> inProgressCallIds.remove(callId));
+    }
     if (result != null) {
       simulator.schedule(latencyNanos, () -> callback.accept(result));
     }
+  }
+
+  private void refuseDuplicate(Consumer<AttemptResult> callback) {
+    simulator.incrementCounter("call.duplicates_in_progress");
+    AttemptResult refusal =
+        AttemptResult.classifyHttpResponse(REFUSAL_STATUS, "in progress".getBytes(UTF_8), 0);
+    simulator.schedule(simulator.drawNanos(0.1, maxLatencyMillis), () -> callback.accept(refusal));
   }
 
   private @Nullable Misbehavior drawMisbehavior(String service) {

@@ -1,0 +1,15 @@
+package dev.dockslip.engine.call;
+
+/** Compared by identity, so that the late result of an attempt that timed out is ignored. */
+final class Attempt {
+  final PendingCall call;
+  final Priority priority;
+
+  /** The time at which the request was passed to the transport. */
+  long startNanos;
+
+  Attempt(PendingCall call) {
+    this.call = call;
+    priority = call.getPriority();
+  }
+}

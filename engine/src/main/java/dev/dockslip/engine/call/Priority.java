@@ -1,0 +1,10 @@
+package dev.dockslip.engine.call;
+
+/** The classes of one service's calls. Each waits in a queue of its own. */
+enum Priority {
+  LIVE,
+  /** The calls of overdue timers. */
+  BACKLOG,
+  /** Calls that have failed repeatedly, possibly because of their own requests. */
+  FAILING
+}

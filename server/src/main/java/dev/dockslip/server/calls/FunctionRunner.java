@@ -1,0 +1,69 @@
+package dev.dockslip.server.calls;
+
+import dev.dockslip.api.ServiceEndpoint;
+import dev.dockslip.engine.spi.AttemptResult;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Runs each attempt of a service function on a virtual thread, and interrupts it at its timeout.
+ */
+final class FunctionRunner {
+  private final ExecutorService threads =
+      Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("service-function").factory());
+  private final ScheduledThreadPoolExecutor timeouts =
+      new ScheduledThreadPoolExecutor(
+          1, Thread.ofPlatform().name("service-function-timeouts").daemon().factory());
+
+  /** By call id. A function that ignores its interruption overlaps the next attempts. */
+  private final Map<String, Integer> runningAttemptCounts = new ConcurrentHashMap<>();
+
+  FunctionRunner() {
+    timeouts.setRemoveOnCancelPolicy(true);
+  }
+
+  void startAttempt(
+      ServiceEndpoint.Local endpoint,
+      Duration timeout,
+      String callId,
+      byte[] request,
+      Consumer<AttemptResult> callback) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    threads.execute(() -> callback.accept(runAttempt(endpoint, callId, request, deadlineNanos)));
+  }
+
+  void close() {
+    threads.shutdownNow();
+    timeouts.shutdownNow();
+  }
+
+  private AttemptResult runAttempt(
+      ServiceEndpoint.Local endpoint, String callId, byte[] request, long deadlineNanos) {
+    long remainingNanos = deadlineNanos - System.nanoTime();
+    if (remainingNanos <= 0) {
+      return new AttemptResult.NotProcessed("the function did not start within its timeout", 0);
+    }
+    Future<?> interruption =
+        timeouts.schedule(Thread.currentThread()::interrupt, remainingNanos, TimeUnit.NANOSECONDS);
+    boolean isOverlapping = runningAttemptCounts.merge(callId, 1, Integer::sum) > 1;
+    try {
+      AttemptResult result = AttemptResult.runFunction(endpoint, callId, request);
+      boolean hasTimedOut = System.nanoTime() - deadlineNanos >= 0;
+      return result instanceof AttemptResult.Refused(int status, _)
+              && (isOverlapping || hasTimedOut)
+          ? new AttemptResult.Ambiguous(
+              "refused with status " + status + ", but an attempt that timed out may still run", 0)
+          : result;
+    } finally {
+      interruption.cancel(false);
+      runningAttemptCounts.computeIfPresent(callId, (_, count) -> count == 1 ? null : count - 1);
+    }
+  }
+}

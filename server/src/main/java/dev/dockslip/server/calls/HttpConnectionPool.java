@@ -1,0 +1,177 @@
+package dev.dockslip.server.calls;
+
+import dev.dockslip.client.netty.HostConnector;
+import dev.dockslip.engine.spi.AttemptResult;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.Promise;
+import java.net.SocketAddress;
+import java.net.URI;
+import java.security.NoSuchAlgorithmException;
+import java.util.LinkedHashSet;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
+
+/**
+ * One thread's keep-alive connections to a service. They have a limited lifetime, and failures
+ * shorten it, so that attempts follow the host's name to an address that works.
+ */
+final class HttpConnectionPool {
+  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long MAX_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  /** An error response does not close a younger connection, which bounds the handshake rate. */
+  private static final long MIN_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final String host;
+  private final int port;
+  private final boolean usesTls;
+  private final EventLoop eventLoop;
+  private final Bootstrap bootstrap;
+  private final HostConnector connector;
+
+  /** Ordered from the most to the least recently used. */
+  private final LinkedHashSet<HttpServiceConnection> idleConnections = new LinkedHashSet<>();
+
+  /** Whether the next attempt skips the idle connections, which may lead to a failed address. */
+  private boolean needsNewConnection;
+
+  HttpConnectionPool(URI uri, EventLoop eventLoop) {
+    host = uri.getHost().replaceAll("[\\[\\]]", "");
+    usesTls = uri.getScheme().equals("https");
+    port = uri.getPort() >= 0 ? uri.getPort() : usesTls ? 443 : 80;
+    this.eventLoop = eventLoop;
+    bootstrap =
+        new Bootstrap()
+            .group(eventLoop)
+            .channel(NioSocketChannel.class)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0); // Each caller passes a deadline.
+    connector = new HostConnector(host, port);
+    var _ =
+        eventLoop.scheduleWithFixedDelay(
+            () ->
+                closeIdleConnections(
+                    connection ->
+                        System.nanoTime() - connection.idleSinceNanos >= IDLE_TIMEOUT_NANOS),
+            IDLE_TIMEOUT_NANOS,
+            IDLE_TIMEOUT_NANOS,
+            TimeUnit.NANOSECONDS);
+  }
+
+  /** Returns a connection that is ready for a request, or fails at {@code deadlineNanos}. */
+  Future<HttpServiceConnection> acquireConnection(long deadlineNanos) {
+    if (!needsNewConnection && !idleConnections.isEmpty()) {
+      return eventLoop.newSucceededFuture(idleConnections.removeFirst());
+    }
+    needsNewConnection = false;
+    return openConnection(deadlineNanos);
+  }
+
+  /** Keeps or closes a connection that has received a complete response. */
+  void releaseConnection(
+      HttpServiceConnection connection, AttemptResult result, boolean isKeepAlive) {
+    boolean hasFailed =
+        result instanceof AttemptResult.Ambiguous || result instanceof AttemptResult.NotProcessed;
+    long nowNanos = System.nanoTime();
+    long lifetimeNanos = hasFailed ? MIN_LIFETIME_NANOS : MAX_LIFETIME_NANOS;
+    if (isKeepAlive && connection.isOpen() && nowNanos - connection.connectNanos < lifetimeNanos) {
+      connection.idleSinceNanos = nowNanos;
+      idleConnections.addFirst(connection);
+      return;
+    }
+    if (hasFailed) {
+      reportFailure(connection.address);
+    }
+    connection.close();
+  }
+
+  void removeConnection(HttpServiceConnection connection) {
+    idleConnections.remove(connection);
+  }
+
+  /** Makes the next attempt resolve the name again, and prefer any other address. */
+  void reportFailure(SocketAddress address) {
+    connector.reportFailure(address);
+    needsNewConnection = true;
+  }
+
+  /**
+   * Closes the idle connections to {@code address} that have had no response since {@code
+   * startNanos}.
+   */
+  void closeUnresponsiveConnections(SocketAddress address, long startNanos) {
+    closeIdleConnections(
+        connection ->
+            connection.address.equals(address) && connection.idleSinceNanos - startNanos < 0);
+  }
+
+  private void closeIdleConnections(Predicate<HttpServiceConnection> condition) {
+    idleConnections.stream().filter(condition).toList().forEach(HttpServiceConnection::close);
+  }
+
+  private Future<HttpServiceConnection> openConnection(long deadlineNanos) {
+    Promise<HttpServiceConnection> result = eventLoop.newPromise();
+    Future<?> timeoutTask =
+        eventLoop.schedule(
+            () -> result.tryFailure(new TimeoutException("no connection to " + host + ":" + port)),
+            deadlineNanos - System.nanoTime(),
+            TimeUnit.NANOSECONDS);
+    Future<Channel> channel = connector.connect(bootstrap);
+    runOnSuccess(channel, result, () -> initializeChannel(channel.getNow(), result));
+    return result.addListener(
+        _ -> {
+          timeoutTask.cancel(false);
+          channel.cancel(false);
+          if (!result.isSuccess() && channel.isSuccess()) {
+            reportFailure(channel.getNow().remoteAddress());
+            var _ = channel.getNow().close();
+          }
+        });
+  }
+
+  private void initializeChannel(Channel channel, Promise<HttpServiceConnection> result) {
+    try {
+      Future<?> handshake = usesTls ? startTls(channel) : channel.newSucceededFuture();
+      HttpServiceConnection connection = new HttpServiceConnection(channel, this);
+      channel.pipeline().addLast(new HttpClientCodec(), connection);
+      runOnSuccess(handshake, result, () -> result.trySuccess(connection));
+    } catch (NoSuchAlgorithmException exception) {
+      result.tryFailure(exception);
+    }
+  }
+
+  /** Verifies the certificate against the JVM's default trust store, and the host name. */
+  private Future<?> startTls(Channel channel) throws NoSuchAlgorithmException {
+    SSLEngine engine = SSLContext.getDefault().createSSLEngine(host, port);
+    engine.setUseClientMode(true);
+    SSLParameters parameters = engine.getSSLParameters();
+    parameters.setEndpointIdentificationAlgorithm("HTTPS");
+    engine.setSSLParameters(parameters);
+    SslHandler handler = new SslHandler(engine);
+    channel.pipeline().addLast(handler);
+    return handler.handshakeFuture();
+  }
+
+  /** Runs {@code action} if {@code step} succeeds, and otherwise fails {@code result}. */
+  private static void runOnSuccess(Future<?> step, Promise<?> result, Runnable action) {
+    var _ =
+        step.addListener(
+            _ -> {
+              if (step.isSuccess()) {
+                action.run();
+              } else {
+                result.tryFailure(step.cause());
+              }
+            });
+  }
+}

@@ -1,0 +1,94 @@
+package dev.dockslip.server.calls;
+
+import dev.dockslip.api.ResponseClassifier;
+import dev.dockslip.api.ServiceResponse;
+import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.protocol.Limits;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.DateFormatter;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpUtil;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+
+/**
+ * Collects one response, and turns it into the result of its attempt. Netty's aggregator does not
+ * fit: it adds a {@code Content-Length}, which hides that a body was close-delimited.
+ */
+final class HttpResponseReader {
+  private static final Pattern DELAY_SECONDS = Pattern.compile("[0-9]{1,9}");
+  private static final Set<Integer> STATUSES_WITHOUT_BODY = Set.of(204, 205, 304);
+
+  private final HttpResponse head;
+  private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+
+  HttpResponseReader(HttpResponse head) {
+    this.head = head;
+  }
+
+  /** Appends {@code content} to the body. Returns false instead if that would exceed the limit. */
+  boolean appendContent(ByteBuf content) throws IOException {
+    if (content.readableBytes() > Limits.MAX_PAYLOAD_BYTES - body.size()) {
+      return false;
+    }
+    content.readBytes(body, content.readableBytes());
+    return true;
+  }
+
+  boolean isKeepAlive() {
+    return HttpUtil.isKeepAlive(head);
+  }
+
+  AttemptResult classifyResponse(ResponseClassifier classifier) {
+    try {
+      ServiceResponse response =
+          new ServiceResponse(
+              head.status().code(),
+              head.headers().entries(),
+              HttpBodyDecoder.decodeBody(head.headers(), body.toByteArray()));
+      return isEndVerified() || classifier.isBodyComplete(response)
+          ? AttemptResult.classifyHttpResponse(classifier, response, parseRetryAfterMillis())
+          : createAmbiguousResult(
+              "the body may be truncated, because the connection closed after "
+                  + body.size()
+                  + " bytes without a Content-Length; see ResponseClassifier.isBodyComplete");
+    } catch (IOException exception) {
+      return createAmbiguousResult(String.valueOf(exception.getMessage()));
+    } catch (RuntimeException exception) {
+      // The message may quote the response, which may echo the request's credentials.
+      return createAmbiguousResult("the classifier threw " + exception.getClass().getName());
+    }
+  }
+
+  /** Returns whether the framing, or the checksum of a coding, would have shown a truncation. */
+  private boolean isEndVerified() {
+    return HttpUtil.isContentLengthSet(head)
+        || HttpUtil.isTransferEncodingChunked(head)
+        || STATUSES_WITHOUT_BODY.contains(head.status().code())
+        || (body.size() > 0 && !HttpBodyDecoder.listCodings(head.headers()).isEmpty());
+  }
+
+  private AttemptResult createAmbiguousResult(String reason) {
+    return new AttemptResult.Ambiguous(
+        "HTTP status " + head.status().code() + ": " + reason, parseRetryAfterMillis());
+  }
+
+  /** Parses seconds or an HTTP date. Returns 0 if the header is absent, malformed or past. */
+  private long parseRetryAfterMillis() {
+    String header = head.headers().get(HttpHeaderNames.RETRY_AFTER);
+    if (header == null) {
+      return 0;
+    }
+    if (DELAY_SECONDS.matcher(header).matches()) {
+      return TimeUnit.SECONDS.toMillis(Long.parseLong(header));
+    }
+    return Optional.ofNullable(DateFormatter.parseHttpDate(header))
+        .map(date -> Math.max(0, date.toInstant().toEpochMilli() - System.currentTimeMillis()))
+        .orElse(0L);
+  }
+}
