@@ -34,7 +34,9 @@ public final class ClusterAdmin {
           Map<Integer, Response.NodeStatus> statuses = new TreeMap<>();
           Set<Integer> nodeIds = router.getLinkedNodeIds();
           Runnable finish =
-              () -> result.complete(ClusterStatus.create(router.getPlacement(), statuses));
+              () ->
+                  result.complete(
+                      ClusterStatus.create(router.getPlacement(), statuses, router::describeLink));
           loop.schedule(STATUS_TIMEOUT.toNanos(), finish);
           repeatUntilDone(
               result,

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,13 +31,15 @@ public record ClusterStatus(
    *
    * @param reachable whether the node answered
    * @param runsPerSecond the handler runs of the partitions that it leads
+   * @param waitReasons what the node's replicas wait for, or why the node did not answer
    */
   public record NodeState(
       Placement.Member member,
       boolean reachable,
       int replicaCount,
       int leaderCount,
-      long runsPerSecond) {}
+      long runsPerSecond,
+      List<String> waitReasons) {}
 
   /**
    * One Raft group.
@@ -51,7 +54,10 @@ public record ClusterStatus(
       Response.@Nullable GroupStatus status,
       boolean underReplicated) {}
 
-  static ClusterStatus create(Placement placement, Map<Integer, Response.NodeStatus> reports) {
+  static ClusterStatus create(
+      Placement placement,
+      Map<Integer, Response.NodeStatus> reports,
+      IntFunction<String> linkStates) {
     List<GroupState> groups = new ArrayList<>();
     Map<Integer, GroupState> ledGroups = new HashMap<>();
     reports.forEach(
@@ -80,7 +86,8 @@ public record ClusterStatus(
         placement.version(),
         placement.members().stream()
             .filter(member -> member.state() != Placement.MemberState.REMOVED)
-            .map(member -> createNodeState(member, reports.containsKey(member.id()), partitions))
+            .map(
+                member -> createNodeState(member, reports.get(member.id()), partitions, linkStates))
             .toList(),
         List.copyOf(groups),
         ledGroups.values().stream()
@@ -97,12 +104,15 @@ public record ClusterStatus(
   }
 
   private static NodeState createNodeState(
-      Placement.Member member, boolean isReachable, List<GroupState> partitions) {
+      Placement.Member member,
+      Response.@Nullable NodeStatus report,
+      List<GroupState> partitions,
+      IntFunction<String> linkStates) {
     List<GroupState> led =
         partitions.stream().filter(partition -> partition.leaderId() == member.id()).toList();
     return new NodeState(
         member,
-        isReachable,
+        report != null,
         (int)
             partitions.stream()
                 .filter(partition -> partition.assignment().replicas().contains(member.id()))
@@ -110,6 +120,7 @@ public record ClusterStatus(
         led.size(),
         led.stream()
             .mapToLong(partition -> requireNonNull(partition.status()).runsPerSecond())
-            .sum());
+            .sum(),
+        report == null ? List.of(linkStates.apply(member.id())) : report.waitReasons());
   }
 }

@@ -198,6 +198,8 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
       if (failure.code() == ErrorCode.UNAUTHENTICATED) {
         disconnect("denied access: " + failure.message());
         listener.onAccessDenied(this);
+      } else if (failure.code() == ErrorCode.NOT_LEADER) {
+        disconnect("serves no clients yet: " + failure.message());
       } else {
         disconnect("refused a frame: " + failure.message());
       }

@@ -107,6 +107,12 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
     return new TreeSet<>(linksByNodeId.keySet());
   }
 
+  /** Describes the health of the link to a node, for error messages. */
+  String describeLink(int nodeId) {
+    NodeLink link = linksByNodeId.get(nodeId);
+    return link == null ? "the node is not a member" : link.describeState();
+  }
+
   /** Sends {@code request} once, or not at all if the node is not connected. */
   void sendIfReady(int nodeId, Request request, Consumer<Response> callback) {
     NodeLink link = linksByNodeId.get(nodeId);

@@ -44,6 +44,11 @@ final class ClientConnections implements ConnectionListener {
   @Override
   public void onFrame(Connection connection, byte[] bytes) {
     if (partitions.getPlacement().version() == 0) {
+      String reason = String.join("; ", controlPlane.getStatus().waitReasons());
+      connection.send(
+          FrameCodec.encode(
+              new Frame(
+                  Frame.NOTIFICATION_ID, new Response.Failure(ErrorCode.NOT_LEADER, reason))));
       connection.close();
       return;
     }

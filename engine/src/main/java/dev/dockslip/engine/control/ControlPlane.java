@@ -117,7 +117,11 @@ public final class ControlPlane {
 
   public Response.NodeStatus getStatus() {
     return new Response.NodeStatus(
-        self, replication.getPlacement().version(), getControllerId(), ledGroupsSupplier.get());
+        self,
+        replication.getPlacement().version(),
+        getControllerId(),
+        ledGroupsSupplier.get(),
+        replication.listWaitReasons());
   }
 
   /** Takes a node's report. Only a report that names the wrong controller is answered. */

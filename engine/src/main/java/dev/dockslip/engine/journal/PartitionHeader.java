@@ -67,7 +67,7 @@ public final class PartitionHeader {
    * Applies a recovery, unless it is known. It may have lost invocations, whose ids must not
    * return.
    */
-  public void recordRecoveries(int id) {
+  public void recordRecovery(int id) {
     if (id > recoveryId) {
       recoveryId = id;
       areCallsSuspended = true;

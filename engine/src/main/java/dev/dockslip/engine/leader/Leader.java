@@ -66,7 +66,7 @@ public final class Leader {
       LeaderHost host,
       Journal journal) {
     this.journal = journal;
-    journal.getHeader().recordRecoveries(host.getRecoveryCount());
+    journal.getHeader().recordRecovery(host.getRecoveryId());
     host.setCallsSuspended(journal.getHeader().areCallsSuspended);
     clock = new LeaderClock(host, journal.getHeader(), settings.timerGracePeriod());
     if (clock.isInGracePeriod(clock.getTime())) {
@@ -268,7 +268,7 @@ public final class Leader {
   private Response.PartitionStatus getStatus() {
     PartitionHeader header = journal.getHeader();
     return new Response.PartitionStatus(
-        header.lastInvocationId,
+        header.getInvocationCount(),
         header.backlogBytes,
         timers.getLagMillis(),
         calls.queues().getMaxCallAgeMillis(),

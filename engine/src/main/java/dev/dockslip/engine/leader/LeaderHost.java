@@ -49,7 +49,7 @@ public interface LeaderHost extends CallOwner {
   Placement getPlacement();
 
   /** Returns the id of the last forced recovery or restore before this term, or 0. */
-  int getRecoveryCount();
+  int getRecoveryId();
 
   void setCallsSuspended(boolean areSuspended);
 

@@ -154,7 +154,7 @@ final class Leadership implements LeaderHost, RowReader {
   }
 
   @Override
-  public int getRecoveryCount() {
+  public int getRecoveryId() {
     return Terms.getRecoveryId(term);
   }
 

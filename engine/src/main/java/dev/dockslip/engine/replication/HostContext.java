@@ -111,6 +111,12 @@ final class HostContext {
     return replicationPeerIds.contains(peerId);
   }
 
+  /** Returns whether this node is {@code memberId}, or its link to that node is established. */
+  boolean isConnected(int memberId) {
+    OutboundLink link = outboundLinks.get(memberId);
+    return memberId == nodeId || (link != null && link.isEstablished());
+  }
+
   /** Returns a member's address. One in this node's configuration overrides the placement's. */
   String getPeerAddress(int peerId) {
     Placement.Member configured = configuredPlacement.findMember(peerId);

@@ -3,6 +3,7 @@ package dev.dockslip.engine.replication;
 import dev.dockslip.engine.replication.PeerMessage.SnapshotOffer;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.transport.Connection;
+import dev.dockslip.raft.BlockingVoters;
 import dev.dockslip.raft.Entry;
 import dev.dockslip.raft.EntryId;
 import dev.dockslip.raft.Health;
@@ -271,6 +272,10 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
 
   boolean isRecovering() {
     return raft.isRecovering();
+  }
+
+  @Nullable BlockingVoters findBlockingVoters() {
+    return raft.findBlockingVoters();
   }
 
   void startRecovery() {

@@ -68,6 +68,7 @@ public final class ReplicationHost {
   private final DiskMonitor diskMonitor;
   private final InboundConnections inboundConnections;
   private final SeedRotation seedRotation;
+  private final WaitReasons waitReasons;
   private long tickCount;
 
   /**
@@ -94,6 +95,7 @@ public final class ReplicationHost {
     diskMonitor = new DiskMonitor(logStore);
     inboundConnections = new InboundConnections(host, listener);
     seedRotation = new SeedRotation(host, seeds, configuredPlacement);
+    waitReasons = new WaitReasons(host, seedRotation);
     LogTrust.applyLogCondition(host);
   }
 
@@ -134,8 +136,7 @@ public final class ReplicationHost {
 
   /** Returns whether this node is {@code nodeId}, or its link to that node is established. */
   public boolean isConnected(int nodeId) {
-    OutboundLink link = host.outboundLinks.get(nodeId);
-    return nodeId == host.nodeId || (link != null && link.isEstablished());
+    return host.isConnected(nodeId);
   }
 
   /** Returns the progress of each group that this node leads. */
@@ -224,6 +225,11 @@ public final class ReplicationHost {
                         || host.placement.getGroup(entry.getKey()).isMoving());
   }
 
+  /** Describes what the local replicas wait for. Empty if all of them follow a leader. */
+  public List<String> listWaitReasons() {
+    return waitReasons.listReasons();
+  }
+
   /** Closes the connections and stops calling listeners. The caller closes the stores. */
   public void close() {
     host.loop.stop();
@@ -267,24 +273,19 @@ public final class ReplicationHost {
       fetchPlacement();
     }
     if (tickCount % RECOVERY_WARNING_INTERVAL_TICKS == RECOVERY_WARNING_DELAY_TICKS) {
-      warnIfRecovering();
+      warnIfWaiting();
+    }
+    if (host.metadata.getLossCause() != DataLossCause.NONE && !isRecovering()) {
+      host.metadata.putLossCause(DataLossCause.NONE);
     }
     tickCount++;
     host.scheduleFlush();
   }
 
-  private void warnIfRecovering() {
-    List<Integer> groups = localReplicas.listRecoveringGroups(/* includesJoining= */ false);
-    if (host.placement.version() == 0) {
-      LOGGER.warn(
-          "Node {} has no data, and waits for a placement from one of {}",
-          host.nodeId,
-          seedRotation.listAddresses());
-    } else if (!groups.isEmpty()) {
-      LOGGER.warn(
-          "Node {} may have lost data and does not vote in partitions {}. Recovery needs every other replica to be reachable, and a majority of the replicas to be intact",
-          host.nodeId,
-          groups);
+  private void warnIfWaiting() {
+    List<String> reasons = listWaitReasons();
+    if (!reasons.isEmpty() && !isCaughtUp()) {
+      LOGGER.warn("Node {} waits: {}", host.nodeId, String.join(". ", reasons));
     }
   }
 

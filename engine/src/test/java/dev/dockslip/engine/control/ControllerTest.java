@@ -306,7 +306,8 @@ final class ControllerTest {
               Placements.createMember(id),
               placement.version(),
               0,
-              ledGroups.getOrDefault(id, List.of())));
+              ledGroups.getOrDefault(id, List.of()),
+              List.of()));
     }
   }
 }

@@ -102,7 +102,7 @@ final class LeaderFixture {
     }
 
     @Override
-    public int getRecoveryCount() {
+    public int getRecoveryId() {
       return 0;
     }
 

@@ -44,7 +44,8 @@ final class ControlFormats {
     writer
         .writeVarint(status.placementVersion())
         .writeVarint(status.controllerId())
-        .writeList(status.ledGroups(), ControlFormats::writeGroupStatus);
+        .writeList(status.ledGroups(), ControlFormats::writeGroupStatus)
+        .writeList(status.waitReasons(), (reason, target) -> target.writeString(reason));
   }
 
   private static Response.NodeStatus readNodeStatus(ByteReader reader) {
@@ -52,7 +53,8 @@ final class ControlFormats {
         PlacementFormat.readMember(reader),
         reader.readVarint(),
         reader.readVarintAsInt(),
-        reader.readList(ControlFormats::readGroupStatus));
+        reader.readList(ControlFormats::readGroupStatus),
+        reader.readList(ByteReader::readString));
   }
 
   private static void writeGroupStatus(Response.GroupStatus status, ByteWriter writer) {

@@ -236,9 +236,14 @@ public sealed interface Response extends Message {
    * @param member the node's configured addresses and zone
    * @param controllerId the node believed to lead the control group, or 0
    * @param ledGroups one element per group that the node leads
+   * @param waitReasons what the node's replicas wait for, as text for operators
    */
   record NodeStatus(
-      Placement.Member member, long placementVersion, int controllerId, List<GroupStatus> ledGroups)
+      Placement.Member member,
+      long placementVersion,
+      int controllerId,
+      List<GroupStatus> ledGroups,
+      List<String> waitReasons)
       implements Response {}
 
   /**
@@ -251,7 +256,7 @@ public sealed interface Response extends Message {
    * @param runsPerSecond the recent rate of handler runs
    * @param commitLatencyMicros the recent mean time from the arrival of a batch until its commit,
    *     or 0 if there was too little input
-   * @param callsSuspended whether calls wait for an operator after a forced recovery
+   * @param callsSuspended whether calls wait for an operator after a forced recovery or a restore
    */
   record GroupStatus(
       int group,

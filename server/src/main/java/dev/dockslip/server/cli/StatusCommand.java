@@ -53,6 +53,9 @@ final class StatusCommand extends AdminCommand {
         OutputFormat.formatTable(
             List.of("NODE", "ZONE", "ADDRESS", "STATE", "REPLICAS", "LEADERS", "RUNS/S"),
             result.nodes().stream().map(StatusCommand::createNodeRow).toList()));
+    for (ClusterStatus.NodeState node : result.nodes()) {
+      node.waitReasons().forEach(reason -> lines.add("Node " + node.member().id() + ": " + reason));
+    }
     lines.add(
         "Control group: nodes %s, leader %s, placement version %d"
             .formatted(
@@ -122,7 +125,8 @@ final class StatusCommand extends AdminCommand {
     Placement.Member member = node.member();
     String state =
         member.state().name().toLowerCase(Locale.ROOT)
-            + (member.dead() ? ", dead" : node.reachable() ? "" : ", unreachable");
+            + (member.dead() ? ", dead" : node.reachable() ? "" : ", unreachable")
+            + (node.reachable() && !node.waitReasons().isEmpty() ? ", waiting" : "");
     return List.of(
         member.id(),
         member.zone().isEmpty() ? "-" : member.zone(),

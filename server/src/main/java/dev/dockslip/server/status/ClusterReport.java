@@ -10,6 +10,8 @@ import dev.dockslip.protocol.message.Response;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,9 @@ public record ClusterReport(
     List<Integer> partitionsWithCallsSuspended,
     List<Response.HotKey> hotKeys,
     long oldestOverdueTimerMillis) {
+  /** How long a report waits for a partition that had no leader when the nodes answered. */
+  private static final int ELECTION_TIMEOUT_SECONDS = 5;
+
   /**
    * A partition that answered has {@code leaderId} and {@code status}; any other has {@code error}.
    */
@@ -96,21 +101,32 @@ public record ClusterReport(
   private static CompletableFuture<PartitionReport> readPartition(
       Admin admin, ClusterStatus.GroupState group) {
     Placement.Partition partition = group.assignment();
-    return admin
-        .findLeaderId(partition.id())
-        .thenCombine(
-            admin.getPartitionStatus(partition.id()),
-            (leaderId, status) ->
-                new PartitionReport(
-                    partition.id(), partition.replicas(), leaderId, status, group.status(), null))
-        .exceptionally(
-            failure ->
-                new PartitionReport(
-                    partition.id(),
-                    partition.replicas(),
-                    null,
-                    null,
-                    group.status(),
-                    requireNonNull(failure.getCause()).getMessage()));
+    Function<String, PartitionReport> createFailedReport =
+        error ->
+            new PartitionReport(
+                partition.id(), partition.replicas(), null, null, group.status(), error);
+    CompletableFuture<PartitionReport> report =
+        admin
+            .findLeaderId(partition.id())
+            .thenCombine(
+                admin.getPartitionStatus(partition.id()),
+                (leaderId, status) ->
+                    new PartitionReport(
+                        partition.id(),
+                        partition.replicas(),
+                        leaderId,
+                        status,
+                        group.status(),
+                        null))
+            .exceptionally(
+                failure ->
+                    createFailedReport.apply(
+                        String.valueOf(requireNonNull(failure.getCause()).getMessage())));
+    return group.leaderId() != 0
+        ? report
+        : report.completeOnTimeout(
+            createFailedReport.apply("partition " + partition.id() + " has no leader"),
+            ELECTION_TIMEOUT_SECONDS,
+            TimeUnit.SECONDS);
   }
 }

@@ -85,7 +85,7 @@ function createNodeTable(nodes) {
     reachable ? createBadge(state, state === "active" ? "good" : "warning") : createBadge("unreachable", "bad");
   return createTable(nodes, "No nodes.", [
     ["Node", ({ member }) => [member.id, " ", createNote(`${member.client_address} ${member.zone}`)]],
-    ["State", createStateBadge],
+    ["State", (node) => [createStateBadge(node), ...node.wait_reasons.map((reason) => createElement("div", { className: "error" }, reason))]],
     ["Leaders", (node) => node.leader_count, "number"],
     ["Replicas", (node) => node.replica_count, "number"],
     ["Runs/s", (node) => formatCount(node.runs_per_second), "number"],

@@ -1,0 +1,90 @@
+package dev.dockslip.engine.replication;
+
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.raft.BlockingVoters;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Tells an operator what the replicas of a node wait for, and what would end the wait. */
+final class WaitReasons {
+  private final HostContext host;
+  private final SeedRotation seedRotation;
+
+  WaitReasons(HostContext host, SeedRotation seedRotation) {
+    this.host = host;
+    this.seedRotation = seedRotation;
+  }
+
+  /**
+   * Returns the cause of a data loss, if any, and then each reason with the groups that have it.
+   */
+  List<String> listReasons() {
+    List<String> reasons = new ArrayList<>();
+    DataLossCause cause = host.metadata.getLossCause();
+    if (cause != DataLossCause.NONE) {
+      reasons.add(cause.description);
+    }
+    if (host.placement.version() == 0) {
+      reasons.add(
+          "it needs the placement from one of %s; a new cluster needs 'dockslip bootstrap' on empty directories first"
+              .formatted(seedRotation.listAddresses()));
+    }
+    Map<String, List<Integer>> groupsByReason = new LinkedHashMap<>();
+    for (Placement.Partition group : host.localGroups) {
+      String reason = findReason(group);
+      if (reason != null) {
+        groupsByReason.computeIfAbsent(reason, _ -> new ArrayList<>()).add(group.id());
+      }
+    }
+    groupsByReason.forEach((reason, groups) -> reasons.add(formatGroups(groups) + ": " + reason));
+    return reasons;
+  }
+
+  private @Nullable String findReason(Placement.Partition group) {
+    PartitionReplica replica = host.replicas.get(group.id());
+    if (replica == null) {
+      return "opening the state store";
+    }
+    BlockingVoters voters = replica.findBlockingVoters();
+    if (voters != null && (replica.isRecovering() || replica.getLeaderId() == 0)) {
+      return describeVoters(voters);
+    }
+    if (replica.getLeaderId() == 0) {
+      List<Integer> unreachableIds =
+          group.replicas().stream().filter(id -> !host.isConnected(id)).sorted().toList();
+      return "no leader; an election needs a majority of intact replicas"
+          + (unreachableIds.isEmpty() ? "" : ", and nodes " + unreachableIds + " are unreachable");
+    }
+    if (replica.isRecovering()) {
+      return "copying from the leader";
+    }
+    return replica.hasReplayedLog() ? null : "replaying the log";
+  }
+
+  private static String describeVoters(BlockingVoters voters) {
+    return "nodes "
+        + voters.nodeIds()
+        + switch (voters.reason()) {
+          case NO_RESPONSE ->
+              " do not respond, and may hold newer data; start them, with empty directories if their data is lost";
+          case RECOVERING ->
+              " are a majority and may all have lost data; run 'dockslip trust-data-directory' on those with a copy, or else 'dockslip force-recover' on a survivor";
+          case NEWER_LOG ->
+              " hold newer data and must lead; run 'dockslip trust-data-directory' on those with a copy";
+        };
+  }
+
+  private static String formatGroups(List<Integer> groups) {
+    List<Integer> partitions =
+        groups.stream().filter(id -> id != Placement.CONTROL_GROUP_ID).toList();
+    if (partitions.isEmpty()) {
+      return "the control group";
+    }
+    return "partitions "
+        + partitions
+        + (partitions.size() < groups.size() ? " and the control group" : "");
+  }
+}

@@ -1,0 +1,229 @@
+package dev.dockslip.verification.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.client.ClusterStatus;
+import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import dev.dockslip.verification.simulation.kernel.NodeStorage;
+import dev.dockslip.verification.simulation.kernel.SimulatedNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A majority of the data directories is replaced with old copies. */
+class RestoreTest extends SimulatedScenario {
+  private final List<Long> invocationIds = new ArrayList<>();
+
+  @BeforeEach
+  void startCallingCluster() {
+    startsConsumer = false;
+    eventHandler =
+        (context, event) -> {
+          invocationIds.add(context.invocationId());
+          countAndEmit(context, event);
+          context.callAsync("text", TEXTS, event);
+        };
+    startCluster();
+    processAndWait("kept");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, -1, -10_000})
+  void sameCopiesRestoredRepeatedlyReuseNoIdsAndMakeNoCallsUntilEnabled(int clockOffsetDays) {
+    restoreNodes(copyStorages(NodeStorage::copyFiles), 1, 2, 3);
+    List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
+    List<Long> producerEpochs = new ArrayList<>();
+    List<Long> consumerEpochs = new ArrayList<>();
+    setClockOffsets(Duration.ofDays(clockOffsetDays));
+
+    for (String event : createNames("after restore ", 3)) {
+      restoreNodes(copies, 1, 2, 3);
+      processAndWait(event);
+
+      assertThat(readCount("key")).isEqualTo(2);
+      assertThat(readPartitionStatus().invocationCount()).isEqualTo(3);
+      assertThat(services.getRequests()).doesNotContain(event);
+      awaitResult(client.getAdmin().enableCalls());
+      waitUntil("the call is made", () -> services.getRequests().contains(event));
+      producerEpochs.add(allocateProducerEpoch());
+      consumerEpochs.add(
+          awaitResult(client.getManualConsumer(LOG, SUBSCRIPTION).claimPartition(0)).epoch());
+    }
+
+    assertThat(services.getCallIds()).hasSize(4);
+    assertThat(invocationIds)
+        .hasSize(4)
+        .doesNotHaveDuplicates()
+        .isSorted()
+        .allMatch(id -> id < 1L << 53);
+    assertThat(producerEpochs).doesNotHaveDuplicates().isSorted();
+    assertThat(consumerEpochs).doesNotHaveDuplicates().isSorted();
+  }
+
+  @Test
+  void newestCopyWinsEvenIfItsNodeStartsLast() {
+    List<NodeStorage> oldCopies = copyStorages(NodeStorage::copyFiles);
+    processAndWait("only in the newest copy");
+    getNode(3).replaceStorage(getNode(3).getStorage().copyFiles());
+    getNode(3).trustStorage();
+
+    restoreNodes(oldCopies, 1, 2);
+
+    assertThat(readWaitReasons(1)).contains("nodes [3] do not respond, and may hold newer data");
+    getNode(3).start();
+    waitUntilReady();
+    assertThat(readCount("key")).isEqualTo(2);
+  }
+
+  @Test
+  void intactReplicaWinsAgainstTrustedOldCopies() {
+    List<NodeStorage> oldCopies = copyStorages(NodeStorage::copyFiles);
+    processAndWait("only in the intact replica");
+
+    restoreNodes(oldCopies, 1, 2);
+
+    waitUntilReady();
+    assertThat(readCount("key")).isEqualTo(2);
+    assertThat(areCallsSuspended()).isTrue();
+  }
+
+  @Test
+  void newerCopyThatIsNotTrustedIsNotOverwritten() {
+    List<NodeStorage> oldCopies = copyStorages(NodeStorage::copyFiles);
+    processAndWait("only in the newest copy");
+    getNode(3).replaceStorage(getNode(3).getStorage().copyFiles());
+    getNode(3).start();
+
+    restoreNodes(oldCopies, 1, 2);
+
+    assertThat(cluster.findLeader(0)).isEmpty();
+    assertThat(readWaitReasons(1)).contains("nodes [3] hold newer data");
+    getNode(3).replaceStorage(NodeStorage.createEmpty(simulator));
+    getNode(3).start();
+    waitUntilReady();
+    assertThat(readCount("key")).isEqualTo(1);
+  }
+
+  @Test
+  void forcedRecoveryContinuesARestoreWithoutALostNode() {
+    getNode(3).losePower();
+    restoreNodes(copyStorages(NodeStorage::copyFiles), 1, 2);
+
+    for (SimulatedNode node : List.of(getNode(1), getNode(2))) {
+      node.kill();
+      node.forceRecover(Set.of(3));
+      node.start();
+    }
+
+    assertThat(readCount("key")).isEqualTo(1);
+    assertThat(areCallsSuspended()).isTrue();
+  }
+
+  @Test
+  void trustedBlockLevelSnapshotsReuseNoCallId() {
+    List<NodeStorage> snapshots = copyStorages(NodeStorage::takeSnapshot);
+    processAndWait("lost");
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.replaceStorage(snapshots.get(node.getId() - 1));
+      node.trustStorage();
+    }
+    cluster.getNodes().forEach(SimulatedNode::start);
+
+    awaitResult(client.getAdmin().enableCalls());
+    processAndWait("new");
+
+    assertThat(services.getCallIds()).hasSize(3);
+  }
+
+  @Test
+  void copiedMinorityKeepsCallsEnabled() {
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.replaceStorage(node.getStorage().copyFiles());
+      node.start();
+      waitUntilReady();
+    }
+
+    processAndWait("new");
+
+    assertThat(services.getRequests()).containsExactly("kept", "new");
+    assertThat(readStatus().nodes()).allMatch(node -> node.waitReasons().isEmpty());
+  }
+
+  @Test
+  void statusNamesWhyEachNodeWaitsAlsoAfterARestart() {
+    getNode(2).losePower();
+    getNode(3).losePower();
+    assertThat(readWaitReasons(1)).contains("no leader", "nodes [2, 3] are unreachable");
+
+    getNode(1).replaceStorage(getNode(1).getStorage().copyFiles());
+    getNode(2).replaceStorage(NodeStorage.createEmpty(simulator));
+    getNode(2).start();
+    assertThat(readWaitReasons(2)).contains("directory was empty", "needs the placement");
+
+    getNode(1).start();
+    assertThat(readWaitReasons(1)).contains("is a copy", "nodes [3] do not respond");
+
+    getNode(1).kill();
+    cluster.getNodes().forEach(SimulatedNode::start);
+    assertThat(readWaitReasons(1))
+        .contains(
+            "is a copy",
+            "partitions [0] and the control group: nodes [1, 2] are a majority",
+            "trust-data-directory");
+  }
+
+  private List<NodeStorage> copyStorages(UnaryOperator<NodeStorage> copier) {
+    return cluster.getNodes().stream().map(SimulatedNode::getStorage).map(copier).toList();
+  }
+
+  private void restoreNodes(List<NodeStorage> copies, int... nodeIds) {
+    for (int nodeId : nodeIds) {
+      getNode(nodeId).replaceStorage(copies.get(nodeId - 1).copyFiles());
+      getNode(nodeId).trustStorage();
+      runFor(Duration.ofMillis(20));
+    }
+    for (int nodeId : nodeIds) {
+      getNode(nodeId).start();
+    }
+    runFor(Duration.ofSeconds(10));
+  }
+
+  /** Processes {@code event} with a new producer, and leaves time for its call. */
+  private void processAndWait(String event) {
+    producer = openProducer(ProducerSettings.anonymous());
+    processEvent("key", event);
+    runFor(Duration.ofSeconds(5));
+  }
+
+  private long allocateProducerEpoch() {
+    RawConnection connection = connectToLeader();
+    connection.sendRequest(new Request.OpenProducer(0, "source", 0, 1, /* ephemeral= */ false));
+    runFor(Duration.ofSeconds(1));
+    return ((Response.ProducerOpened) connection.getUnreadResponses().iterator().next()).epoch();
+  }
+
+  private boolean areCallsSuspended() {
+    return readStatus().groups().getFirst().status().callsSuspended();
+  }
+
+  private String readWaitReasons(int nodeId) {
+    runFor(Duration.ofSeconds(10));
+    return String.join("\n", readStatus().nodes().get(nodeId - 1).waitReasons());
+  }
+
+  private ClusterStatus readStatus() {
+    return awaitResult(client.getClusterAdmin().getStatus());
+  }
+
+  private SimulatedNode getNode(int nodeId) {
+    return cluster.getNodes().get(nodeId - 1);
+  }
+}
