@@ -110,6 +110,16 @@ Each was found by reading, and reproduced by a test before its fix.
 | A parallel stream of emits lost some, and corrupted a list that the leader then read | The Javadoc confined the context to one thread, and nothing checked it. The simulator runs one handler thread at a time | `RunGuard` knows its thread. Any other thread fails the run before it touches anything, also through views, ids and random numbers. The key pauses: a retry could succeed by chance, in another order | `ContextThreadTest` |
 | A page token read the journal of a deleted key | A token names a log entry, and the scan never compared it with the key's row | The row stores the index of its first record, and a record without a predecessor hides the older ones of its entry | `JournalScanTest` |
 
+## Restores and peers
+
+| symptom | root cause | fix | test |
+| --- | --- | --- | --- |
+| After a restore of all directories, a service saw an old call id with a new request | `trust-data-directory` took the operator's word, and only cleared the recovery marks. The simulator restored minorities alone | It starts a recovery id, from the clock | `RestoredBackupTest`, `RestoreTest` |
+| Two trusted old copies could outvote a newer replica (found by reading) | An election needs only a quorum, which no longer holds every committed entry | `NewestLogPoll` | `RestoreTest.newestCopyWinsEvenIfItsNodeStartsLast` |
+| A forced recovery reused producer epochs, contrary to the docs (found by reading) | Only consumer epochs had a range | Both start at the recovery's range | `RestoreTest` |
+| `chmod -R` halted a cluster, and `status` gave no reason | The fingerprint was a change time, and the cause was logged once and then forgotten | Creation times and a link; the cause is stored and reported | `WriteAheadLogFileTest`, `RestoreTest` |
+| A peer whose first address was dead stayed unreachable, and a new address took 30 s | `InetAddress.getByName`, and the JVM's default cache | `HostConnector`, and a cache of 1 s | `NameResolutionTest` |
+
 ## Review of changes to the tests
 
 The reviewer wrote none of the changes. The corrections of `HealthMonitor`, of a fault's duration and of `TcpProxy` are the reviewer's own.

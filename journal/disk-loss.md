@@ -43,7 +43,7 @@ False evidence is dangerous too, since two recovering nodes of three wait foreve
 That covers only the boots that some peer reports during the recovery, and a backup can hold others. So a node whose files are copies also discards the peer positions in them. A block device that is rolled back without a local trace can still present such a position, and start a needless recovery on a peer. That loses no data, but the partition stops if a majority is then recovering.
 
 ## What needs an operator
-- **A majority was copied**, for instance a cluster moved to new disks. A move and a restored backup look the same from inside, even after a clean shutdown, and resuming a backup would repeat invocations under ids already used. So the nodes wait. The operator states that the directories are current, through `ReplicationHost.trustStore` on a majority of each partition's replicas; the others then recover by themselves.
+- **A majority was copied**, for instance a cluster moved to new disks. A move and a restored backup look the same from inside, even after a clean shutdown, and resuming a backup would repeat invocations under ids already used. So the nodes wait. The operator lets them vote with new id ranges; see [restored copies](restored-copies.md).
 - **A group of one or two** tolerates no loss.
 
 A rollback that leaves no local trace goes unnoticed if the node first forms a majority with peers that have not seen the lost writes. That takes a second fault: the peer that has seen them must be unreachable.

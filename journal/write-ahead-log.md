@@ -85,20 +85,7 @@ Rejected without measuring:
   segment silently. Both copies are written each time.
 
 ## Copies
-The manifest holds a hash of the inode and change time of a file that is never modified, and of the
-manifest files' inodes. Birth time is not enough, because copying over existing files keeps it.
-Tests cover `cp -a` elsewhere and back, `rm -rf` and copy, copying over the files, `tar`, a replaced
-manifest, and renaming the directory, which is not a copy.
-
-Not detected, and left to the peers:
-- block-level, file-system and VM snapshots;
-- moving back a directory that was earlier moved aside;
-- an in-place restore that skips unchanged files (`rsync --inplace`), or of the newest segment alone.
-
-`chown`, `chmod` and hard links change the change time, so they are reported as a copy. A volume
-whose ownership is reset at every mount (Kubernetes `fsGroup`, unless `fsGroupChangePolicy` is
-`OnRootMismatch`) can therefore look copied at every start. So can a file system without stable
-inode numbers.
+See [restored copies](restored-copies.md).
 
 ## Space
 `SpaceReclaimer` has the rules. Unreleased entries are copied forward only while at most half of the
