@@ -28,7 +28,14 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "Timers of partition {{ $labels.partition }} are {{ $value }} s late"
+          summary: "Timers of partition {{ $labels.partition }} are {{ $value }} s late; see 'dockslip key list-blocked-timers'"
+
+      - alert: DockslipCallOpenTooLong
+        expr: dockslip_call_age_seconds > 300
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A call of partition {{ $labels.partition }} has had no result for {{ $value }} s; see 'dockslip key list-open-calls'"
 
       - alert: DockslipDiskSpaceLow
         expr: dockslip_disk_space_low == 1

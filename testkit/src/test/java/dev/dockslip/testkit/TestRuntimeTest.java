@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dockslip.api.CallRefusedException;
+import dev.dockslip.api.CallTimeoutException;
 import dev.dockslip.api.Codec;
 import dev.dockslip.api.Context;
 import dev.dockslip.api.KeyType;
@@ -42,6 +43,36 @@ class TestRuntimeTest {
             "PT1H at 2030-01-01T01:00:00Z",
             "P30D at 2030-01-31T00:00:00Z",
             "P3650D at 2039-12-30T00:00:00Z");
+  }
+
+  @Test
+  void boundedWaitEndsInVirtualTimeAndTheLateResultFollows() {
+    TestRuntime runtime =
+        startRuntime(
+            (context, event) -> {
+              try {
+                context.call("hold", REMOTE, event, Duration.ofSeconds(30));
+              } catch (CallTimeoutException _) {
+                context.emit(NOTES, "timeout");
+              }
+            });
+    runtime.fakeService(
+        REMOTE,
+        (_, _) -> {
+          throw new IllegalStateException("outage");
+        });
+
+    assertThat(runtime.submit(KEYS, "a", "request").error()).contains("call 'hold'", "outage");
+    runtime.advanceTime(Duration.ofSeconds(30).minusMillis(1));
+    runtime.crash();
+    assertThat(runtime.getEmits(NOTES)).isEmpty();
+    runtime.advanceTime(Duration.ofMillis(1));
+    assertThat(runtime.getEmits(NOTES)).containsExactly("timeout");
+
+    runtime.fakeService(REMOTE, (_, _) -> "late");
+    runtime.advanceTime(Duration.ofMinutes(1));
+    assertThat(runtime.getEmits(NOTES)).hasSize(2).last().asString().startsWith("late");
+    assertThat(runtime.getCalls(REMOTE)).hasSize(1);
   }
 
   @Test

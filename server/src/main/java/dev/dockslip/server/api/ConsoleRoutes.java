@@ -15,6 +15,7 @@ final class ConsoleRoutes {
       List.of(
           "main",
           "api",
+          "calls",
           "chart",
           "commands",
           "elements",

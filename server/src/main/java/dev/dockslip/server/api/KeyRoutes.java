@@ -9,6 +9,7 @@ import dev.dockslip.server.http.ApiResponse;
 import dev.dockslip.server.http.Role;
 import dev.dockslip.server.http.Route;
 import dev.dockslip.server.journal.JournalJson;
+import dev.dockslip.server.journal.OpenCallJson;
 import dev.dockslip.server.journal.PayloadJson;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -30,6 +31,7 @@ final class KeyRoutes {
       long inboxSize,
       long openInvocationId,
       List<String> openCallIds,
+      List<OpenCallJson> openCalls,
       String error) {}
 
   private record Timer(String name, Instant dueTime) {}
@@ -113,6 +115,7 @@ final class KeyRoutes {
         state.inboxSize(),
         state.openInvocationId(),
         state.openCallIds(),
+        OpenCallJson.convertCalls(state.openCalls()),
         state.error());
   }
 

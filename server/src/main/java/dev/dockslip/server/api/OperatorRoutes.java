@@ -2,22 +2,30 @@ package dev.dockslip.server.api;
 
 import dev.dockslip.client.Admin;
 import dev.dockslip.protocol.Limits;
-import dev.dockslip.protocol.message.Response;
 import dev.dockslip.server.http.ApiRequest;
 import dev.dockslip.server.http.ApiResponse;
 import dev.dockslip.server.http.Json;
 import dev.dockslip.server.http.Role;
 import dev.dockslip.server.http.Route;
+import dev.dockslip.server.journal.OpenCallJson;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
+import java.util.concurrent.TimeUnit;
 
-/** Lists paused keys and dead letters, and runs the commands that settle them. */
+/**
+ * Lists paused keys, blocked timers, open calls and dead letters, and runs the commands that settle
+ * them.
+ */
 final class OperatorRoutes {
   private static final int DEFAULT_LIMIT = 100;
   private static final int MAX_LIMIT = 10_000;
 
-  private record FailureList(List<Response.FailedInvocation> entries, boolean hasMore) {}
+  private record EntryList(List<?> entries, boolean hasMore) {}
+
+  private interface Listing {
+    CompletableFuture<? extends List<?>> listEntries(Admin admin, int limit);
+  }
 
   private interface KeyCommand {
     CompletableFuture<Void> run(Admin admin, String keyType, String key);
@@ -37,34 +45,45 @@ final class OperatorRoutes {
     return List.of(
         createListRoute("/v1/paused-keys", Admin::listPausedKeys),
         createListRoute("/v1/dead-letters", Admin::listDeadLetters),
+        createListRoute("/v1/blocked-timers", Admin::listBlockedTimers),
+        Route.get("/v1/open-calls", Role.CONSUME)
+            .acceptQuery("limit", "min_age_ms")
+            .handleRequest(this::listOpenCalls),
         createKeyRoute("pause", Admin::pauseKey),
         createKeyRoute("retry", Admin::retryKey),
         createInvocationRoute("invocations/{invocation_id}/skip", Admin::skipInvocation),
         createInvocationRoute("dead-letters/{invocation_id}/redrive", Admin::redriveDeadLetter),
         createInvocationRoute("dead-letters/{invocation_id}/discard", Admin::discardDeadLetter),
+        startCommandRoute("calls/{call_id}/stop").handleRequest(this::stopCall),
         startCommandRoute("calls/{call_id}/resolve")
             .acceptQuery("refusal_status")
             .acceptBody(Limits.MAX_PAYLOAD_BYTES, Json.MEDIA_TYPE, "application/octet-stream")
             .handleBody(this::resolveCall));
   }
 
-  private Route createListRoute(
-      String path,
-      BiFunction<Admin, Integer, CompletableFuture<List<Response.FailedInvocation>>> listing) {
+  private Route createListRoute(String path, Listing listing) {
     return Route.get(path, Role.CONSUME)
         .acceptQuery("limit")
-        .handleRequest(
-            request -> {
-              int limit = (int) request.getNumber("limit", 1, MAX_LIMIT, DEFAULT_LIMIT);
-              return listing
-                  .apply(context.getClient().getAdmin(), limit + 1)
-                  .thenApply(
-                      failures ->
-                          ApiResponse.ofJson(
-                              new FailureList(
-                                  failures.stream().limit(limit).toList(),
-                                  failures.size() > limit)));
-            });
+        .handleRequest(request -> listEntries(request, listing));
+  }
+
+  private CompletableFuture<ApiResponse> listOpenCalls(ApiRequest request) {
+    long defaultMillis = TimeUnit.SECONDS.toMillis(OpenCallJson.DEFAULT_MIN_AGE_SECONDS);
+    Duration minAge =
+        Duration.ofMillis(request.getNumber("min_age_ms", 0, Long.MAX_VALUE, defaultMillis));
+    return listEntries(
+        request,
+        (admin, limit) -> admin.listOpenCalls(minAge, limit).thenApply(OpenCallJson::convertCalls));
+  }
+
+  private CompletableFuture<ApiResponse> listEntries(ApiRequest request, Listing listing) {
+    int limit = (int) request.getNumber("limit", 1, MAX_LIMIT, DEFAULT_LIMIT);
+    return listing
+        .listEntries(context.getClient().getAdmin(), limit + 1)
+        .thenApply(
+            entries ->
+                ApiResponse.ofJson(
+                    new EntryList(entries.stream().limit(limit).toList(), entries.size() > limit)));
   }
 
   private Route createKeyRoute(String action, KeyCommand command) {
@@ -79,6 +98,11 @@ final class OperatorRoutes {
               return runCommand(
                   request, (admin, keyType, key) -> command.run(admin, keyType, key, invocationId));
             });
+  }
+
+  private CompletableFuture<ApiResponse> stopCall(ApiRequest request) {
+    String callId = request.getParameter("call_id");
+    return runCommand(request, (admin, keyType, key) -> admin.stopCall(keyType, key, callId));
   }
 
   private CompletableFuture<ApiResponse> resolveCall(ApiRequest request, byte[] body) {

@@ -56,14 +56,12 @@ abstract class BulkRepairCommand extends AdminCommand {
     if (keyType != null) {
       client.checkKeyType(keyType);
     }
-    List<FailedInvocation> failures =
-        listFailures(client.getAdmin(), FailureListCommand.MAX_LIMIT + 1);
-    boolean hasMore = failures.size() > FailureListCommand.MAX_LIMIT;
+    List<FailedInvocation> failures = listFailures(client.getAdmin(), ListCommand.MAX_LIMIT + 1);
+    boolean hasMore = failures.size() > ListCommand.MAX_LIMIT;
     List<FailedInvocation> selected = failures.stream().filter(this::isSelected).toList();
     if (isDryRun) {
       output.printResult(
-          new FailureListCommand.Result(selected, hasMore),
-          FailureListCommand.formatFailures(selected));
+          new ListCommand.Result(selected, hasMore), FailureListCommand.formatFailures(selected));
       return;
     }
     repairAll(client.getAdmin(), selected);

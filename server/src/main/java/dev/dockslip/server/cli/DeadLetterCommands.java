@@ -24,7 +24,7 @@ final class DeadLetterCommands {
   @Command(name = "list", description = "List the dead letters and their errors.")
   static final class ListAll extends FailureListCommand {
     @Override
-    CompletableFuture<List<Response.FailedInvocation>> listFailures(Admin admin, int maxCount) {
+    CompletableFuture<List<Response.FailedInvocation>> listEntries(Admin admin, int maxCount) {
       return admin.listDeadLetters(maxCount);
     }
   }

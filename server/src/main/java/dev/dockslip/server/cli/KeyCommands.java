@@ -22,10 +22,13 @@ import picocli.CommandLine.Parameters;
       KeyTimersCommand.class,
       KeyJournalCommand.class,
       KeyCommands.ListPaused.class,
+      KeyCommands.ListBlockedTimers.class,
+      OpenCallListCommand.class,
       KeyCommands.Pause.class,
       KeyCommands.Retry.class,
       KeyCommands.RetryAll.class,
       KeyCommands.Skip.class,
+      KeyCommands.StopCall.class,
       KeyCommands.ResolveCall.class
     })
 final class KeyCommands {
@@ -34,8 +37,18 @@ final class KeyCommands {
   @Command(name = "list-paused", description = "List the paused keys and their errors.")
   static final class ListPaused extends FailureListCommand {
     @Override
-    CompletableFuture<List<Response.FailedInvocation>> listFailures(Admin admin, int maxCount) {
+    CompletableFuture<List<Response.FailedInvocation>> listEntries(Admin admin, int maxCount) {
       return admin.listPausedKeys(maxCount);
+    }
+  }
+
+  @Command(
+      name = "list-blocked-timers",
+      description = "List the keys whose due timers wait, and why.")
+  static final class ListBlockedTimers extends FailureListCommand {
+    @Override
+    CompletableFuture<List<Response.FailedInvocation>> listEntries(Admin admin, int maxCount) {
+      return admin.listBlockedTimers(maxCount);
     }
   }
 
@@ -80,12 +93,36 @@ final class KeyCommands {
     }
   }
 
-  @Command(
-      name = "resolve-call",
-      description = "Record the outcome of a call that is past its deadline, and resume the key.")
-  static final class ResolveCall extends SingleKeyCommand {
+  /** A command about one call. */
+  abstract static class CallCommand extends SingleKeyCommand {
     @Parameters(index = "2", paramLabel = "CALL", description = "The call's id.")
     String callId = "";
+
+    String describeCall() {
+      return "call " + callId + " of " + describeKey();
+    }
+  }
+
+  @Command(
+      name = "stop-call",
+      description =
+          "Stop a call's attempts for good, wait for the one in flight, and pause the key until resolve-call.")
+  static final class StopCall extends CallCommand {
+    @Override
+    void execute(DockslipClient client) {
+      awaitCommand(
+          client.getAdmin().stopCall(keyType, key, callId),
+          "Stopped "
+              + describeCall()
+              + ". It may have taken effect: look its id up at the service, then run resolve-call");
+    }
+  }
+
+  @Command(
+      name = "resolve-call",
+      description =
+          "Record the outcome of a call that is stopped or past its deadline, and resume the key.")
+  static final class ResolveCall extends CallCommand {
 
     @Option(
         names = "--response",
@@ -108,7 +145,7 @@ final class KeyCommands {
           refusalStatus == null
               ? admin.resolveCall(keyType, key, callId, body)
               : admin.resolveCallAsRefused(keyType, key, callId, refusalStatus, body),
-          "Resolved call " + callId + " of " + describeKey());
+          "Resolved " + describeCall());
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.dockslip.server.cli;
 
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.server.journal.OpenCallJson;
 import dev.dockslip.server.journal.PayloadJson;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -12,7 +13,9 @@ import picocli.CommandLine.Command;
 import tools.jackson.databind.JsonNode;
 
 /** Prints a linearizable read of one key. */
-@Command(name = "state", description = "Show a key's values, timers and open invocation.")
+@Command(
+    name = "state",
+    description = "Show a key's values, timers, open invocation and open calls.")
 final class KeyStateCommand extends SingleKeyCommand {
   record Result(
       Map<String, JsonNode> values,
@@ -21,12 +24,14 @@ final class KeyStateCommand extends SingleKeyCommand {
       long inboxSize,
       long openInvocationId,
       List<String> openCallIds,
+      List<OpenCallJson> openCalls,
       String error) {}
 
   @Override
   void execute(DockslipClient client) {
     Response.KeyState state = client.getStateReader().readKey(keyType, key).join();
     Map<String, JsonNode> values = PayloadJson.convertValues(state.values());
+    List<OpenCallJson> openCalls = OpenCallJson.convertCalls(state.openCalls());
     Map<String, String> timers = new LinkedHashMap<>();
     state
         .timers()
@@ -43,7 +48,7 @@ final class KeyStateCommand extends SingleKeyCommand {
     if (state.openInvocationId() != 0) {
       lines.add("open invocation: " + state.openInvocationId());
     }
-    state.openCallIds().forEach(callId -> lines.add("open call: " + callId));
+    lines.addAll(OpenCallListCommand.formatCalls(openCalls));
     if (!state.error().isEmpty()) {
       lines.add("error: " + state.error());
     }
@@ -55,6 +60,7 @@ final class KeyStateCommand extends SingleKeyCommand {
             state.inboxSize(),
             state.openInvocationId(),
             state.openCallIds(),
+            openCalls,
             state.error()),
         lines);
   }

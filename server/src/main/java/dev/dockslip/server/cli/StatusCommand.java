@@ -69,6 +69,11 @@ final class StatusCommand extends AdminCommand {
           "Partitions that make no calls until 'enable-calls': "
               + result.partitionsWithCallsSuspended());
     }
+    for (PartitionReport partition : partitions) {
+      if (partition.status() != null && !partition.status().inputRefusal().isEmpty()) {
+        lines.add("Input is refused: " + partition.status().inputRefusal());
+      }
+    }
     lines.add("Oldest overdue timer: %d ms".formatted(result.oldestOverdueTimerMillis()));
     result
         .hotKeys()

@@ -165,9 +165,14 @@ public final class NodeMetrics implements AutoCloseable {
         sample -> (double) sample.status().backlogBytes());
     addPartitionGauge(
         "timer.lag.seconds",
-        "How long the oldest unfired timer has been due",
+        "How long the oldest timer without a committed invocation has been due",
         engine,
         sample -> sample.status().timerLagMillis() / 1e3);
+    addPartitionGauge(
+        "call.age.seconds",
+        "The age of the oldest call that is still being sent",
+        engine,
+        sample -> sample.status().callAgeMillis() / 1e3);
     addPartitionGauge(
         "paused.keys",
         "Keys that wait for an operator",

@@ -11,10 +11,11 @@ export const storeToken = (token) => sessionStorage.setItem(TOKEN_ITEM, token);
 export const removeToken = () => sessionStorage.removeItem(TOKEN_ITEM);
 
 /** Returns the response's body, or throws an error with the problem's detail and status. */
-export async function sendRequest(method, path) {
+export async function sendRequest(method, path, bodyText) {
   const headers = hasToken() ? { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_ITEM)}` } : {};
   const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS);
-  const response = await fetch(path, { method, headers, signal }).catch((cause) => {
+  const body = bodyText === undefined ? undefined : new Blob([bodyText], { type: "application/octet-stream" });
+  const response = await fetch(path, { method, headers, body, signal }).catch((cause) => {
     throw new Error(`${location.host} did not answer: ${cause.message}`);
   });
   if (response.ok) {

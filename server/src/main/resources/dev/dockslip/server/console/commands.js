@@ -3,6 +3,12 @@
 import { formatKeyPath, sendRequest } from "./api.js";
 import { createBox, createElement } from "./elements.js";
 
+/** The value of the button that was under the pointer when it last moved. */
+let pointedButtonValue;
+addEventListener("pointermove", ({ target }) => {
+  pointedButtonValue = target.value;
+});
+
 export const createOutcomeText = () => createElement("p", { id: "outcome", role: "status", hidden: true });
 
 export function createPausedKeyButtons(failure, outcomeText) {
@@ -26,21 +32,72 @@ export function createDeadLetterButtons(failure, outcomeText) {
   );
 }
 
-function createCommandButton(label, { key_type, key }, action, outcomeText, question) {
-  const showOutcome = (className, textContent) => Object.assign(outcomeText, { className, textContent, hidden: false });
-  const runCommand = async ({ currentTarget: button }) => {
-    if (question && !confirm(question)) {
-      return;
-    }
-    button.disabled = true;
-    try {
-      await sendRequest("POST", `${formatKeyPath(key_type, key)}/${action}`);
-      showOutcome("good", `${label} of ${key} is committed.`);
-    } catch (error) {
-      showOutcome("error", `${label} of ${key}: ${error.message}`);
-    }
-    button.disabled = false;
+export function createCallButtons(call, outcomeText) {
+  const action = `calls/${call.call_id}`;
+  return createBox(
+    "actions",
+    call.state === "sending" &&
+      createCommandButton("Stop", call, `${action}/stop`, outcomeText,
+        `Stop call ${call.call_id} for good? ${call.key} then pauses until the call is resolved.`),
+    call.state === "unresolved" &&
+      createButton("Resolve", call, `${action}/resolve`, () => showResolveDialog(call, `${action}/resolve`, outcomeText)),
+  );
+}
+
+function showResolveDialog(call, action, outcomeText) {
+  const response = createElement("textarea", { name: "response", rows: 6, spellcheck: false });
+  const refusalStatus = createElement("input", { name: "refusal_status", type: "number", min: 100, max: 599 });
+  const onsubmit = () => {
+    const query = refusalStatus.value && `?refusal_status=${refusalStatus.valueAsNumber}`;
+    sendCommand("Resolve", call, action + query, outcomeText, response.value);
   };
-  // The action is an attribute so that setContent replaces a button whose invocation has changed.
-  return createElement("button", { value: action, onclick: runCommand }, label);
+  const dialog = createElement("dialog", { onclose: () => dialog.remove() }, createElement(
+    "form",
+    { method: "dialog", onsubmit },
+    createElement("h2", {}, `Resolve call ${call.name} of ${call.key}`),
+    `Look up ${call.call_id} at the service ${call.service}, and enter its outcome.`,
+    createElement("label", {}, "Response body", response),
+    createElement("label", {}, "Refusal status, unless the call succeeded", refusalStatus),
+    createBox(
+      "actions",
+      createElement("button", { type: "button", onclick: () => dialog.close() }, "Cancel"),
+      createElement("button", { className: "primary" }, "Resolve"),
+    ),
+  ));
+  document.querySelector("main").append(dialog);
+  dialog.showModal();
+}
+
+function createCommandButton(label, target, action, outcomeText, question) {
+  return createButton(label, target, action, async (button) => {
+    if (!question || confirm(question)) {
+      button.disabled = true;
+      await sendCommand(label, target, action, outcomeText);
+      button.disabled = false;
+    }
+  });
+}
+
+/**
+ * A refresh can move another row's button under the pointer. A button therefore ignores the second
+ * click of a double click, and a mouse that has not moved since it pointed at another element.
+ */
+function createButton(label, { key_type, key }, action, runCommand) {
+  const value = JSON.stringify([key_type, key, action]);
+  const onclick = (event) => {
+    if (event.detail <= 1 && (event.pointerType !== "mouse" || pointedButtonValue === value)) {
+      runCommand(event.currentTarget);
+    }
+  };
+  return createElement("button", { value, onclick }, label);
+}
+
+async function sendCommand(label, { key_type, key }, action, outcomeText, body) {
+  const showOutcome = (className, textContent) => Object.assign(outcomeText, { className, textContent, hidden: false });
+  try {
+    await sendRequest("POST", `${formatKeyPath(key_type, key)}/${action}`, body);
+    showOutcome("good", `${label} of ${key} is committed.`);
+  } catch (error) {
+    showOutcome("error", `${label} of ${key}: ${error.message}`);
+  }
 }

@@ -46,8 +46,19 @@ export function createTable(rows, emptyText, columns) {
 
 /** Leaves equal content in place, so that a refresh does not disturb selection and focus. */
 export function setContent(container, content) {
-  if (!content.isEqualNode(container.firstChild)) {
-    container.replaceChildren(content);
+  if (container.firstChild === null) {
+    container.append(content);
+  } else {
+    updateNode(container.firstChild, content);
+  }
+}
+
+/** A node that stays keeps its listeners, so its attributes must identify what they act on. */
+function updateNode(node, newNode) {
+  if (node.childNodes.length !== newNode.childNodes.length || !node.cloneNode().isEqualNode(newNode.cloneNode())) {
+    node.replaceWith(newNode);
+  } else if (!node.isEqualNode(newNode)) {
+    [...newNode.childNodes].forEach((child, index) => updateNode(node.childNodes[index], child));
   }
 }
 

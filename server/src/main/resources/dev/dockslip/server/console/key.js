@@ -1,6 +1,7 @@
 // One key's state, timers and journal.
 
 import { fetchJson, formatKeyPath } from "./api.js";
+import { createCallTable } from "./calls.js";
 import { createOutcomeText, createPausedKeyButtons } from "./commands.js";
 import {
   createBadge, createBox, createCode, createElement, createErrorText, createNote, createPanel, createTable, setContent,
@@ -14,12 +15,14 @@ const PAGE_SIZE = 25;
 export function createKeyPage(signal, parameters) {
   const [keyType, key] = [parameters.get("type") ?? "", parameters.get("key") ?? ""];
   const path = formatKeyPath(keyType, key);
-  const [summary, values, timers] = Array.from({ length: 3 }, () => createBox(""));
+  const [summary, calls, values, timers] = Array.from({ length: 4 }, () => createBox(""));
   const outcomeText = createOutcomeText();
 
-  const errorText = startPolling(signal, [summary, values, timers], async () => {
+  const errorText = startPolling(signal, [summary, calls, values, timers], async () => {
     const state = await fetchJson(path);
     setContent(summary, createSummary(keyType, key, state, outcomeText));
+    setContent(calls, createBox("", state.open_calls.length > 0 &&
+      createPanel("open-calls", "Open calls", createCallTable(state.open_calls, "", outcomeText))));
     setContent(values, createValueList(Object.entries(state.values)));
     setContent(timers, createTable(state.timers, "No timers.", [
       ["Name", (timer) => createCode(timer.name)],
@@ -31,6 +34,7 @@ export function createKeyPage(signal, parameters) {
     summary,
     errorText,
     outcomeText,
+    calls,
     createBox(
       "key-layout",
       createTimeline(path),
@@ -48,7 +52,6 @@ function createSummary(keyType, key, state, outcomeText) {
       createElement("h1", {}, createNote(`${keyType} `), key),
       state.paused && createBadge("paused", "warning"),
       state.inbox_size > 0 && createBadge(`Inbox: ${formatCount(state.inbox_size)}`, "accent"),
-      state.open_call_ids.map((callId) => createBadge(`Open call ${callId}`, "accent")),
       state.paused && createPausedKeyButtons(failure, outcomeText),
     ),
     createErrorText(state.error),

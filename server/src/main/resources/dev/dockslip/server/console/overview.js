@@ -10,6 +10,9 @@ import { formatBytes, formatCount, formatMillis } from "./format.js";
 /** A service's state describes the attempts that finished within this time. */
 const SERVICE_WINDOW_MILLIS = 10_000;
 
+/** The threshold of the example alert DockslipTimersLate. */
+const MAX_TIMER_LAG_MILLIS = 5000;
+
 // The charts outlive the page, so that they keep their samples during a visit to another one.
 const runChart = new LiveChart("Handler runs per second", formatCount);
 const timerChart = new LiveChart("Timer backlog (oldest due)", formatMillis);
@@ -68,8 +71,11 @@ export function createOverviewPage(signal) {
 }
 
 function createHealthBadges(cluster) {
+  const countPartitions = (hasProblem) => cluster.partitions.filter(({ status }) => status && hasProblem(status)).length;
   const problems = [
     ["Unavailable partitions", cluster.partitions.filter((partition) => !partition.status).length, "bad"],
+    ["Partitions that refuse input", countPartitions((status) => status.input_refusal), "bad"],
+    ["Partitions with late timers", countPartitions((status) => status.timer_lag_millis > MAX_TIMER_LAG_MILLIS), "bad"],
     ["Unreachable nodes", cluster.nodes.filter((node) => !node.reachable).length, "warning"],
     ["Control groups without a leader", Number(cluster.controller_id === 0), "warning"],
     ["Under-replicated partitions", cluster.under_replicated_partitions.length, "warning"],
@@ -145,5 +151,6 @@ function createPartitionTable(partitions) {
     createColumn("Invocations", "invocation_count", formatCount),
     createColumn("Timer lag", "timer_lag_millis", formatMillis),
     createColumn("Backlog", "backlog_bytes", formatBytes),
+    ["Input", ({ status }) => (status?.input_refusal ? createBox("error", status.input_refusal) : status ? "accepted" : "–")],
   ]);
 }

@@ -234,6 +234,32 @@ class HttpApiTest {
   }
 
   @Test
+  void operatorListsStopsAndResolvesOpenCall() {
+    cluster.service.makeUnavailable("503");
+    var outcome = cluster.submitScript("stopped", Step.Action.CALL.with("503"));
+    waitUntil("an attempt has failed", () -> !cluster.readKey("stopped").error().isEmpty());
+
+    JsonNode call =
+        selectNode().get("/v1/keys/script/stopped").expectStatus(200).at("/open_calls/0");
+    String callId = call.get("call_id").asString();
+    assertThat(call.get("request").asInt()).isEqualTo(503);
+    assertThat(call.get("last_error").asString()).contains("HTTP status 503");
+    assertThat(
+            selectNode()
+                .get("/v1/open-calls?min_age_ms=0")
+                .expectStatus(200)
+                .findValuesAsString("call_id"))
+        .contains(callId);
+
+    String path = "/v1/keys/script/stopped/calls/" + callId;
+    selectNode().post(path + "/resolve", "1").expectStatus(409);
+    selectNode().post(path + "/stop", "").expectStatus(200);
+    selectNode().post(path + "/resolve", "2").expectStatus(200);
+
+    assertThat(ScriptedCluster.awaitReply(outcome)).containsExactly("2");
+  }
+
+  @Test
   void operatorResolvesExpiredCall() {
     cluster.service.makeUnavailable("expired");
     selectNode()

@@ -123,6 +123,45 @@ class AdminCommandsTest {
   }
 
   @Test
+  void listsStopsAndResolvesACallThatBlocksATimer() {
+    cluster.service.makeUnavailable("503");
+    runCommand("key", "pause", "script", "blocked").expectSuccess();
+    var _ = cluster.submitScript("blocked", Action.SET_TIMER.with("deadline", "PT1S"));
+    var call = cluster.submitScript("blocked", Action.CALL.with("503"));
+    waitUntil("both events wait", () -> cluster.readKey("blocked").inboxSize() == 2);
+    runCommand("key", "retry", "script", "blocked").expectSuccess();
+
+    waitUntil(
+        "the timer is listed",
+        () ->
+            runCommand("key", "list-blocked-timers").expectSuccess().contains("timer 'deadline'"));
+    waitUntil("an attempt has failed", () -> !cluster.readKey("blocked").error().isEmpty());
+    String callId = cluster.service.getAttempts("503").getFirst().callId();
+    String[] details = {
+      callId, "script/blocked", "service: remote", "request: 503", "last error: HTTP status 503"
+    };
+    assertThat(runCommand("key", "list-open-calls", "--min-age", 0).expectSuccess())
+        .contains(details);
+    assertThat(runCommand("key", "list-open-calls", "--min-age", 3600).expectSuccess())
+        .contains("No call");
+    assertThat(runCommand("key", "state", "script", "blocked").expectSuccess()).contains(details);
+
+    runCommand("key", "stop-call", "script", "blocked", "other").expectError("no open call other");
+    runCommand("key", "stop-call", "script", "blocked", callId).expectSuccess();
+    assertThat(
+            runCommand("key", "list-open-calls", "--json")
+                .expectJson()
+                .at("/entries/0/state")
+                .asString())
+        .isEqualTo("unresolved");
+    runCommand("key", "resolve-call", "script", "blocked", callId, "--response", "held")
+        .expectSuccess();
+
+    assertThat(awaitReply(call)).containsExactly("held");
+    waitUntil("the timer has fired", () -> cluster.readKey("blocked").timers().isEmpty());
+  }
+
+  @Test
   void discardsOnlyTheEmitsOfAnOutputWithoutSubscription() {
     runCommand("output", "discard", "notes").expectError("has subscription 'declared'");
     runCommand("output", "discard", "missing").expectError("no output 'missing'");

@@ -10,10 +10,12 @@ import static dev.dockslip.server.Step.Action.RECORD;
 import static dev.dockslip.server.Step.Action.SET_TIMER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.server.Conditions;
 import dev.dockslip.server.ScriptedCluster;
 import dev.dockslip.server.cluster.LocalNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -27,6 +29,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
+import org.openqa.selenium.interactions.Actions;
 
 /** The console in Chromium, against three node processes. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -39,7 +42,7 @@ class ConsoleTest {
 
   @BeforeAll
   void startCluster(@TempDir Path directory) throws IOException {
-    cluster = new ScriptedCluster(directory, Map.of());
+    cluster = new ScriptedCluster(directory, Map.of("limits.backlog", "1MiB"));
     browser = new Browser();
   }
 
@@ -188,6 +191,69 @@ class ConsoleTest {
     cluster.createSignalFile("skipped");
     browser.clickElement("//tr[.//code='skipped']//button[.='Redrive']");
     waitUntil("the redrive commits", () -> cluster.readHistory("skipped").equals(List.of("done")));
+    assertThat(browser.readLog()).isEmpty();
+  }
+
+  /** The outcome of the first click, and then the removal of its row, can move the other rows. */
+  @Test
+  void repeatedClickOnRetryResumesNoOtherKey() {
+    List<String> keys = List.of("first", "second", "third", "fourth", "fifth");
+    keys.forEach(key -> Conditions.awaitResult(cluster.admin.pauseKey("script", key)));
+    openPage(cluster.nodes.getNode(1), "#failures");
+    browser.waitForText("#paused-keys", keys.toArray(String[]::new));
+    String row = "#paused-keys tbody tr:nth-child(3)";
+    String clickedKey = browser.getText(row + " code");
+
+    new Actions(browser.driver)
+        .click(browser.driver.findElement(By.cssSelector(row + " button")))
+        .perform();
+    browser.waitForText("#outcome", "is committed");
+    new Actions(browser.driver).click().perform();
+    waitUntil("the row is gone", () -> !browser.getText("#paused-keys").contains(clickedKey));
+    new Actions(browser.driver)
+        .pause(Duration.ofSeconds(1))
+        .click()
+        .pause(Duration.ofSeconds(1))
+        .perform();
+
+    List<String> resumedKeys = keys.stream().filter(key -> !cluster.readKey(key).paused()).toList();
+    keys.forEach(key -> Conditions.awaitResult(cluster.admin.retryKey("script", key)));
+    assertThat(resumedKeys).containsExactly(clickedKey);
+  }
+
+  @Test
+  void overviewIsNotHealthyWhileAPartitionRefusesInput() {
+    cluster.service.makeUnavailable("large");
+    // The event, the intent and the queued call each hold the request, and exceed the quota.
+    var call = cluster.submitScript("large", CALL.with("large " + "x".repeat(400_000)));
+    try {
+      openPage(cluster.nodes.getNode(1), "");
+      browser.waitForText("#health", "Partitions that refuse input: 1");
+      assertThat(browser.getText("#health")).doesNotContain("Healthy");
+      browser.waitForText("#partitions", "quota");
+    } finally {
+      cluster.service.makeAvailable("large");
+      ScriptedCluster.awaitReply(call);
+    }
+    browser.waitForText("#health", "Healthy");
+  }
+
+  @Test
+  void openCallIsStoppedAndResolved() {
+    cluster.service.makeUnavailable("4711");
+    var call = cluster.submitScript("stopped", CALL.with("4711"));
+    openKey("stopped");
+    browser.waitForText("#open-calls", "remote", "4711", "HTTP status 503");
+
+    browser.clickElement("//button[.='Stop']");
+    browser.driver.switchTo().alert().accept();
+    browser.waitForText("#open-calls", "unresolved");
+    openPage(cluster.nodes.getNode(2), "#failures");
+    browser.clickElement("//tr[.//code='stopped']//button[.='Resolve']");
+    browser.driver.findElement(By.name("response")).sendKeys("held");
+    browser.clickElement("//dialog//button[.='Resolve']");
+
+    assertThat(ScriptedCluster.awaitReply(call)).containsExactly("held");
     assertThat(browser.readLog()).isEmpty();
   }
 
