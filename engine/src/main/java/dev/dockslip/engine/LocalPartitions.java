@@ -63,6 +63,9 @@ final class LocalPartitions {
   void tick(long nowNanos, DiskSpaceReports diskSpace) {
     partitions.forEach(
         (id, partition) -> partition.tick(nowNanos, diskSpace.findLimitingNodeIds(placement, id)));
+    if (diskSpace.isLow()) {
+      partitions.values().forEach(partition -> partition.reclaimSpaceIfDue(nowNanos));
+    }
   }
 
   /** Returns whether each partition has a leader that serves, unless it is moving. */

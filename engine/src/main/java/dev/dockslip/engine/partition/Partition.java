@@ -12,6 +12,7 @@ import dev.dockslip.protocol.message.Response;
 import dev.dockslip.raft.Entry;
 import dev.dockslip.storage.state.PartitionStore;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ public final class Partition implements ReplicaListener {
   private static final int REQUEST_OVERHEAD_BYTES = 256;
 
   private static final long RETRY_AFTER_MILLIS = 10;
+  private static final long RECLAMATION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   final LoadSampler loadSampler;
 
@@ -44,6 +46,7 @@ public final class Partition implements ReplicaListener {
   private @Nullable PartitionStore store;
   private boolean isElected;
   private boolean isServing;
+  private long nextReclamationNanos;
 
   /** The latest term with a committed command. A leader that still replays its log has none. */
   private long servedTerm;
@@ -58,6 +61,7 @@ public final class Partition implements ReplicaListener {
     this.services = services;
     logScanner = new LogScanner(replica::openCommittedWindow, services.environment());
     loadSampler = new LoadSampler(services.environment().eventLoop().getNanoTime());
+    nextReclamationNanos = services.environment().eventLoop().getNanoTime();
     engine = new PartitionEngine(this, services);
   }
 
@@ -105,6 +109,16 @@ public final class Partition implements ReplicaListener {
     }
     if (isElected) {
       engine.wakeIfDue(nowNanos);
+    }
+  }
+
+  /**
+   * Frees the space of deleted rows. On a low disk, no input arrives that would cause a checkpoint.
+   */
+  public void reclaimSpaceIfDue(long nowNanos) {
+    if (nowNanos - nextReclamationNanos >= 0 && store != null) {
+      nextReclamationNanos = nowNanos + RECLAMATION_INTERVAL_NANOS;
+      engine.post(() -> engine.getRows().requestReclamation());
     }
   }
 
@@ -192,6 +206,7 @@ public final class Partition implements ReplicaListener {
   @Override
   public void onRemoved() {
     onSteppedDown();
+    store = null;
     engine.post(engine::releaseRows);
   }
 

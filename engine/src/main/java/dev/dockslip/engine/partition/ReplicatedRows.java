@@ -62,6 +62,7 @@ final class ReplicatedRows {
   /** Starts the checkpoint that is being written ahead of its turn. */
   private @Nullable Runnable expediteAction;
 
+  private boolean isReclamationRequested;
   private boolean isWritingCheckpoint;
   private boolean isClosed;
 
@@ -117,6 +118,12 @@ final class ReplicatedRows {
 
   void requestCheckpoint(long index) {
     requestedCheckpointIndex = Math.max(requestedCheckpointIndex, index);
+  }
+
+  /** Has the applied deletions checkpointed, and their disk space freed. */
+  void requestReclamation() {
+    isReclamationRequested = true;
+    requestCheckpoint(applied.index());
   }
 
   /** Starts a checkpoint if one is needed. The rows must be at the end of an entry. */
@@ -208,9 +215,17 @@ final class ReplicatedRows {
       Checkpoint checkpoint = applied;
       frozenChanges = null;
       isWritingCheckpoint = true;
+      boolean reclaimsSpace = isReclamationRequested;
+      isReclamationRequested = false;
       expediteAction =
           listener.runInBackground(
-              () -> store.writeCheckpoint(checkpoint, changes), this::onCheckpointWritten);
+              () -> {
+                store.writeCheckpoint(checkpoint, changes);
+                if (reclaimsSpace) {
+                  store.reclaimSpace();
+                }
+              },
+              this::onCheckpointWritten);
     }
   }
 

@@ -140,6 +140,16 @@ final class Generation {
         });
   }
 
+  void reclaimSpace() {
+    database.run(
+        "compact a partition",
+        db -> {
+          database.options.raiseCompactionRate();
+          db.compactRange(columnFamily);
+          deleteObsoleteFiles(db);
+        });
+  }
+
   private void ingestChanges(Checkpoint newCheckpoint, RowChanges changes)
       throws RocksDBException, IOException {
     try (TableFileWriter writer = new TableFileWriter(database)) {

@@ -113,6 +113,9 @@ public final class InMemoryStateStore implements StateStore {
     }
 
     @Override
+    public void reclaimSpace() {}
+
+    @Override
     public SnapshotReader openSnapshot() {
       Version version = getVersion();
       Iterator<Map.Entry<byte[], byte[]>> iterator = version.rows().entrySet().iterator();

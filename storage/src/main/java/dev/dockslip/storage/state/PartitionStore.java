@@ -17,6 +17,9 @@ public interface PartitionStore extends RowReader, AutoCloseable {
    */
   void writeCheckpoint(Checkpoint checkpoint, RowChanges changes);
 
+  /** Frees the disk space of deleted rows now, which otherwise takes further checkpoints. */
+  void reclaimSpace();
+
   /** Opens a consistent view of all rows at the last checkpoint. */
   SnapshotReader openSnapshot();
 

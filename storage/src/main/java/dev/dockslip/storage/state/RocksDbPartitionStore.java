@@ -49,6 +49,16 @@ final class RocksDbPartitionStore implements PartitionStore {
   }
 
   @Override
+  public void reclaimSpace() {
+    retainGeneration();
+    try {
+      generation.reclaimSpace();
+    } finally {
+      generation.release();
+    }
+  }
+
+  @Override
   public SnapshotReader openSnapshot() {
     retainGeneration();
     try {

@@ -79,6 +79,12 @@ record ObservedStateStore(StateStore delegate, Simulator simulator, int maxChunk
     }
 
     @Override
+    public void reclaimSpace() {
+      simulator.incrementCounter("storage.reclamations");
+      store.reclaimSpace();
+    }
+
+    @Override
     public SnapshotReader openSnapshot() {
       simulator.incrementCounter("storage.snapshots_opened");
       SnapshotReader reader = store.openSnapshot();
