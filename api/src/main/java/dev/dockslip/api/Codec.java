@@ -1,10 +1,16 @@
 package dev.dockslip.api;
 
+import dev.dockslip.api.codec.JsonCodec;
 import java.util.function.Function;
 
 /**
  * Converts values to and from bytes. A codec is thread-safe, and encodes equal values to equal
  * bytes on every node, because a replayed request is compared with the journaled one.
+ *
+ * <p>The codecs that this interface creates for a class are exact: a value decodes to an equal one
+ * of the same classes, or {@link #encode} throws an {@link IllegalArgumentException} with the path
+ * of the field that would change. They hold a record's components, or all of a class's fields that
+ * are not transient. A sealed type needs no annotation.
  */
 public interface Codec<T> {
   /** Returns a new array that holds {@code value}. */
@@ -20,11 +26,11 @@ public interface Codec<T> {
   /**
    * Returns a Jackson codec that ignores unknown properties: the default except for state. It
    * rejects a fraction for an integer, null for a primitive, and a number for a boolean or an enum.
-   * An absent property becomes null, 0 or false. Maps and sets of comparable elements are written
-   * sorted.
+   * An absent property becomes null, 0 or false. Maps and sets are written sorted, unless their
+   * field is declared with an insertion order, as {@code LinkedHashMap} is.
    */
   static <T> Codec<T> json(Class<T> type) {
-    return new JsonCodec<>(type, /* isStrict= */ false);
+    return JsonCodec.forMessages(type);
   }
 
   /**
@@ -32,12 +38,11 @@ public interface Codec<T> {
    * that the class has no field for then pauses its key, instead of being dropped by the next
    * write. To drop a field on purpose, name it in {@code @JsonIgnoreProperties}.
    *
-   * <p>It stores a record's components, or all of a class's fields that are not transient, and no
-   * derived property. A {@code LinkedHashMap} keeps its order; an unordered map is stored sorted by
-   * key.
+   * <p>It stores no derived property. A map or set keeps its order, and is stored sorted if it has
+   * none.
    */
   static <T> Codec<T> strictJson(Class<T> type) {
-    return new JsonCodec<>(type, /* isStrict= */ true);
+    return JsonCodec.forState(type);
   }
 
   /** Returns a codec made of two functions. */

@@ -1,5 +1,6 @@
 package dev.dockslip.api;
 
+import dev.dockslip.api.codec.JsonCodec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.UUID;
@@ -49,7 +50,7 @@ public interface Context {
    * reply replaces an earlier one. Without a producer, as for a timer, the reply is discarded.
    */
   default void reply(Object value) {
-    reply(Codec.of(JsonCodec::encodeAny, bytes -> bytes), value);
+    reply(Codec.of(JsonCodec::encodeReply, bytes -> bytes), value);
   }
 
   /** Like {@link #reply(Object)}, with another codec. */

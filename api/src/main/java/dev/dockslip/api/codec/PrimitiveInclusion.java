@@ -1,4 +1,4 @@
-package dev.dockslip.api;
+package dev.dockslip.api.codec;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.lang.reflect.Modifier;
@@ -12,7 +12,7 @@ import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
  * Exempts primitives, which are never null, from their class's {@code @JsonInclude(NON_NULL)}. The
  * JSON stays the same, but Blackbird generates no code for a property that omits null.
  */
-final class PrimitiveInclusion extends JacksonAnnotationIntrospector {
+class PrimitiveInclusion extends JacksonAnnotationIntrospector {
   private static final long serialVersionUID = 1;
 
   @Override

@@ -1,4 +1,4 @@
-package dev.dockslip.api;
+package dev.dockslip.api.codec;
 
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.util.BufferRecycler;

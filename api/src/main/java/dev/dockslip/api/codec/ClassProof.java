@@ -1,0 +1,39 @@
+package dev.dockslip.api.codec;
+
+import java.lang.reflect.Field;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** What {@link ClassAnalysis} leaves to be checked for each instance of one class. */
+final class ClassProof implements Proof {
+  record FieldProof(Field field, Proof proof) {}
+
+  private final FieldProof[] fieldProofs;
+  private final boolean hasIdentity;
+  private final @Nullable Predicate<Object> constructorCheck;
+
+  @SuppressWarnings("ReferenceEquality")
+  ClassProof(Class<?> type, Usage usage, List<FieldProof> fieldProofs) {
+    this.fieldProofs =
+        fieldProofs.stream().filter(field -> field.proof != ALL_VALUES).toArray(FieldProof[]::new);
+    hasIdentity = usage == Usage.STATE && Classes.hasAssignableField(type);
+    constructorCheck = type.isRecord() ? RecordConstructors.createIdempotenceCheck(type) : null;
+  }
+
+  @Override
+  public boolean covers(@Nullable Object value, Traversal traversal) {
+    if (value == null
+        || !traversal.enterValue(value)
+        || (hasIdentity && !traversal.markVisited(value))) {
+      return false;
+    }
+    for (FieldProof field : fieldProofs) {
+      if (!field.proof.covers(Classes.readField(field.field, value), traversal)) {
+        return false;
+      }
+    }
+    traversal.leaveValue(value);
+    return constructorCheck == null || constructorCheck.test(value);
+  }
+}

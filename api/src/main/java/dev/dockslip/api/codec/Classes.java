@@ -1,0 +1,138 @@
+package dev.dockslip.api.codec;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.type.TypeBindings;
+import tools.jackson.databind.type.TypeFactory;
+
+/** What reflection says about a class, whatever Jackson makes of it. */
+final class Classes {
+  private static final TypeFactory TYPES = TypeFactory.createDefaultInstance();
+  private static final ClassValue<List<Field>> STORED_FIELDS = memoize(Classes::findStoredFields);
+  private static final ClassValue<Boolean> OVERRIDES_EQUALS =
+      memoize(
+          type ->
+              Arrays.stream(type.getMethods())
+                  .anyMatch(
+                      method ->
+                          method.getName().equals("equals")
+                              && List.of(method.getParameterTypes()).equals(List.of(Object.class))
+                              && method.getDeclaringClass() != Object.class));
+
+  private Classes() {}
+
+  /** Returns a cache of {@code function} that does not keep its classes loaded. */
+  static <V> ClassValue<V> memoize(Function<Class<?>, V> function) {
+    return new ClassValue<>() {
+      @Override
+      protected V computeValue(Class<?> type) {
+        return function.apply(type);
+      }
+    };
+  }
+
+  /** Returns whether {@code type} belongs to the JDK or is a JSON tree: its fields are internal. */
+  static boolean isOpaque(Class<?> type) {
+    ClassLoader loader = type.getClassLoader();
+    return loader == null
+        || loader.equals(ClassLoader.getPlatformClassLoader())
+        || JsonNode.class.isAssignableFrom(type);
+  }
+
+  /** Returns whether {@code type} leaves it to the JSON which class a value decodes to. */
+  static boolean isUntyped(JavaType type) {
+    return type.isJavaLangObject()
+        || type.hasRawClass(Number.class)
+        || type.isTypeOrSubTypeOf(JsonNode.class);
+  }
+
+  /** Returns whether JSON's null decodes to an instance of {@code type}, such as an empty one. */
+  static boolean wrapsNull(JavaType type) {
+    return type.isReferenceType()
+        || Stream.of(OptionalInt.class, OptionalLong.class, OptionalDouble.class, JsonNode.class)
+            .anyMatch(type::isTypeOrSubTypeOf);
+  }
+
+  /** Returns false if {@code type} inherits the internal fields of a class of the JDK. */
+  static boolean hasOnlyOwnFields(Class<?> type) {
+    return isOpaque(type)
+        ? type == Object.class || type == Record.class
+        : hasOnlyOwnFields(type.getSuperclass());
+  }
+
+  static boolean overridesEquals(Class<?> type) {
+    return OVERRIDES_EQUALS.get(type);
+  }
+
+  /** Returns the accessible fields that make up a value of {@code type}, inherited ones first. */
+  static List<Field> getStoredFields(Class<?> type) {
+    return STORED_FIELDS.get(type);
+  }
+
+  /** Reads one of the {@link #getStoredFields} of {@code owner}. */
+  static @Nullable Object readField(Field field, Object owner) {
+    try {
+      return field.get(owner);
+    } catch (IllegalAccessException exception) {
+      throw new IllegalStateException("field " + field + " is not accessible", exception);
+    }
+  }
+
+  static boolean hasAssignableField(Class<?> type) {
+    return getStoredFields(type).stream()
+        .anyMatch(field -> !Modifier.isFinal(field.getModifiers()));
+  }
+
+  /** Returns the direct superclass and interfaces of {@code type}. */
+  static Stream<Class<?>> streamSupertypes(Class<?> type) {
+    return Stream.concat(
+        Stream.ofNullable(type.getSuperclass()), Arrays.stream(type.getInterfaces()));
+  }
+
+  static JavaType toJavaType(Class<?> type) {
+    return TYPES.constructType(type);
+  }
+
+  /** Returns the type of {@code field} in a value whose declared type is {@code owner}. */
+  static JavaType resolveFieldType(JavaType owner, Field field) {
+    Class<?> declaringClass = field.getDeclaringClass();
+    JavaType declaringType =
+        owner.isTypeOrSuperTypeOf(declaringClass)
+            ? TYPES.constructSpecializedType(owner, declaringClass, true)
+            : owner.findSuperType(declaringClass);
+    return TYPES.resolveMemberType(
+        field.getGenericType(),
+        declaringType == null ? TypeBindings.emptyBindings() : declaringType.getBindings());
+  }
+
+  private static List<Field> findStoredFields(Class<?> type) {
+    if (isOpaque(type) || type.getSuperclass() == null) {
+      return List.of();
+    }
+    Field[] declared =
+        Arrays.stream(type.getDeclaredFields()).filter(Classes::isStored).toArray(Field[]::new);
+    Field.setAccessible(declared, true);
+    return Stream.concat(getStoredFields(type.getSuperclass()).stream(), Arrays.stream(declared))
+        .toList();
+  }
+
+  /** {@code @JsonIgnore} on a field means {@code transient}, unless equality may depend on it. */
+  private static boolean isStored(Field field) {
+    JsonIgnore ignore = field.getAnnotation(JsonIgnore.class);
+    return !Modifier.isStatic(field.getModifiers())
+        && !Modifier.isTransient(field.getModifiers())
+        && !field.isSynthetic()
+        && (ignore == null || !ignore.value() || overridesEquals(field.getDeclaringClass()));
+  }
+}

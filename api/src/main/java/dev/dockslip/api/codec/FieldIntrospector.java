@@ -1,0 +1,72 @@
+package dev.dockslip.api.codec;
+
+import java.util.Map;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.cfg.MapperConfig;
+import tools.jackson.databind.introspect.AccessorNamingStrategy;
+import tools.jackson.databind.introspect.AnnotatedClass;
+import tools.jackson.databind.introspect.AnnotatedField;
+import tools.jackson.databind.introspect.AnnotatedMethod;
+import tools.jackson.databind.introspect.AnnotationMap;
+import tools.jackson.databind.introspect.BasicClassIntrospector;
+import tools.jackson.databind.introspect.POJOPropertiesCollector;
+import tools.jackson.databind.introspect.POJOPropertyBuilder;
+
+/**
+ * Makes Jackson read and write a property's field instead of calling its accessors, which may
+ * change the value. Names and annotations still come from all members of the property.
+ */
+final class FieldIntrospector extends BasicClassIntrospector {
+  private static final long serialVersionUID = 1;
+
+  FieldIntrospector() {}
+
+  private FieldIntrospector(MapperConfig<?> config) {
+    super(config);
+  }
+
+  @Override
+  public BasicClassIntrospector forOperation(MapperConfig<?> config) {
+    return new FieldIntrospector(config);
+  }
+
+  @Override
+  protected POJOPropertiesCollector constructPropertyCollector(
+      JavaType type, AnnotatedClass members, boolean isWriting, AccessorNamingStrategy naming) {
+    return new POJOPropertiesCollector(_config, isWriting, type, members, naming) {
+      // Jackson's last step, after it has linked, renamed and annotated the members.
+      @Override
+      protected void _sortProperties(Map<String, POJOPropertyBuilder> properties) {
+        properties.replaceAll((name, property) -> new FieldProperty(property));
+        properties.forEach(
+            (name, property) -> {
+              // An annotated getter is written even in state, so reading must accept its property.
+              if (!isWriting && property.isExplicitlyIncluded() && !property.couldDeserialize()) {
+                _collectIgnorals(name);
+              }
+            });
+        super._sortProperties(properties);
+      }
+    };
+  }
+
+  private static final class FieldProperty extends POJOPropertyBuilder {
+    /** Keeps an accessor of another type than the field, since it defines the stored form. */
+    FieldProperty(POJOPropertyBuilder property) {
+      super(property, property.getFullName());
+      AnnotatedField field = getFieldUnchecked();
+      AnnotatedMethod getter = getGetterUnchecked();
+      AnnotatedMethod setter = getSetterUnchecked();
+      if (field != null
+          && !Classes.isOpaque(field.getDeclaringClass())
+          && (getter == null || getter.getType().equals(field.getType()))
+          && (setter == null || setter.getParameterType(0).equals(field.getType()))) {
+        AnnotationMap annotations =
+            AnnotationMap.of(getPrimaryMemberUnchecked().annotations().toList());
+        _fields = _fields.withValue(field.withAnnotations(annotations));
+        _getters = null;
+        _setters = null;
+      }
+    }
+  }
+}

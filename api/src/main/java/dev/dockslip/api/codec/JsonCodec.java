@@ -1,0 +1,166 @@
+package dev.dockslip.api.codec;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.api.Codec;
+import java.util.Collection;
+import java.util.Map;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.exc.StreamConstraintsException;
+import tools.jackson.databind.ObjectMapper;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.ObjectWriter;
+import tools.jackson.databind.exc.UnrecognizedPropertyException;
+
+/**
+ * JSON through Jackson. A value decodes to an equivalent one, or {@link #encode} fails with the
+ * path of the field that would change. Where {@link TypeAnalysis} proves that from the declared
+ * types, nothing is decoded; any other value is decoded and compared.
+ */
+public final class JsonCodec<T> implements Codec<T> {
+  private static final ClassValue<JsonCodec<?>> STATE_CODECS = createCache(Usage.STATE);
+  private static final ClassValue<JsonCodec<?>> MESSAGE_CODECS = createCache(Usage.MESSAGE);
+  private static final ClassValue<JsonCodec<?>> OUTPUT_CODECS = createCache(Usage.OUTPUT);
+  private static final ClassValue<JsonCodec<?>> REPLY_CODECS =
+      Classes.memoize(type -> OUTPUT_CODECS.get(findReplyType(type)));
+
+  private final Class<T> type;
+  private final Usage usage;
+  private final ObjectReader reader;
+  private final ObjectWriter writer;
+  private final Proof proof;
+
+  private JsonCodec(Class<T> type, Usage usage) {
+    if (type == Void.class) {
+      throw new IllegalArgumentException(
+          "type Void has no values; for a service whose response is not needed, use Service.of(name, requestType)");
+    }
+    this.type = type;
+    this.usage = usage;
+    ObjectMapper mapper = Mappers.getMapper(usage);
+    reader = mapper.readerFor(type);
+    writer = mapper.writerFor(type);
+    proof = new TypeAnalysis(mapper, usage).getProof(mapper.constructType(type));
+  }
+
+  /** Implements {@link Codec#strictJson}. */
+  public static <T> JsonCodec<T> forState(Class<T> type) {
+    return getCodec(STATE_CODECS, type);
+  }
+
+  /** Implements {@link Codec#json}. */
+  public static <T> JsonCodec<T> forMessages(Class<T> type) {
+    return getCodec(MESSAGE_CODECS, type);
+  }
+
+  /** Like {@link #forMessages}, but a field of type {@code Object} accepts whatever has JSON. */
+  public static <T> JsonCodec<T> forOutput(Class<T> type) {
+    return getCodec(OUTPUT_CODECS, type);
+  }
+
+  /** Encodes {@code value}, which has no declared type, as an output of its runtime class. */
+  public static byte[] encodeReply(Object value) {
+    return value == null
+        ? Mappers.getMapper(Usage.OUTPUT).writeValueAsBytes(null)
+        : getCodec(REPLY_CODECS, value.getClass()).encode(value);
+  }
+
+  @Override
+  public byte[] encode(T value) {
+    boolean isProven = proof.covers(requireNonNull(value, "value"), new Traversal());
+    byte[] bytes = writeValue(writer, value);
+    if (!isProven) {
+      try {
+        checkRoundTrip(value, bytes);
+      } catch (InexactValueException difference) {
+        // An omitted property, such as an empty list, may decode to another value, such as null.
+        bytes = writeValue(Mappers.getMapperWithoutOmissions(usage).writerFor(type), value);
+        checkRoundTrip(value, bytes);
+      }
+    }
+    return bytes;
+  }
+
+  /** Encodes a request to an HTTP service, which this codec never has to decode. */
+  public byte[] encodeOneWay(T value) {
+    boolean isDeclared = requireNonNull(value, "value").getClass() == type || type.isSealed();
+    return writeValue(isDeclared ? writer : Mappers.getMapper(usage).writer(), value);
+  }
+
+  /** Returns whether data format 1 could have journaled {@code request} as {@code bytes}. */
+  public boolean matchesFormat1Request(T request, byte[] bytes) {
+    return Format1Requests.matchesRequest(type, request, bytes);
+  }
+
+  @Override
+  public T decode(byte[] bytes) {
+    T value;
+    try {
+      value = reader.readValue(bytes);
+    } catch (JacksonException exception) {
+      // The location names no source, and the message has the path of the field without it.
+      throw exception.clearLocation();
+    }
+    if (value == null) {
+      throw new IllegalArgumentException(
+          "expected a JSON " + type.getSimpleName() + ", found null");
+    }
+    return value;
+  }
+
+  private byte[] writeValue(ObjectWriter valueWriter, T value) {
+    try {
+      return valueWriter.writeValueAsBytes(value);
+    } catch (JacksonException exception) {
+      throw InexactValueException.fromFailure(type, "it cannot be written", exception);
+    }
+  }
+
+  private void checkRoundTrip(T value, byte[] bytes) {
+    T decoded;
+    JsonParser parser = reader.createParser(bytes);
+    try (parser) {
+      decoded = reader.readValue(parser);
+    } catch (StreamConstraintsException exception) {
+      // The parser reads a number along with its name, so the exception's path lacks that name.
+      throw new InexactValueException(
+          type.getSimpleName()
+              + parser.streamReadContext().pathAsPointer().toString().replace('/', '.'),
+          exception.getOriginalMessage());
+    } catch (UnrecognizedPropertyException exception) {
+      throw InexactValueException.fromFailure(
+          type,
+          "the declared class does not read this property; if the value is of a subclass, declare a sealed interface instead",
+          exception);
+    } catch (JacksonException exception) {
+      throw InexactValueException.fromFailure(type, "it could not be read back", exception);
+    }
+    new ValueComparison(usage, type).compareValues(reader.getValueType(), value, decoded);
+  }
+
+  /** Returns the outermost sealed supertype, which a client is likely to decode, or the type. */
+  private static Class<?> findReplyType(Class<?> type) {
+    if (Collection.class.isAssignableFrom(type)
+        || Map.class.isAssignableFrom(type)
+        || type.isAnonymousClass()) {
+      return Object.class;
+    }
+    return type.isEnum()
+        ? type
+        : Classes.streamSupertypes(type)
+            .filter(ImplicitAnnotations::needsTypeProperty)
+            .findFirst()
+            .<Class<?>>map(JsonCodec::findReplyType)
+            .orElse(type);
+  }
+
+  private static ClassValue<JsonCodec<?>> createCache(Usage usage) {
+    return Classes.memoize(type -> new JsonCodec<>(type, usage));
+  }
+
+  @SuppressWarnings("unchecked") // Each cache maps a class to a codec for its instances.
+  private static <T> JsonCodec<T> getCodec(ClassValue<JsonCodec<?>> cache, Class<?> type) {
+    return (JsonCodec<T>) cache.get(type);
+  }
+}

@@ -1,0 +1,160 @@
+package dev.dockslip.api.codec;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import java.lang.reflect.Field;
+import java.net.URL;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JavaType;
+
+/**
+ * Defines exactness: compares a value with its decoded copy, field by field, because {@code equals}
+ * may be absent, and ignores classes, comparators, order and shared objects. Messages name classes
+ * and paths, but no field values, which may be confidential.
+ */
+final class ValueComparison {
+  private static final JavaType UNTYPED = Classes.toJavaType(Object.class);
+
+  private final Usage usage;
+  private final Deque<String> path = new ArrayDeque<>();
+  private final Traversal traversal = new Traversal();
+  private final IdentityHashMap<Object, Object> copies = new IdentityHashMap<>();
+
+  ValueComparison(Usage usage, Class<?> rootType) {
+    this.usage = usage;
+    path.add(rootType.getSimpleName());
+  }
+
+  /** Throws {@link InexactValueException} at the first difference. */
+  @SuppressWarnings("ReferenceEquality")
+  void compareValues(JavaType type, @Nullable Object original, @Nullable Object copy) {
+    if (original == copy || (usage == Usage.OUTPUT && Classes.isUntyped(type))) {
+      return;
+    }
+    if (original == null
+        || copy == null
+        || CanonicalOrder.getKind(original) != CanonicalOrder.getKind(copy)) {
+      throw createFailure(
+          "%s would be read back as %s, where %s is declared"
+              .formatted(describeClass(original), describeClass(copy), type.toCanonical()));
+    }
+    Object earlierCopy = copies.put(original, copy);
+    if (earlierCopy == copy) {
+      return;
+    }
+    if (earlierCopy != null
+        && usage == Usage.STATE
+        && (traversal.hasIdentity(original) || isMutableObject(original))) {
+      throw createFailure(
+          "another field refers to the same mutable %s, which would be read back as two objects; store a copy or an id"
+              .formatted(original.getClass().getTypeName()));
+    }
+    if (!traversal.enterValue(original)) {
+      throw createFailure("it is cyclic or nested too deeply");
+    }
+    compareContents(type, original, copy);
+    traversal.leaveValue(original);
+  }
+
+  private void compareContents(JavaType type, Object original, Object copy) {
+    if (original instanceof byte[] bytes && Arrays.equals(bytes, (byte[]) copy)) {
+      return;
+    }
+    List<?> elements = Containers.listElements(original);
+    if (elements != null) {
+      compareBehavior(original, copy);
+      compareElements(type, original, elements, requireNonNull(Containers.listElements(copy)));
+    } else if (!Classes.hasOnlyOwnFields(original.getClass()) && !isEquivalent(original, copy)) {
+      throw createFailure(describeClass(original) + " would be read back with another value");
+    }
+    if (original.getClass() == copy.getClass()) {
+      for (Field field : Classes.getStoredFields(original.getClass())) {
+        path.addLast("." + field.getName());
+        compareValues(
+            Classes.resolveFieldType(type, field),
+            Classes.readField(field, original),
+            Classes.readField(field, copy));
+        path.removeLast();
+      }
+    }
+  }
+
+  private void compareBehavior(Object original, Object copy) {
+    String behavior = Containers.describeBehavior(original);
+    if (behavior != null && !behavior.equals(Containers.describeBehavior(copy))) {
+      throw createFailure(behavior + " would be lost");
+    }
+  }
+
+  private void compareElements(JavaType type, Object container, List<?> originals, List<?> copied) {
+    if (originals.size() != copied.size()) {
+      throw createFailure(
+          "%d elements would be read back as %d".formatted(originals.size(), copied.size()));
+    }
+    boolean ignoresOrder =
+        usage == Usage.STATE
+            ? Containers.isUnordered(container)
+            : (container instanceof Set || container instanceof Map)
+                && !ContainerOrder.declaresOrder(type);
+    List<?> expected = ignoresOrder ? CanonicalOrder.sortElements(originals) : originals;
+    List<?> actual = ignoresOrder ? CanonicalOrder.sortElements(copied) : copied;
+    for (int index = 0; index < expected.size(); index++) {
+      JavaType contentType =
+          requireNonNullElse(
+              type.getContentType(),
+              type.containedTypeOrUnknown(container instanceof Map.Entry ? index : 0));
+      if (container instanceof Map) {
+        Map.Entry<?, ?> entry = (Map.Entry<?, ?>) expected.get(index);
+        Map.Entry<?, ?> copiedEntry = (Map.Entry<?, ?>) actual.get(index);
+        path.addLast("[" + entry.getKey() + "]");
+        compareValues(
+            requireNonNullElse(type.getKeyType(), UNTYPED), entry.getKey(), copiedEntry.getKey());
+        compareValues(contentType, entry.getValue(), copiedEntry.getValue());
+      } else {
+        path.addLast("[" + index + "]");
+        compareValues(contentType, expected.get(index), actual.get(index));
+      }
+      path.removeLast();
+    }
+  }
+
+  /** A library's immutable collection may have assignable fields, which cache its views. */
+  private static boolean isMutableObject(Object value) {
+    return CanonicalOrder.getKind(value) == value.getClass()
+        && Classes.hasAssignableField(value.getClass());
+  }
+
+  /** Compares two instances of a class whose fields are internal. */
+  private static boolean isEquivalent(Object original, Object copy) {
+    if (original instanceof Pattern pattern && pattern.flags() != ((Pattern) copy).flags()) {
+      return false;
+    }
+    if (original instanceof ByteBuffer buffer && copy instanceof ByteBuffer copied) {
+      return buffer.equals(copied)
+          && buffer.position() == copied.position()
+          && buffer.order().equals(copied.order());
+    }
+    // URL.equals resolves host names.
+    return (Classes.overridesEquals(original.getClass()) && !(original instanceof URL))
+        ? original.equals(copy)
+        : original.toString().equals(copy.toString());
+  }
+
+  private static String describeClass(@Nullable Object value) {
+    return value == null ? "null" : "a " + value.getClass().getTypeName();
+  }
+
+  private InexactValueException createFailure(String reason) {
+    return new InexactValueException(String.join("", path), reason);
+  }
+}
