@@ -120,6 +120,15 @@ Each was found by reading, and reproduced by a test before its fix.
 | `chmod -R` halted a cluster, and `status` gave no reason | The fingerprint was a change time, and the cause was logged once and then forgotten | Creation times and a link; the cause is stored and reported | `WriteAheadLogFileTest`, `RestoreTest` |
 | A peer whose first address was dead stayed unreachable, and a new address took 30 s | `InetAddress.getByName`, and the JVM's default cache | `HostConnector`, and a cache of 1 s | `NameResolutionTest` |
 
+## Open calls and operator tools
+
+| symptom | root cause | fix | test |
+| --- | --- | --- | --- |
+| The timer lag was 0 while a due timer waited behind a call or a pause | A busy key had no hint, and the lag was read from the hints. No checker compared the metric with the timers | A stored index of [blocked timers](open-calls.md) | `TimerLagTest` |
+| A failing or oversized call showed no error, and could not be resolved for 21.6 hours | Attempts existed only on the event loop, and only the deadline ended them | Calls are listed with their attempts, and can be stopped. Handlers can bound their wait | `OpenCallTest`, `BoundedWaitTest` |
+| A double click on Retry resumed another key | The first click's outcome moved the rows under the pointer | The outcome moves nothing, and a button must have been pointed at | `ConsoleTest.repeatedClickOnRetryResumesNoOtherKey` |
+| The console said Healthy while input was refused | The partition's status did not carry the admission check's result | It does, from the same method | `ConsoleTest.overviewIsNotHealthyWhileAPartitionRefusesInput` |
+
 ## Review of changes to the tests
 
 The reviewer wrote none of the changes. The corrections of `HealthMonitor`, of a fault's duration and of `TcpProxy` are the reviewer's own.
