@@ -1,5 +1,6 @@
 package dev.dockslip.server.cli;
 
+import dev.dockslip.server.logging.AsyncStandardError;
 import dev.dockslip.server.DockslipServer;
 import dev.dockslip.server.config.ServerConfiguration;
 import java.io.IOException;
@@ -44,7 +45,8 @@ final class NodeCommands {
     void run(ServerConfiguration configuration) throws IOException, InterruptedException {
       DockslipServer server =
           DockslipServer.start(configuration, configuration.application().loadApplication());
-      Runtime.getRuntime().addShutdownHook(new Thread(server::close, "shutdown"));
+Runnable shutdown = () -> { server.close(); AsyncStandardError.awaitDrained(); };
+      Runtime.getRuntime().addShutdownHook(new Thread(shutdown, "shutdown"));
       printResult("Started the node of " + configurationFile);
       Thread.currentThread().join();
     }

@@ -1,0 +1,53 @@
+package dev.dockslip.server.logging;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.PrintStream;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes {@code System.err} asynchronous, and with it every SLF4J provider that writes there. A full
+ * pipe or a slow disk would otherwise block the event loop, and stop the node's heartbeats.
+ */
+public final class AsyncStandardError {
+  private static final int MAX_QUEUED_BYTES = 8 << 20;
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(1);
+
+  private static volatile @Nullable AsyncOutputStream installedStream;
+
+  private AsyncStandardError() {}
+
+  /** Must precede the first use of SLF4J. */
+  public static void install() {
+    AsyncOutputStream stream =
+        AsyncOutputStream.start(System.err, MAX_QUEUED_BYTES, AsyncStandardError::reportLoss);
+    installedStream = stream;
+    System.setErr(new PrintStream(stream, /* autoFlush= */ false, UTF_8));
+    Runtime.getRuntime().addShutdownHook(new Thread(AsyncStandardError::awaitDrained));
+  }
+
+  /** Gives the queued lines a short time to be written, before the JVM ends. */
+  public static void awaitDrained() {
+    AsyncOutputStream stream = installedStream;
+    if (stream == null) {
+      return;
+    }
+    // An interrupt can be the cause of the fatal error whose line is queued.
+    boolean wasInterrupted = Thread.interrupted();
+    try {
+      stream.awaitDrained(DRAIN_TIMEOUT);
+    } catch (InterruptedException _) {
+      wasInterrupted = true;
+    }
+    if (wasInterrupted) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private static void reportLoss(long lineCount) {
+    LoggerFactory.getLogger(AsyncStandardError.class)
+        .warn("Dropped {} log lines, because standard error did not accept them in time", lineCount);
+  }
+}
