@@ -1,15 +1,14 @@
 package dev.dockslip.engine;
 
+import dev.dockslip.engine.leader.ReadResponses;
 import dev.dockslip.engine.leader.Session;
+import dev.dockslip.protocol.message.Frame;
+import dev.dockslip.protocol.message.FrameCodec;
 import dev.dockslip.protocol.transport.Connection;
 
 /** One client connection. */
 final class ClientSession implements Session {
-  /** What may be sent to a client that is not reading, before its connection is closed. */
-  private static final long MAX_UNREAD_BYTES = 128L << 20;
-
   private final Connection connection;
-  private long unreadBytes;
   private volatile boolean isOpen = true;
 
   ClientSession(Connection connection) {
@@ -18,12 +17,15 @@ final class ClientSession implements Session {
 
   @Override
   public void sendFrame(byte[] frame) {
-    unreadBytes = connection.isWritable() ? 0 : unreadBytes + frame.length;
-    if (unreadBytes > MAX_UNREAD_BYTES) {
-      connection.close();
-    } else {
-      connection.send(frame);
-    }
+    connection.send(connection.ensureCapacity(frame.length) ? frame : refuseIfRead(frame));
+  }
+
+  private static byte[] refuseIfRead(byte[] frame) {
+    FrameCodec.Header header = FrameCodec.decodeHeader(frame);
+    return ReadResponses.containsType(header.type())
+        ? FrameCodec.encode(
+            new Frame(header.requestId(), ReadResponses.createRefusal(frame.length)))
+        : frame;
   }
 
   /** Sends {@code frame} unless the client is behind. */

@@ -1,6 +1,7 @@
 package dev.dockslip.server;
 
 import dev.dockslip.api.Application;
+import dev.dockslip.client.netty.BufferBudget;
 import dev.dockslip.client.netty.NettyEventLoop;
 import dev.dockslip.client.netty.NettyNetwork;
 import dev.dockslip.engine.Node;
@@ -12,6 +13,7 @@ import dev.dockslip.server.calls.ThreadedServiceTransport;
 import dev.dockslip.server.config.ConfigurationException;
 import dev.dockslip.server.config.ListenAddresses;
 import dev.dockslip.server.config.ServerConfiguration;
+import dev.dockslip.server.logging.AsyncStandardError;
 import dev.dockslip.server.metrics.NodeMetrics;
 import dev.dockslip.server.scheduling.ThreadedWorkerScheduler;
 import dev.dockslip.server.security.NodeSecurity;
@@ -65,6 +67,7 @@ public final class DockslipServer implements AutoCloseable {
   private static final Duration HANDOVER_POLL_INTERVAL = Duration.ofMillis(100);
 
   private static final int LOG_THREAD_COUNT = 2;
+  private static final int HEAP_BYTES_PER_CLIENT_BUFFER_BYTE = 16;
 
   /** The entries of a journal page are read in parallel, mostly waiting for the disk. */
   private static final int SCAN_THREAD_COUNT = 32;
@@ -196,9 +199,10 @@ public final class DockslipServer implements AutoCloseable {
     closeActions.push(
         security
             .createClientNetwork(eventLoop)
-            .listen(
+            .listenForClients(
                 addresses.client(),
-                security.authorizeClients(callOnEventLoop(node::getClientListener))));
+                security.authorizeClients(callOnEventLoop(node::getClientListener)),
+                BufferBudget.ofHeapFraction(HEAP_BYTES_PER_CLIENT_BUFFER_BYTE)));
     closeActions.push(() -> handOverLeadership(node.getReplication()));
     eventLoop.execute(() -> readiness.startSampling(node));
     httpApi.connect(configuration.getMember().clientAddress());
@@ -330,6 +334,7 @@ public final class DockslipServer implements AutoCloseable {
     }
     try {
       LOGGER.error("Node {} stops after a fatal error", configuration.nodeId(), failure);
+      AsyncStandardError.awaitDrained();
     } finally {
       Runtime.getRuntime().halt(FATAL_EXIT_STATUS);
     }

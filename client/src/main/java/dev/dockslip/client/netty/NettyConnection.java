@@ -50,6 +50,7 @@ final class NettyConnection implements Connection {
   private final String remoteAddress;
   private final ArrayDeque<byte[]> queuedFrames = new ArrayDeque<>();
   private @Nullable Channel channel;
+  private @Nullable ClientBuffers clientBuffers;
   private long queuedBytes;
   private boolean closed;
 
@@ -84,11 +85,20 @@ final class NettyConnection implements Connection {
     }
     queuedFrames.add(frame);
     queuedBytes += LENGTH_BYTES + frame.length;
+    if (clientBuffers != null && queuedBytes >= MAX_WRITE_BUFFER_BYTES) {
+      // The budget counts only what has been written.
+      flushFrames();
+    }
   }
 
   @Override
   public boolean isWritable() {
     return !closed && queuedBytes < WATER_MARK.high() && (channel == null || channel.isWritable());
+  }
+
+  @Override
+  public boolean ensureCapacity(int frameBytes) {
+    return clientBuffers == null ? isWritable() : clientBuffers.ensureCapacity(frameBytes);
   }
 
   @Override
@@ -150,6 +160,13 @@ final class NettyConnection implements Connection {
     flushFrames();
   }
 
+  /** Like {@link #attachChannel}, and charges the channel's buffers to {@code budget}. */
+  void attachClientChannel(Channel newChannel, BufferBudget budget) {
+    clientBuffers = new ClientBuffers(newChannel, budget);
+    newChannel.pipeline().addLast(clientBuffers);
+    attachChannel(newChannel);
+  }
+
   void closeAfterFailure(Throwable cause) {
     if (cause instanceof SSLException) {
       tlsFailure = describeTlsFailure(cause);
@@ -201,6 +218,15 @@ final class NettyConnection implements Connection {
   private final class FrameDecoder extends LengthFieldBasedFrameDecoder {
     FrameDecoder() {
       super(LENGTH_BYTES + MAX_FRAME_BYTES, 0, LENGTH_BYTES, 0, LENGTH_BYTES);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+      int receivedBytes = ((ByteBuf) message).readableBytes();
+      super.channelRead(context, message);
+      if (clientBuffers != null) {
+        clientBuffers.recordInput(receivedBytes, internalBuffer().capacity());
+      }
     }
 
     @Override

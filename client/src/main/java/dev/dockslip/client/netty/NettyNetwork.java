@@ -12,6 +12,8 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.Future;
@@ -32,6 +34,7 @@ public final class NettyNetwork implements Network {
   private static final int CONNECT_TIMEOUT_MILLIS = 2000;
 
   private static final int MAX_PORT = 65_535;
+  private static final int MAX_ACCEPTED_CONNECTION_COUNT = 16_384;
 
   private final NettyEventLoop eventLoop;
   private final @Nullable TlsContexts tls;
@@ -102,25 +105,45 @@ public final class NettyNetwork implements Network {
                 .attachChannel(channel));
   }
 
+  /** Like {@link #listen}, for any number of clients: their buffers share {@code budget}. */
+  public Acceptor listenForClients(String address, ConnectionListener listener, BufferBudget budget)
+      throws IOException {
+    return bindListener(
+        address,
+        channel ->
+            new NettyConnection(eventLoop, listener, String.valueOf(channel.remoteAddress()))
+                .attachClientChannel(channel, budget));
+  }
+
   /**
    * Like {@link #listen}, for another protocol: {@code attachment} sets up each accepted channel.
    */
   public Acceptor bindListener(String address, Consumer<Channel> attachment) throws IOException {
     InetSocketAddress unresolved = parseAddress(address);
+    ChannelGroup connections = new DefaultChannelGroup(eventLoop.getGroup().next());
+    Consumer<Channel> admission =
+        channel -> {
+          if (connections.size() < MAX_ACCEPTED_CONNECTION_COUNT) {
+            connections.add(channel);
+            attachment.accept(channel);
+          } else {
+            var unused = channel.close();
+          }
+        };
     ChannelFuture binding =
         new ServerBootstrap()
             .group(eventLoop.getGroup())
             .channel(
                 Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
-            .childHandler(createInitializer(TlsSession::startAccepting, attachment))
+            .childHandler(createInitializer(TlsSession::startAccepting, admission))
             .bind(unresolved.getHostString(), unresolved.getPort())
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
       throw new IOException(
           "cannot listen on " + address + ": " + binding.cause(), binding.cause());
     }
-    return new Acceptor(binding.channel());
+    return new Acceptor(binding.channel(), connections);
   }
 
   /**
@@ -157,10 +180,24 @@ public final class NettyNetwork implements Network {
 
   /** A listening socket. */
   public static final class Acceptor implements AutoCloseable {
-    private final Channel channel;
+    private static final int CLOSE_TIMEOUT_MILLIS = 1000;
 
-    private Acceptor(Channel channel) {
+    private final Channel channel;
+    private final ChannelGroup connections;
+
+    private Acceptor(Channel channel, ChannelGroup connections) {
       this.channel = channel;
+      this.connections = connections;
+    }
+
+    /**
+     * Closes the accepted connections with TLS's close_notify, which the end of the loop omits.
+     * Cannot be called on the loop.
+     */
+    public void closeConnections() {
+      if (!connections.isEmpty()) {
+        connections.close().awaitUninterruptibly(CLOSE_TIMEOUT_MILLIS);
+      }
     }
 
     public int getPort() {

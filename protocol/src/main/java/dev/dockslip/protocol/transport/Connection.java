@@ -22,6 +22,14 @@ public interface Connection {
   /** Returns false while the connection is closed or too many bytes are queued. */
   boolean isWritable();
 
+  /**
+   * Returns whether a frame of {@code frameBytes} fits the memory that this connection shares with
+   * others, after closing stalled ones. Sending a frame that does not fit may close any of them.
+   */
+  default boolean ensureCapacity(int frameBytes) {
+    return isWritable();
+  }
+
   /** Closes the connection. {@link ConnectionListener#onClose} follows, never inside this call. */
   void close();
 

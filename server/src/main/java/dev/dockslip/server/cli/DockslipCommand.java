@@ -1,9 +1,9 @@
 package dev.dockslip.server.cli;
 
-import dev.dockslip.server.logging.AsyncStandardError;
 import dev.dockslip.client.DockslipException;
 import dev.dockslip.server.config.ConfigurationException;
 import dev.dockslip.server.config.PlatformText;
+import dev.dockslip.server.logging.AsyncStandardError;
 import dev.dockslip.server.logging.JsonLogProvider;
 import dev.dockslip.storage.state.StateStoreException;
 import java.io.IOException;
@@ -76,7 +76,7 @@ public final class DockslipCommand {
   public static void main(String[] arguments) {
     boolean isServer = arguments.length > 0 && arguments[0].equals("server");
     if (isServer) {
-AsyncStandardError.install();
+      AsyncStandardError.install();
       JsonLogProvider.install();
     }
     // Building the other subcommands would prolong every restart of a node.

@@ -1,8 +1,8 @@
 package dev.dockslip.server.cli;
 
-import dev.dockslip.server.logging.AsyncStandardError;
 import dev.dockslip.server.DockslipServer;
 import dev.dockslip.server.config.ServerConfiguration;
+import dev.dockslip.server.logging.AsyncStandardError;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -45,7 +45,11 @@ final class NodeCommands {
     void run(ServerConfiguration configuration) throws IOException, InterruptedException {
       DockslipServer server =
           DockslipServer.start(configuration, configuration.application().loadApplication());
-Runnable shutdown = () -> { server.close(); AsyncStandardError.awaitDrained(); };
+      Runnable shutdown =
+          () -> {
+            server.close();
+            AsyncStandardError.awaitDrained();
+          };
       Runtime.getRuntime().addShutdownHook(new Thread(shutdown, "shutdown"));
       printResult("Started the node of " + configurationFile);
       Thread.currentThread().join();

@@ -25,7 +25,6 @@ final class Exchange {
   private boolean isHead;
   private int maxBodyBytes;
   private long bodyBytes;
-  private long reservedBytes;
 
   /** Null before the request is admitted, and once it has been refused or started. */
   private @Nullable BodyHandler bodyHandler;
@@ -49,7 +48,7 @@ final class Exchange {
       RouteTable.Match match = routes.matchRequest(head);
       maxBodyBytes = match.route().maxBodyBytes();
       checkBodySize(HttpUtil.getContentLength(head, 0L));
-      reserveBytes(OVERHEAD_BYTES);
+      memory.reserveBytes(OVERHEAD_BYTES);
       concurrency = match.route().concurrency().apply(match.request());
       bodyHandler = match.route().handler().apply(match.request());
       keepAlive = HttpUtil.isKeepAlive(head);
@@ -70,13 +69,14 @@ final class Exchange {
       int byteCount = content.content().readableBytes();
       bodyBytes += byteCount;
       checkBodySize(bodyBytes);
-      reserveBytes(byteCount);
+      memory.reserveBytes(byteCount);
       handler.addChunk(content.content());
     } catch (RuntimeException exception) {
       failRequest(exception);
       return;
     }
     if (content instanceof LastHttpContent) {
+      memory.finishUpload();
       sequencer.addRequest(this);
     }
   }
@@ -104,10 +104,9 @@ final class Exchange {
     }
   }
 
-  /** To be called once the response has been sent or dropped. */
+  /** To be called once the response is passed to the channel or dropped. */
   void releaseMemory() {
-    memory.releaseBytes(reservedBytes);
-    reservedBytes = 0;
+    memory.releaseBytes();
   }
 
   boolean isHead() {
@@ -130,11 +129,6 @@ final class Exchange {
     }
   }
 
-  private void reserveBytes(int byteCount) {
-    memory.reserveBytes(byteCount);
-    reservedBytes += byteCount;
-  }
-
   private void failRequest(RuntimeException cause) {
     completeRequest(null, cause);
   }
@@ -154,7 +148,7 @@ final class Exchange {
     if (candidate instanceof ApiResponse.Content content
         && content.body().length > OVERHEAD_BYTES) {
       try {
-        reserveBytes(content.body().length);
+        memory.reserveBytes(content.body().length);
       } catch (Problem problem) {
         return problem.addMember("outcome", Outcome.Status.UNKNOWN).toResponse();
       }

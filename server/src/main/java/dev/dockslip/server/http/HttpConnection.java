@@ -3,6 +3,7 @@ package dev.dockslip.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.dockslip.client.netty.BufferBudget;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -23,6 +24,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -41,9 +43,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private final Channel channel;
   private final RouteTable routes;
-  private final RequestMemory memory;
+  private final BufferBudget budget;
+  private final BufferBudget.Transfer upload;
   private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>();
-  private final RequestSequencer sequencer = new RequestSequencer();
+  private final RequestSequencer sequencer;
 
   /** The exchange whose body is arriving. */
   private @Nullable Exchange incoming;
@@ -59,10 +62,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private @Nullable Runnable stopEventStream;
 
-  HttpConnection(Channel channel, RouteTable routes, RequestMemory memory) {
+  HttpConnection(Channel channel, RouteTable routes, BufferBudget budget) {
     this.channel = channel;
     this.routes = routes;
-    this.memory = memory;
+    this.budget = budget;
+    upload = budget.openTransfer(channel);
+    sequencer = new RequestSequencer(channel::isWritable);
   }
 
   @Override
@@ -71,7 +76,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       return;
     }
     if (message instanceof HttpRequest) {
-      incoming = new Exchange(memory, channel.eventLoop(), sequencer, this::writeResponses);
+      incoming =
+          new Exchange(
+              new RequestMemory(budget, upload),
+              channel.eventLoop(),
+              sequencer,
+              this::writeResponses);
       exchanges.add(incoming);
     }
     Exchange exchange = requireNonNull(incoming);
@@ -94,6 +104,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     updateReading();
+    // This can be called in the middle of a response, which a failed start would interleave.
+    context.executor().execute(sequencer::startRequests);
   }
 
   /** Closes an idle connection, unless the client is waiting for the node. */
@@ -136,8 +148,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         break;
       }
       exchanges.remove();
+      exchange.releaseMemory();
       if (isFinished) {
-        exchange.releaseMemory();
         continue;
       }
       switch (response) {
@@ -173,16 +185,18 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             keepAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
     content.headers().forEach(response.headers()::set);
     isFinished = !keepAlive;
-    ChannelFuture write =
-        channel.writeAndFlush(response).addListener(_ -> exchange.releaseMemory());
+    ChannelFuture write = channel.writeAndFlush(response);
     if (isFinished) {
       // A full close with unread input would reset the connection, and could discard the response.
       var _ = write.addListener(_ -> shutDownOutput());
     }
   }
 
+  /** Without close_notify, a TLS client cannot tell the end of the stream from a truncation. */
   private void shutDownOutput() {
-    var _ = ((DuplexChannel) channel).shutdownOutput();
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    ChannelFuture notification = tls == null ? channel.newSucceededFuture() : tls.closeOutbound();
+    var _ = notification.addListener(_ -> { var _ = ((DuplexChannel) channel).shutdownOutput(); });
   }
 
   private void startEventStream(ApiResponse.EventStream stream, Exchange exchange) {

@@ -1,6 +1,8 @@
 package dev.dockslip.server.http;
 
+import dev.dockslip.client.netty.BufferBudget;
 import dev.dockslip.client.netty.NettyNetwork;
+import dev.dockslip.client.netty.OutputAccounting;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
@@ -14,16 +16,17 @@ import java.util.List;
 public final class HttpServer implements AutoCloseable {
   public static final String READINESS_PATH = "/health/ready";
 
-  private static final int MAX_CONNECTION_COUNT = 16_384;
+  /** Lower than the Java clients' share, because a parsed request is larger than its body. */
+  private static final int HEAP_BYTES_PER_BUFFER_BYTE = 32;
+
   private static final int MAX_REQUEST_LINE_BYTES = 8 << 10;
   private static final int MAX_HEADER_BYTES = 16 << 10;
   private static final int MAX_CHUNK_BYTES = 64 << 10;
   private static final int IDLE_TIMEOUT_SECONDS = 60;
 
   private final RouteTable routes;
-  private final RequestMemory memory = new RequestMemory();
+  private final BufferBudget budget = BufferBudget.ofHeapFraction(HEAP_BYTES_PER_BUFFER_BYTE);
   private final NettyNetwork.Acceptor listener;
-  private int connectionCount;
 
   /** Listens on {@code address}. */
   public HttpServer(NettyNetwork network, String address, List<Route> routes, Authorizer authorizer)
@@ -32,25 +35,21 @@ public final class HttpServer implements AutoCloseable {
     listener = network.bindListener(address, this::initializeChannel);
   }
 
-  /** Stops accepting connections. */
+  /** Stops accepting connections, and closes the open ones. */
   @Override
   public void close() {
     listener.close();
+    listener.closeConnections();
   }
 
   private void initializeChannel(Channel channel) {
-    if (connectionCount == MAX_CONNECTION_COUNT) {
-      var _ = channel.close();
-      return;
-    }
-    connectionCount++;
-    var _ = channel.closeFuture().addListener(_ -> connectionCount--);
     channel
         .pipeline()
         .addLast(
             new FlushConsolidationHandler(
                 FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true),
             new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
+            new OutputAccounting(budget.openTransfer(channel)),
             // HttpServerCodec would close a connection whose client pipelines deeply.
             new HttpResponseEncoder(),
             new HttpRequestDecoder(
@@ -58,6 +57,6 @@ public final class HttpServer implements AutoCloseable {
                     .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
                     .setMaxHeaderSize(MAX_HEADER_BYTES)
                     .setMaxChunkSize(MAX_CHUNK_BYTES)),
-            new HttpConnection(channel, routes, memory));
+            new HttpConnection(channel, routes, budget));
   }
 }

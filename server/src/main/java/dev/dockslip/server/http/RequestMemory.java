@@ -1,26 +1,51 @@
 package dev.dockslip.server.http;
 
-/**
- * Bounds the memory of requests and unsent responses over all connections. Used on the HTTP loop
- * only.
- */
-final class RequestMemory {
-  private static final long MAX_BYTES = 128 << 20;
+import dev.dockslip.client.netty.BufferBudget;
 
-  private long usedBytes;
+/** What one request, and then its response, holds of the listener's budget. */
+final class RequestMemory {
+  private final BufferBudget budget;
+  private final BufferBudget.Transfer upload;
+  private long reservedBytes;
+  private boolean isUploading = true;
+
+  /** {@code upload} belongs to the connection, which receives one request at a time. */
+  RequestMemory(BufferBudget budget, BufferBudget.Transfer upload) {
+    this.budget = budget;
+    this.upload = upload;
+  }
 
   /** Throws {@link Problem} if {@code byteCount} more bytes do not fit. */
   void reserveBytes(int byteCount) {
-    if (usedBytes + byteCount > MAX_BYTES) {
+    if (isUploading) {
+      upload.addTransferredBytes(byteCount);
+    }
+    if (!budget.ensureCapacity(byteCount, reservedBytes + byteCount)) {
       throw new Problem(
           ProblemType.OVERLOADED,
-          "the node holds %d bytes of HTTP requests and responses; the limit is %d"
-              .formatted(usedBytes, MAX_BYTES));
+          "the node's memory for HTTP requests and responses has no capacity for a message of %d bytes"
+              .formatted(reservedBytes + byteCount));
     }
-    usedBytes += byteCount;
+    reservedBytes += byteCount;
+    if (isUploading) {
+      upload.setBufferedBytes(reservedBytes);
+    } else {
+      budget.addBytes(byteCount);
+    }
   }
 
-  void releaseBytes(long byteCount) {
-    usedBytes -= byteCount;
+  /** From now on the request waits for the node, which does not count as a stall of its client. */
+  void finishUpload() {
+    if (isUploading) {
+      isUploading = false;
+      upload.setBufferedBytes(0);
+      budget.addBytes(reservedBytes);
+    }
+  }
+
+  void releaseBytes() {
+    finishUpload();
+    budget.releaseBytes(reservedBytes);
+    reservedBytes = 0;
   }
 }

@@ -48,6 +48,7 @@ public final class AsyncStandardError {
 
   private static void reportLoss(long lineCount) {
     LoggerFactory.getLogger(AsyncStandardError.class)
-        .warn("Dropped {} log lines, because standard error did not accept them in time", lineCount);
+        .warn(
+            "Dropped {} log lines, because standard error did not accept them in time", lineCount);
   }
 }

@@ -3,6 +3,7 @@ package dev.dockslip.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.client.netty.BufferBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,7 +27,8 @@ class HttpConnectionTest {
 
   private final List<CompletableFuture<ApiResponse>> pendingResponses = new ArrayList<>();
   private final List<Consumer<Object>> eventSinks = new ArrayList<>();
-  private final RequestMemory memory = new RequestMemory();
+  private final AtomicLong nanoTime = new AtomicLong();
+  private final BufferBudget budget = new BufferBudget(128 << 20, nanoTime::get);
   private final RouteTable routes =
       new RouteTable(
           List.of(
@@ -120,7 +123,8 @@ class HttpConnectionTest {
 
   @Test
   void responsesKeepOrderOfPipelinedRequests() {
-    assertThat(sendText(channel, createHead("GET /deferred", "").repeat(300))).isEmpty();
+    assertThat(sendText(channel, createHead("POST /write/a", "Previous: 1\r\n").repeat(300)))
+        .isEmpty();
     assertThat(channel.config().isAutoRead()).isFalse();
 
     for (int index = 299; index >= 0; index--) {
@@ -199,9 +203,59 @@ class HttpConnectionTest {
   }
 
   @Test
+  void tricklingUploadIsClosedOnlyOnceItsMemoryIsNeeded() {
+    assertThat(uploadPartially(channel)).isEmpty();
+    nanoTime.addAndGet(BufferBudget.STALL_TIMEOUT.toNanos());
+    sendText(channel, " ");
+    assertThat(sendText(openChannel(), createHead("GET /echo/a", ""))).startsWith("HTTP/1.1 200");
+    assertThat(channel.isOpen()).isTrue();
+
+    assertThat(uploadPartially(openChannel())).isEmpty();
+
+    assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void requestThatWaitsForTheNodeIsNotClosed() {
+    uploadPartially(channel);
+    channel.writeInbound(Unpooled.wrappedBuffer(new byte[1 << 20]));
+    assertThat(pendingResponses).hasSize(1);
+    nanoTime.addAndGet(BufferBudget.STALL_TIMEOUT.toNanos());
+
+    assertThat(uploadPartially(openChannel())).startsWith("HTTP/1.1 429");
+
+    assertThat(channel.isOpen()).isTrue();
+  }
+
+  @Test
+  void pipelinedReadsOverlapMoreWhileResponsesAreSmall() {
+    sendText(channel, createHead("GET /deferred", "").repeat(100));
+    assertThat(pendingResponses).hasSize(2);
+
+    completeResponses(ApiResponse.ofJson(List.of()));
+    assertThat(pendingResponses).hasSize(4);
+    completeResponses(ApiResponse.ofJson(List.of()));
+    assertThat(pendingResponses).hasSize(8);
+    completeResponses(ApiResponse.ofBytes("text/plain", new byte[1 << 20]));
+    assertThat(pendingResponses).hasSize(2);
+  }
+
+  @Test
+  void noRequestStartsWhileClientIsNotReading() {
+    sendText(channel, createHead("POST /deferred", "").repeat(2));
+    channel.unsafe().outboundBuffer().setUserDefinedWritability(1, false);
+    completeResponses(ApiResponse.ofJson(List.of()));
+    assertThat(pendingResponses).isEmpty();
+
+    channel.unsafe().outboundBuffer().setUserDefinedWritability(1, true);
+    channel.runPendingTasks();
+    assertThat(pendingResponses).hasSize(1);
+  }
+
+  @Test
   void queuedResponsesAreBoundedAndReleasedOnDisconnect() {
     ApiResponse large = ApiResponse.ofBytes("text/plain", new byte[50 << 20]);
-    sendText(channel, createHead("GET /deferred", "").repeat(3));
+    sendText(channel, createHead("POST /write/a", "Previous: 1\r\n").repeat(3));
     pendingResponses.get(1).complete(large);
     pendingResponses.get(2).complete(large);
     channel.runPendingTasks();
@@ -238,6 +292,13 @@ class HttpConnectionTest {
     assertThat(eventSinks).isEmpty();
   }
 
+  private void completeResponses(ApiResponse response) {
+    List<CompletableFuture<ApiResponse>> started = List.copyOf(pendingResponses);
+    pendingResponses.clear();
+    started.forEach(future -> future.complete(response));
+    sendText(channel, "");
+  }
+
   private String uploadPartially(EmbeddedChannel target) {
     sendText(
         target,
@@ -257,7 +318,7 @@ class HttpConnectionTest {
   private EmbeddedChannel openChannel() {
     EmbeddedChannel opened =
         new EmbeddedChannel(new HttpResponseEncoder(), new HttpRequestDecoder());
-    opened.pipeline().addLast(new HttpConnection(opened, routes, memory));
+    opened.pipeline().addLast(new HttpConnection(opened, routes, budget));
     return opened;
   }
 

@@ -34,15 +34,26 @@ import dev.dockslip.server.cluster.LoopbackPorts;
 import dev.dockslip.server.config.ServerConfiguration;
 import dev.dockslip.server.security.CertificateAuthority.CertifiedKey;
 import dev.dockslip.server.setup.SetupDirectory;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -50,6 +61,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -58,6 +70,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two nodes with the files of {@code dockslip init}. Their third member never starts. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -121,6 +135,37 @@ class SecuredClusterTest {
           () -> awaitResult(producer.getAdmin().deleteSubscription("notes", "declared")),
           "role admin");
       awaitResult(admin.getAdmin().pauseKey("script", "paused"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "GET /health/ready HTTP/1.1\r\nConnection: close\r\n\r\n",
+        "GET /health/ready HTTP/1.0\r\n\r\n",
+        "malformed\r\n\r\n"
+      })
+  void httpsEndsWithCloseNotify(String request) throws InterruptedException {
+    InetSocketAddress address = NettyNetwork.parseAddress(firstNode.listenAddresses().http());
+    SslHandler tls =
+        TlsContexts.createForClient(getAuthorityFile())
+            .connectContext()
+            .newHandler(ByteBufAllocator.DEFAULT, address.getHostString(), address.getPort());
+    EventLoopGroup group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    try {
+      new Bootstrap()
+          .group(group)
+          .channel(NioSocketChannel.class)
+          .handler(tls)
+          .connect(address)
+          .sync()
+          .channel()
+          .writeAndFlush(Unpooled.copiedBuffer(request, StandardCharsets.UTF_8))
+          .sync();
+
+      assertThat(tls.sslCloseFuture()).succeedsWithin(Duration.ofSeconds(30));
+    } finally {
+      group.shutdownGracefully(0, 0, TimeUnit.SECONDS).sync();
     }
   }
 

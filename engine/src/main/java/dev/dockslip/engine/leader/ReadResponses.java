@@ -1,0 +1,39 @@
+package dev.dockslip.engine.leader;
+
+import dev.dockslip.protocol.message.ErrorCode;
+import dev.dockslip.protocol.message.Response;
+import java.util.Set;
+
+/**
+ * The responses that can be far larger than their requests. Those requests change nothing, so a
+ * node that lacks the memory for such a response sends a refusal instead, and the client asks
+ * again.
+ */
+public final class ReadResponses {
+  private static final long RETRY_AFTER_MILLIS = 10;
+  private static final Set<Class<? extends Response>> TYPES =
+      Set.of(
+          Response.KeyState.class,
+          Response.MapEntries.class,
+          Response.JournalPage.class,
+          Response.ReplayPage.class,
+          Response.Keys.class,
+          Response.Failures.class,
+          Response.OpenCalls.class,
+          Response.Emits.class,
+          Response.PeekedEmits.class);
+
+  private ReadResponses() {}
+
+  public static boolean containsType(Class<?> type) {
+    return TYPES.contains(type);
+  }
+
+  public static Response.Failure createRefusal(int responseBytes) {
+    return new Response.Failure(
+        ErrorCode.OVERLOADED,
+        "the node's memory for unsent responses has no capacity for " + responseBytes + " bytes",
+        0,
+        RETRY_AFTER_MILLIS);
+  }
+}
