@@ -1,5 +1,6 @@
 package dev.dockslip.benchmarks;
 
+import org.junit.jupiter.api.Tag;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +19,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the shell blocks of docs/http.md in order. A comment in one is part of its output. */
 @Timeout(120)
+@Tag("program:curl")
+@Tag("program:python3")
 class HttpManualTest {
   private static final Path REPOSITORY = Path.of("..");
 

@@ -1,5 +1,6 @@
 package dev.dockslip.server.console;
 
+import org.junit.jupiter.api.Tag;
 import static dev.dockslip.server.Conditions.awaitResult;
 import static dev.dockslip.server.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The console on a node with TLS and tokens. */
+@Tag("program:chromedriver")
 class ConsoleSignInTest {
   @Test
   void tokenRolesDecideWhatThePageMayDo(@TempDir Path directory) throws IOException {
