@@ -71,7 +71,8 @@ compute_source_checksum() {
     cd "$ROOT_DIRECTORY"
     find . \( -name target -o -name '.?*' -o -path ./experiments -o -path ./benchmarks/peers \
       -o -path ./data \) -prune -o \
-      -type f \( -name pom.xml -o -path '*/src/main/*' \) -exec cksum {} + | LC_ALL=C sort | cksum
+      -type f \( -name pom.xml -o -path '*/src/main/*' -o -path ./bin/common.sh \) \
+      -exec cksum {} + | LC_ALL=C sort | cksum
   )
 }
 
@@ -98,6 +99,25 @@ is_module_current() {
     "$(cat "$LAUNCHER_DIRECTORY/$1/checksum" 2>/dev/null)" == "$2" ]]
 }
 
+# Usage: unpack_native_libraries DIRECTORY
+# Copies the Linux libraries of DIRECTORY's jars to DIRECTORY/native/ARCHITECTURE. Otherwise a JVM
+# unpacks them into the data or temporary directory, and cannot load them if that is mounted noexec.
+unpack_native_libraries() (
+  local jar
+  mkdir -p "$1"/native/{x86_64,aarch64,unpacked}
+  cd "$1/native/unpacked"
+  shopt -s nullglob
+  for jar in "$1"/{rocksdbjni,lz4-java,zstd-jni,snappy-java,netty-*-linux}-*.jar; do
+    "$JAVA_HOME/bin/jar" --extract --file "$jar"
+  done
+  find . -name '*.so' \( -ipath '*/linux/amd64/*' -o -ipath '*/linux/x86_64/*' \
+    -o -name '*_x86_64.so' -o -name '*-linux64.so' \) -exec cp {} ../x86_64 \;
+  find . -name '*.so' \( -ipath '*/linux/aarch64/*' \
+    -o -name '*_aarch_64.so' -o -name '*-linux-aarch64.so' \) -exec cp {} ../aarch64 \;
+  cd ..
+  rm -r unpacked
+)
+
 # Builds a module and the freight example, and collects the module's run-time class path in
 # target/launcher/MODULE, so that running it needs neither Maven nor its repository.
 build_module() (
@@ -114,6 +134,7 @@ build_module() (
     -Dmaven.test.skip=true package \
     dependency:copy-dependencies -DincludeScope=runtime -DoutputDirectory="$output_directory" >&2
   cp "$ROOT_DIRECTORY/$module/target/dockslip-$module.jar" "$output_directory"
+  unpack_native_libraries "$output_directory"
   printf '%s\n' "$checksum" >"$output_directory/checksum"
 )
 
@@ -145,7 +166,12 @@ run_main_class() {
   local module="$1" main_class="$2" jvm_options=("@$JVM_OPTIONS_DIRECTORY/jvm.options")
   shift 2
   if [[ "$(uname -s)" == Linux ]]; then
+    DOCKSLIP_NATIVE_DIRECTORY="$LAUNCHER_DIRECTORY/$module/native/$(uname -m)"
+    export DOCKSLIP_NATIVE_DIRECTORY
+    # Unlike -Djava.library.path, this keeps the default directories, and reaches child JVMs.
+    export LD_LIBRARY_PATH="$DOCKSLIP_NATIVE_DIRECTORY${LD_LIBRARY_PATH:+:$LD_LIBRARY_PATH}"
     jvm_options+=("@$JVM_OPTIONS_DIRECTORY/jvm-linux.options")
+    jvm_options+=("-Dorg.xerial.snappy.lib.path=$DOCKSLIP_NATIVE_DIRECTORY")
   fi
   export_java_home
   if "$IS_SOURCE_TREE"; then

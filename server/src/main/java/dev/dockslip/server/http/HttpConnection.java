@@ -196,7 +196,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void shutDownOutput() {
     SslHandler tls = channel.pipeline().get(SslHandler.class);
     ChannelFuture notification = tls == null ? channel.newSucceededFuture() : tls.closeOutbound();
-    var _ = notification.addListener(_ -> { var _ = ((DuplexChannel) channel).shutdownOutput(); });
+    var _ =
+        notification.addListener(
+            _ -> {
+              var _ = ((DuplexChannel) channel).shutdownOutput();
+            });
   }
 
   private void startEventStream(ApiResponse.EventStream stream, Exchange exchange) {

@@ -66,14 +66,28 @@ final class Database implements AutoCloseable {
   static Database open(StoreDirectory directory, StateStoreSettings settings) {
     try {
       boolean isNew = directory.prepare();
-      // Given a directory, RocksDB extracts its library under a fixed name. By default it uses a
-      // new temporary file, which every killed process would leave behind.
-      NativeLibraryLoader.getInstance().loadLibrary(directory.scratch.toString());
+      loadNativeLibrary(directory);
       Database database = openRocksDb(directory, settings, isNew);
       database.finishOpening(isNew);
       return database;
     } catch (IOException | RocksDBException e) {
       throw createFailure(directory, "open", e);
+    }
+  }
+
+  /**
+   * RocksDB extracts its library unless that is on {@code java.library.path}. Given a directory, it
+   * uses a fixed name instead of a new temporary file, which every killed process would leave
+   * behind.
+   */
+  private static void loadNativeLibrary(StoreDirectory directory) throws IOException {
+    try {
+      NativeLibraryLoader.getInstance().loadLibrary(directory.scratch.toString());
+    } catch (UnsatisfiedLinkError e) {
+      throw new IOException(
+          "cannot load RocksDB's native library: %s; if the volume is mounted noexec, add the distribution's lib/server/native/ARCHITECTURE to LD_LIBRARY_PATH"
+              .formatted(e.getMessage()),
+          e);
     }
   }
 
