@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The dependencies between modules, and the conditions under which simulation is deterministic. */
 class ArchitectureTest {
+  private static final String RUN_GUARD = "dev.dockslip.engine.invocation.RunGuard";
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
@@ -93,6 +94,16 @@ class ArchitectureTest {
   }
 
   @Test
+  void runGuardOnlyIdentifiesItsThread() {
+    assertThat(CLASSES.get(RUN_GUARD).getAccessesFromSelf())
+        .filteredOn(
+            access -> THREAD_OR_IO_CLASS.matcher(access.getTargetOwner().getName()).matches())
+        .map(JavaAccess::getName)
+        .isNotEmpty()
+        .isSubsetOf("currentThread", "equals", "getName");
+  }
+
+  @Test
   void kafkaConnectorsUseServerOnlyForCommandLineAndSettings() {
     noClasses()
         .that()
@@ -116,6 +127,8 @@ class ArchitectureTest {
     return noClasses()
         .that()
         .resideInAPackage(getPackagePattern(module))
+        .and()
+        .doNotHaveFullyQualifiedName(RUN_GUARD)
         .should()
         .dependOnClassesThat(
             describe(
