@@ -49,6 +49,7 @@ public final class Node {
   private final ClientConnections clients;
   private final PeerMessages peers;
   private final DiskSpaceReports diskSpace;
+  private final GracefulShutdown shutdown;
   private final Executor checkpointExecutor;
   private final EngineMetrics metrics = new EngineMetrics();
 
@@ -104,10 +105,12 @@ public final class Node {
             environment.serviceTransport(),
             environment.random(),
             metrics);
+    shutdown = new GracefulShutdown(nodeId, replication, environment.eventLoop());
     previews = new Previews(environment.eventLoop());
     diskSpace = new DiskSpaceReports(nodeId, environment, replication::sendToNode);
     clients = new ClientConnections(nodeId, application, partitions, controlPlane, previews);
-    peers = new PeerMessages(replication, partitions, controlPlane, callScheduler, diskSpace);
+    peers =
+        new PeerMessages(replication, partitions, controlPlane, callScheduler, diskSpace, shutdown);
     checkpointExecutor =
         new SerialExecutor(environment.backgroundExecutor(), environment.fatalErrorHandler());
   }
@@ -149,6 +152,10 @@ public final class Node {
     return callScheduler.sampleServices();
   }
 
+  public GracefulShutdown getShutdown() {
+    return shutdown;
+  }
+
   /** Stops the node. The caller then stops its executors and closes the stores. */
   public void close() {
     isClosed = true;
@@ -166,6 +173,7 @@ public final class Node {
     replication.setDiskSpaceLow(diskSpace.isLow());
     partitions.tick(nowNanos, diskSpace);
     callScheduler.tick();
+    shutdown.tick(nowNanos, partitions.getPlacement());
     controlPlane.tick(nowNanos);
     environment.eventLoop().schedule(TICK_NANOS, this::tick);
   }

@@ -1,5 +1,6 @@
 package dev.dockslip.engine;
 
+import dev.dockslip.protocol.Durations;
 import java.time.Duration;
 
 /**
@@ -30,13 +31,7 @@ public record NodeSettings(
           "maxDirtyBytes %d, maxQueuedInputBytes %d and maxBacklogBytes %d must be positive"
               .formatted(maxDirtyBytes, maxQueuedInputBytes, maxBacklogBytes));
     }
-    if (timerGracePeriod.isNegative() || !handlerTimeout.isPositive()) {
-      throw new IllegalArgumentException(
-          "timerGracePeriod "
-              + timerGracePeriod
-              + " must not be negative, and handlerTimeout "
-              + handlerTimeout
-              + " must be positive");
-    }
+    Durations.checkRange("timerGracePeriod", timerGracePeriod, /* minMillis= */ 0);
+    Durations.checkRange("handlerTimeout", handlerTimeout, /* minMillis= */ 1);
   }
 }

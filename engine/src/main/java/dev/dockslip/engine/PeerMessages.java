@@ -19,7 +19,8 @@ record PeerMessages(
     LocalPartitions partitions,
     ControlPlane controlPlane,
     CallScheduler callScheduler,
-    DiskSpaceReports diskSpace) {
+    DiskSpaceReports diskSpace,
+    GracefulShutdown shutdown) {
   /** Handles a batch of messages between keys, a report to the control group, or their answers. */
   void handleMessage(int peerId, byte[] bytes) {
     Frame frame = FrameCodec.decode(bytes);
@@ -28,6 +29,8 @@ record PeerMessages(
           new Caller(new PeerSession(replication, peerId), frame.requestId()), batch, bytes.length);
     } else if (frame.message() instanceof Response.DiskSpaceLow) {
       diskSpace.onReport(peerId);
+    } else if (frame.message() instanceof Response.HandoverPending) {
+      shutdown.onReport();
     } else if (frame.message() instanceof PermitMessage message) {
       callScheduler.handlePermitMessage(peerId, message);
     } else if (frame.message() instanceof Response.NodeStatus report) {

@@ -83,6 +83,15 @@ public final class ByteReader {
     return (int) value;
   }
 
+  /** Reads a varint that was written from any {@code int}. A negative one takes ten bytes. */
+  public int readVarintAsSignedInt() {
+    long value = readVarint();
+    if (value != (int) value) {
+      throw new MalformedDataException("value " + value + " is not an int");
+    }
+    return (int) value;
+  }
+
   public byte[] readBytes() {
     int start = skip(readVarintAsInt());
     return Arrays.copyOfRange(buffer, start, offset);

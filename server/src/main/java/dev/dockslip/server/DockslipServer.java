@@ -7,7 +7,6 @@ import dev.dockslip.client.netty.NettyNetwork;
 import dev.dockslip.engine.Node;
 import dev.dockslip.engine.NodeEnvironment;
 import dev.dockslip.engine.replication.ForcedRecovery;
-import dev.dockslip.engine.replication.ReplicationHost;
 import dev.dockslip.server.api.HttpApi;
 import dev.dockslip.server.calls.ThreadedServiceTransport;
 import dev.dockslip.server.config.ConfigurationException;
@@ -61,6 +60,8 @@ public final class DockslipServer implements AutoCloseable {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(DockslipServer.class);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(2);
+
+  /** How long a shutdown waits for successors, beyond the longest timeout of a service. */
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
 
   /** Also the time in which clients learn of the last handover. */
@@ -203,7 +204,7 @@ public final class DockslipServer implements AutoCloseable {
                 addresses.client(),
                 security.authorizeClients(callOnEventLoop(node::getClientListener)),
                 BufferBudget.ofHeapFraction(HEAP_BYTES_PER_CLIENT_BUFFER_BYTE)));
-    closeActions.push(() -> handOverLeadership(node.getReplication()));
+    closeActions.push(() -> handOverLeadership(node, application));
     eventLoop.execute(() -> readiness.startSampling(node));
     httpApi.connect(configuration.getMember().clientAddress());
     LOGGER.info(
@@ -300,14 +301,18 @@ public final class DockslipServer implements AutoCloseable {
     return pool;
   }
 
-  private void handOverLeadership(ReplicationHost replication) throws InterruptedException {
-    runOnEventLoop(replication::startHandover);
-    long deadlineNanos = System.nanoTime() + HANDOVER_TIMEOUT.toNanos();
-    boolean isComplete = false;
-    while (!isComplete && System.nanoTime() - deadlineNanos < 0) {
-      isComplete = callOnEventLoop(replication::isHandoverComplete);
+  private void handOverLeadership(Node node, Application application) throws InterruptedException {
+    runOnEventLoop(node.getShutdown()::start);
+    long maxAttemptNanos =
+        application.services().values().stream()
+            .mapToLong(service -> service.policy().timeout().toNanos())
+            .reduce(0, Math::max);
+    long deadlineNanos = System.nanoTime() + maxAttemptNanos + HANDOVER_TIMEOUT.toNanos();
+    do {
       Thread.sleep(HANDOVER_POLL_INTERVAL);
-    }
+    } while (!callOnEventLoop(node.getShutdown()::isComplete)
+        && System.nanoTime() - deadlineNanos < 0);
+    Thread.sleep(HANDOVER_POLL_INTERVAL);
   }
 
   private void runOnEventLoop(Runnable task) {

@@ -1,5 +1,6 @@
 package dev.dockslip.engine.control;
 
+import dev.dockslip.protocol.Durations;
 import java.time.Duration;
 import java.util.List;
 
@@ -15,4 +16,9 @@ public record ClusterSettings(
     List<String> seeds, Duration deadNodeTimeout, Duration rebalanceDelay) {
   public static final ClusterSettings DEFAULT =
       new ClusterSettings(List.of(), Duration.ofMinutes(2), Duration.ofSeconds(15));
+
+  public ClusterSettings {
+    Durations.checkRange("deadNodeTimeout", deadNodeTimeout, /* minMillis= */ 1);
+    Durations.checkRange("rebalanceDelay", rebalanceDelay, /* minMillis= */ 0);
+  }
 }

@@ -27,7 +27,7 @@ public record JournaledCall(
     return new JournaledCall(
         request,
         state == State.FINISHED
-            ? new AttemptResult.Definite(Math.toIntExact(reader.readVarint()), reader.readBytes())
+            ? new AttemptResult.Definite(reader.readVarintAsSignedInt(), reader.readBytes())
             : null,
         state == State.WAIT_TIMED_OUT);
   }

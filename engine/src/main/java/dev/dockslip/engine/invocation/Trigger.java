@@ -35,7 +35,7 @@ public sealed interface Trigger {
           new AsyncResult(
               reader.readString(),
               reader.readString(),
-              Math.toIntExact(reader.readVarint()),
+              reader.readVarintAsSignedInt(),
               reader.readBytes(),
               TraceContext.readNullable(reader));
       default -> throw new MalformedDataException("unknown trigger tag " + tag);

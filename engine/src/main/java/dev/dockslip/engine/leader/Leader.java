@@ -221,6 +221,11 @@ public final class Leader {
     return isWaiting ? Math.min(timerDelayNanos, BUSY_TICK_NANOS) : timerDelayNanos;
   }
 
+  /** Adds what a planned successor should know to the open entry. No attempt may start later. */
+  public void recordHandover() {
+    calls.queues().recordHandover();
+  }
+
   /** Ends the leadership. Nothing that is still uncommitted will take effect through it. */
   public void close() {
     runQueue.getDetachedRuns().forEach(Execution::abandon);

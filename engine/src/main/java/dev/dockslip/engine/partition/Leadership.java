@@ -37,6 +37,7 @@ final class Leadership implements LeaderHost, RowReader {
   private final AtomicLong unsentResponseBytes = new AtomicLong();
   private final Journal journal;
   private final Leader leader;
+  private final CallDrain callDrain;
 
   /** The sender of each outbox's latest batch, by its request id, which names the outbox. */
   private final Map<Long, Caller> outboxCallers = new TreeMap<>();
@@ -50,6 +51,11 @@ final class Leadership implements LeaderHost, RowReader {
     this.services = services;
     services.leaderCount().incrementAndGet();
     journal = new Journal(engine.getRows().getCache(), engine.getRows().getAppliedIndex());
+    callDrain =
+        new CallDrain(
+            () -> services.callScheduler().getRemainingAttemptNanos(this),
+            callback -> post(() -> journal.afterCommit(callback)));
+    partition.callDrain = callDrain;
     leader =
         new Leader(
             partition.getId(),
@@ -80,8 +86,17 @@ final class Leadership implements LeaderHost, RowReader {
     }
   }
 
+  /** Raft takes this only during a planned transfer, but the writes must count as speculative. */
+  void proposeLastEntry() {
+    if (callDrain.isComplete()) {
+      leader.recordHandover();
+    }
+    leader.proposeEntry();
+  }
+
   void close() {
     isLeading = false;
+    partition.callDrain = null;
     services.leaderCount().decrementAndGet();
     leader.close();
   }
@@ -212,6 +227,11 @@ final class Leadership implements LeaderHost, RowReader {
   @Override
   public boolean hasLease() {
     return partition.getReplica().hasLease(term);
+  }
+
+  @Override
+  public boolean allowsAttemptUntil(long endNanos) {
+    return callDrain.allowsAttemptUntil(endNanos);
   }
 
   @Override

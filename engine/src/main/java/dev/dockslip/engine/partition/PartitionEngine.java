@@ -197,8 +197,7 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   void onSteppedDown() {
     electedTerm = 0;
     if (leadership != null) {
-      // Raft takes this only during a planned transfer, but the writes must count as speculative.
-      leadership.getLeader().proposeEntry();
+      leadership.proposeLastEntry();
       leadership.redirectOutboxes();
       leadership.close();
       leadership = null;

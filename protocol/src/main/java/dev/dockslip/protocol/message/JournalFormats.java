@@ -151,7 +151,7 @@ final class JournalFormats {
           new JournalRecord.CallResult(
               reader.readString(),
               reader.readString(),
-              Math.toIntExact(reader.readVarint()),
+              reader.readVarintAsSignedInt(),
               reader.readBytes());
       default -> throw new MalformedDataException("unknown trigger tag " + tag);
     };
@@ -212,7 +212,7 @@ final class JournalFormats {
         reader.readString(),
         reader.readString(),
         reader.readBytes(),
-        Math.toIntExact(reader.readVarint()),
+        reader.readVarintAsSignedInt(),
         reader.readNullableBytes());
   }
 }

@@ -215,6 +215,9 @@ public sealed interface Response extends Message {
   /** A node's repeated notice to its peers that its free disk space is below the reserve. */
   record DiskSpaceLow() implements Response {}
 
+  /** A node's repeated notice to its peers that it is shutting down, and still has to commit. */
+  record HandoverPending() implements Response {}
+
   /**
    * A block of consecutive {@link Emit}s, starting after {@code previousSequence}. May be empty.
    *

@@ -18,6 +18,11 @@ final class ResponseFormats {
               (response, writer) -> {},
               reader -> new Response.DiskSpaceLow()),
           new MessageFormat<>(
+              189,
+              Response.HandoverPending.class,
+              (response, writer) -> {},
+              reader -> new Response.HandoverPending()),
+          new MessageFormat<>(
               129,
               Response.Failure.class,
               (response, writer) ->

@@ -3,8 +3,8 @@ package dev.dockslip.server.config;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.client.PropertiesFile;
+import dev.dockslip.protocol.Durations;
 import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -36,7 +36,6 @@ public final class SettingsReader {
       Map.of("", 1L, "b", 1L, "kib", 1L << 10, "mib", 1L << 20, "gib", 1L << 30, "tib", 1L << 40);
   private static final Map<String, Long> MILLIS_BY_UNIT =
       Map.of("ms", 1L, "s", 1000L, "m", 60_000L, "h", 3_600_000L);
-  private static final Duration MAX_DURATION = Duration.of(365, ChronoUnit.DAYS);
 
   private final SortedMap<String, String> unreadSettings;
   private final Map<String, Integer> lineNumbers;
@@ -114,11 +113,7 @@ public final class SettingsReader {
                   Duration.ofMillis(
                       parseQuantity(
                           text, MILLIS_BY_UNIT, "a duration in ms, s, m or h, such as 30s"));
-              if (duration.compareTo(minDuration) < 0 || duration.compareTo(MAX_DURATION) > 0) {
-                throw new IllegalArgumentException(
-                    "expected from %d ms to %d days"
-                        .formatted(minDuration.toMillis(), MAX_DURATION.toDays()));
-              }
+              Durations.checkRange("the value", duration, minDuration.toMillis());
               return duration;
             })
         .orElse(defaultDuration);

@@ -1,5 +1,7 @@
 package dev.dockslip.verification.simulation.kernel;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.api.Application;
 import dev.dockslip.engine.Node;
 import dev.dockslip.engine.NodeEnvironment;
@@ -201,8 +203,13 @@ public final class SimulatedNode {
   /** Starts a graceful stop of the process, if there is one. */
   public void startHandover() {
     if (process != null && node != null) {
-      process.execute(node.getReplication()::startHandover);
+      process.execute(node.getShutdown()::start);
     }
+  }
+
+  /** Returns whether a real node would now exit, after {@link #startHandover}. */
+  public boolean isShutdownComplete() {
+    return isRunning() && requireNonNull(node).getShutdown().isComplete();
   }
 
   /** Asks this node to hand {@code partition} over to {@code target}, if it is the leader. */

@@ -1,0 +1,127 @@
+package dev.dockslip.verification.scenarios;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.api.CallRefusedException;
+import dev.dockslip.api.ServiceEndpoint;
+import dev.dockslip.api.ServicePolicy;
+import dev.dockslip.engine.spi.AttemptResult;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A refusal reaches the handler only once no earlier attempt can still take effect. */
+class CallRefusalTest extends SimulatedScenario {
+  private static final AttemptResult REFUSAL = createResponse(422, "refused");
+
+  CallRefusalTest() {
+    eventHandler =
+        (context, event) -> {
+          try {
+            context.emit(LOG, context.call("charge", PAYMENTS, event));
+          } catch (CallRefusedException refusal) {
+            context.emit(LOG, refusal.getBody());
+          }
+        };
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"timeout", "gateway error", "failover", "handover", "function"})
+  void refusalOfADuplicateInProgressIsNotJournaled(String cause) {
+    AttemptResult refusal = cause.equals("function") ? runRefusingFunction() : REFUSAL;
+    AttemptResult firstResult = cause.equals("gateway error") ? createResponse(504, "") : null;
+    services.responder = attempt -> attempt.index() == 0 ? firstResult : refusal;
+    startCluster();
+    var _ = submitEvent("key", "charge");
+    waitUntil("the call is sent", () -> !services.getAttempts().isEmpty());
+
+    if (cause.equals("failover")) {
+      failOver();
+    } else if (cause.equals("handover")) {
+      findLeader().startHandover();
+    }
+    runFor(Duration.ofSeconds(30));
+    assertThat(services.getAttempts()).hasSizeGreaterThan(1);
+    services.responder = _ -> createResponse(200, "charged");
+
+    assertEmits("key", "charged");
+  }
+
+  @Test
+  void refusalIsDefiniteAfterTheMaxProcessingTime() {
+    paymentPolicy = ServicePolicy.DEFAULT.withMaxProcessingTime(Duration.ofSeconds(20));
+    services.responder = attempt -> attempt.index() == 0 ? null : REFUSAL;
+    startCluster();
+
+    processEvent("key", "charge");
+
+    assertEmits("key", "refused");
+    var attempts = services.getAttempts();
+    assertThat(Duration.ofNanos(attempts.getLast().nanos() - attempts.getFirst().nanos()))
+        .isBetween(Duration.ofSeconds(30), Duration.ofSeconds(36));
+  }
+
+  @Test
+  void refusalIsDefiniteAtOnceAfterAttemptsWithoutAnEffect() {
+    services.responder = attempt -> attempt.index() == 0 ? createResponse(429, "") : REFUSAL;
+    startCluster();
+
+    processEvent("key", "charge");
+
+    assertEmits("key", "refused");
+    assertThat(services.getAttempts()).hasSize(2);
+  }
+
+  @Test
+  void refusalIsDefiniteAtOnceIfTheCallWasHandedOverWithoutAnAttempt() {
+    services.responder = _ -> REFUSAL;
+
+    List<String> keys = handOverWaitingCalls();
+
+    assertEmitsOfEach(keys, "refused");
+    assertThat(services.getAttempts()).hasSameSizeAs(keys);
+  }
+
+  @Test
+  void handoverSaysNothingAboutTheAttemptsOfTheSuccessor() {
+    List<String> keys = handOverWaitingCalls();
+    services.responder = _ -> null;
+    waitUntil("all calls are sent", () -> services.getCallIds().size() == keys.size());
+
+    findLeader().losePower();
+    services.responder = _ -> REFUSAL;
+    runFor(Duration.ofSeconds(10));
+
+    assertThat(services.getAttempts()).hasSizeGreaterThan(keys.size());
+    assertThat(keys).flatMap(consumer::getEmits).doesNotContain("refused");
+  }
+
+  private List<String> handOverWaitingCalls() {
+    paymentPolicy = ServicePolicy.DEFAULT.withMaxRatePerSecond(10);
+    startCluster();
+    List<String> keys = createNames("key", 20);
+    for (String key : keys) {
+      var _ = submitEvent(key, "charge");
+    }
+    waitUntil("a call is sent", () -> !services.getAttempts().isEmpty());
+    findLeader().startHandover();
+    runFor(Duration.ofMillis(500));
+    return keys;
+  }
+
+  private static AttemptResult runRefusingFunction() {
+    ServiceEndpoint.Local endpoint =
+        new ServiceEndpoint.Local(
+            (_, _) -> {
+              throw new CallRefusedException(422, "refused");
+            });
+    return AttemptResult.runFunction(endpoint, "id", new byte[0]);
+  }
+
+  private static AttemptResult createResponse(int status, String body) {
+    return AttemptResult.classifyHttpResponse(status, body.getBytes(UTF_8), 0);
+  }
+}
