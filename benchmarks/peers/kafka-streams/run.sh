@@ -2,16 +2,18 @@
 # Starts three KRaft brokers and one Streams process, applies load, verifies the output and
 # deletes the data directory. README.md describes the arguments and environment variables.
 set -euo pipefail
+source "$(dirname "$0")/../../../bin/common.sh"
 cd "$(dirname "$0")"
+export_java_home
 
-if [[ $# -lt 6 || ! $4 =~ ^(skewed|uniform|hub)$ || ! $6 =~ ^(default|fsync)(-no-calls)?$ ]]; then
-  echo "usage: $0 SERVER_CORES CLIENT_CORES RATE[,RATE...] skewed|uniform|hub DURATION_SECONDS" \
+if [[ $# -lt 6 || ! $4 =~ ^(fleet|skewed|uniform|hub)$ || ! $6 =~ ^(default|fsync)(-no-calls)?$ ]]; then
+  echo "usage: $0 SERVER_CORES CLIENT_CORES RATE[,RATE...] fleet|skewed|uniform|hub DURATION_SECONDS" \
     "default|fsync|default-no-calls|fsync-no-calls ['NAME=VALUE ...' ...]" >&2
   exit 2
 fi
 server_cores=$1 client_cores=$2
 set -a
-RATES=$3 DISTRIBUTION=$4 DURATION_SECONDS=$5 MODE=$6
+RATES=$3 WORKLOAD=$4 DURATION_SECONDS=$5 MODE=$6
 shift 6
 
 # Broker settings, fixed for all trials.
@@ -21,10 +23,14 @@ shift 6
 : "${COMPRESSION:=lz4}" "${CACHE_MIB:=0}" "${MAX_POLL_RECORDS:=500}" "${TIMER_UPDATE:=lazy}"
 : "${EMIT_FETCH_WAIT_MS:=10}" "${STREAMS_GC:=ParallelGC}" "${MAX_IN_FLIGHT:=300000}"
 : "${WARMUP_SECONDS:=15}" "${MAX_DISK_MIB:=60000}"
+: "${BLOCK_CACHE_MIB:=1024}" "${MEMTABLE_MIB:=16}" "${SHIPMENT_STORE:=rocksdb}" "${STREAMS_HEAP:=2g}"
+# Trial settings of the fleet workload.
+: "${FLEET_OPTIONS:=}" "${PUNCTUATION_MS:=250}"
 set +a
 
-java=${JAVA_HOME:+$JAVA_HOME/bin/}java
-java_options=(-cp 'target/classes:target/dependency/*' -XX:+UseCompactObjectHeaders -XX:-UsePerfData
+java=$JAVA_HOME/bin/java
+libraries="$LAUNCHER_DIRECTORY/benchmarks/*:target/dependency/*"
+java_options=(-cp "target/classes:$libraries" -XX:+UseCompactObjectHeaders -XX:-UsePerfData
   -XX:+UseTransparentHugePages --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
   -Djava.net.preferIPv4Stack=true -Djava.io.tmpdir=target/data -Dorg.slf4j.simpleLogger.defaultLogLevel=warn)
 data_directory=target/data
@@ -32,11 +38,14 @@ log_directory=target/logs
 broker_pids=()
 trial_pids=()
 
+# The fleet workload uses Dockslip's jars, which no repository holds, so Maven only fetches Kafka.
 build_project() {
-  if [[ ! -e target/built || -n $(find pom.xml src -newer target/built) ]]; then
-    taskset -c "$client_cores" mvn -q -B compile dependency:copy-dependencies >&2
+  build_module benchmarks
+  if [[ pom.xml -nt target/built ]]; then
+    mvn -q -B dependency:copy-dependencies >&2
     touch target/built
   fi
+  "$JAVA_HOME/bin/javac" -proc:none -cp "$libraries" -d target/classes src/main/java/benchmark/*.java
 }
 
 stop_processes() {
@@ -103,22 +112,32 @@ wait_for_driver() {
 run_trial() {
   local -x TRIAL_INDEX=$((++trial_count)) "$@"
   local -x STREAM_THREADS=${STREAM_THREADS:-$PARTITIONS}
-  echo "# $DISTRIBUTION $MODE ${DURATION_SECONDS}s $*"
+  if [[ $MODE == *-no-calls ]]; then
+    local -x FLEET_OPTIONS="$FLEET_OPTIONS --no-calls"
+  fi
+  echo "# $WORKLOAD $MODE ${DURATION_SECONDS}s $*" >&2
   taskset -c "$client_cores" "$java" "${java_options[@]}" benchmark.Driver create-topics \
     2>"$log_directory/create-topics.log"
 
-  taskset -c "$server_cores" "$java" "${java_options[@]}" -Xms2g -Xmx2g -Xmn1g "-XX:+Use$STREAMS_GC" \
-    -Dhttp.maxConnections=512 "-Xlog:gc:$log_directory/streams-gc-$TRIAL_INDEX.log" \
+  taskset -c "$server_cores" "$java" "${java_options[@]}" "-Xms$STREAMS_HEAP" "-Xmx$STREAMS_HEAP" -Xmn1g \
+    "-XX:+Use$STREAMS_GC" -Dhttp.maxConnections=512 "-Xlog:gc:$log_directory/streams-gc-$TRIAL_INDEX.log" \
     benchmark.StreamsApplication "$data_directory/streams" >"$log_directory/streams-$TRIAL_INDEX.log" 2>&1 &
   trial_pids=($!)
-  taskset -c "$client_cores" "$java" "${java_options[@]}" -XX:-UseTransparentHugePages -Xms2g -Xmx2g \
+  local driver=(-Xms2g -Xmx2g benchmark.Driver "$RATES" "$WORKLOAD" "$DURATION_SECONDS" $! "${broker_pids[@]}")
+  if [[ $WORKLOAD == fleet ]]; then
+    driver=(-Xms4g -Xmx4g benchmark.FleetDriver "$data_directory/services" "$!=$data_directory/streams")
+    for node_id in 1 2 3; do
+      driver+=("${broker_pids[node_id - 1]}=$data_directory/broker-$node_id")
+    done
+  fi
+  taskset -c "$client_cores" "$java" "${java_options[@]}" -XX:-UseTransparentHugePages \
     -XX:+UseZGC -XX:+AlwaysPreTouch -Dsun.net.httpserver.nodelay=true -Dsun.net.httpserver.maxIdleConnections=512 \
-    benchmark.Driver "$RATES" "$DISTRIBUTION" "$DURATION_SECONDS" "${trial_pids[0]}" "${broker_pids[@]}" &
+    "${driver[@]}" &
   trial_pids+=($!)
   wait_for_driver "${trial_pids[1]}"
   stop_processes "${trial_pids[0]}"
   trial_pids=()
-  rm -rf "$data_directory/streams"
+  rm -rf "$data_directory/streams" "$data_directory/services"
 }
 
 build_project

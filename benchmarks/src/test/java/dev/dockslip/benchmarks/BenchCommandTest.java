@@ -161,7 +161,28 @@ class BenchCommandTest {
   }
 
   @Test
+  void fleetWorkloadIsMeasuredAndVerified() {
+    CommandRun run =
+        runLocalBench("--workload=fleet", "--rate=500", "--nominal-rate=3000", "--producers=10");
+
+    assertThat(run.exitStatus()).as(run.toString()).isZero();
+    JsonNode report = run.parseJsonLines().getLast();
+    assertThat(report.get("verified_delivery_count").asInt()).isEqualTo(4);
+    assertThat(report.get("verified_key_count").asInt()).isEqualTo(2_004);
+    assertThat(report.get("fired_timer_count").asInt()).isPositive();
+    assertThat(report.get("max_rss_mib_by_node").size()).isEqualTo(3);
+  }
+
+  @Test
   void invalidOptionIsNamed() {
+    assertThat(CommandRun.execute(new BenchCommand(), "--no-calls").errorOutput())
+        .contains("--workload small excludes --no-calls");
+    assertThat(CommandRun.execute(new BenchCommand(), "--workload=fleet", "--send").errorOutput())
+        .contains("--workload fleet excludes --send");
+    assertThat(
+            CommandRun.execute(new BenchCommand(), "--workload=fleet", "--rate=1,max")
+                .errorOutput())
+        .contains("needs --nominal-rate");
     assertThat(CommandRun.execute(new BenchCommand(), "--rate=0").errorOutput())
         .contains("rate '0' must be max");
     assertThat(CommandRun.execute(new BenchCommand(), "--duration=0").errorOutput())

@@ -2,7 +2,6 @@ package dev.dockslip.benchmarks.fleet;
 
 import dev.dockslip.benchmarks.fleet.application.FleetApplication;
 import dev.dockslip.benchmarks.fleet.application.FleetUpdate;
-import dev.dockslip.benchmarks.fleet.application.StopProgress;
 import dev.dockslip.benchmarks.fleet.verify.ShipmentReader;
 import dev.dockslip.benchmarks.fleet.verify.StoredShipment;
 import dev.dockslip.benchmarks.load.EmitReader;
@@ -12,12 +11,9 @@ import dev.dockslip.benchmarks.load.SubscriptionReader;
 import dev.dockslip.client.ClientConfiguration;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.StateReader;
-import dev.dockslip.protocol.message.Response;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 
 /** Reaches a Dockslip cluster through the Java client. */
 public record DockslipFleet(
@@ -56,17 +52,7 @@ public record DockslipFleet(
           .thenCombine(
               reader.readMapPage(
                   FleetApplication.SHIPMENTS, key, FleetApplication.STOPS, "", MAX_STOP_COUNT),
-              (keyState, stops) -> createShipment(keyState, stops.entries()));
-    }
-
-    private static StoredShipment createShipment(
-        Response.KeyState keyState, Map<String, StopProgress> stops) {
-      return new StoredShipment(
-          keyState.values().stream()
-              .collect(Collectors.toMap(Response.NamedValue::name, Response.NamedValue::value)),
-          stops,
-          keyState.timers().stream()
-              .collect(Collectors.toMap(Response.Timer::name, Response.Timer::dueTimeMillis)));
+              (keyState, stops) -> StoredShipment.fromKeyState(keyState, stops.entries()));
     }
 
     @Override

@@ -9,7 +9,7 @@ public record Manifest(long revision, List<Item> items) {
   @SnakeCaseJson
   public record Item(String sku, String description, int quantity, int weightGrams) {}
 
-  Manifest incrementRevision() {
+  public Manifest incrementRevision() {
     return new Manifest(revision + 1, items);
   }
 }
