@@ -38,23 +38,25 @@ final class CallReplay {
   }
 
   /** Returns the journaled result of the run's next call, or aborts the run. */
-  CallResult replayCall(String name, String service, byte[] body) {
-    JournaledCall call = matchCall(name, service, body, /* maxWait= */ null);
+  CallResult replayCall(String name, String service, EncodedRequest<?> encoded) {
+    JournaledCall call = matchCall(name, service, encoded, /* maxWait= */ null);
     if (call.hasWaitTimedOut()) {
       throw abortAsDivergent("the wait for it timed out, and the handler no longer passes maxWait");
     }
     return consumeResult(call);
   }
 
-  /** Like {@link #replayCall(String, String, byte[])}. Only a new call uses {@code maxWait}. */
-  CallResult replayCall(String name, String service, byte[] body, Duration maxWait)
+  /**
+   * Like {@link #replayCall(String, String, EncodedRequest)}. Only a new call uses {@code maxWait}.
+   */
+  CallResult replayCall(String name, String service, EncodedRequest<?> encoded, Duration maxWait)
       throws CallTimeoutException {
     if (!maxWait.isPositive()) {
       throw new IllegalArgumentException(
           "maxWait " + maxWait + " of call '" + name + "' must be positive");
     }
 
-    JournaledCall call = matchCall(name, service, body, maxWait);
+    JournaledCall call = matchCall(name, service, encoded, maxWait);
     if (call.hasWaitTimedOut()) {
       consumeCall(call);
       throw new CallTimeoutException(name, call.request().callId());
@@ -64,18 +66,21 @@ final class CallReplay {
 
   /** Returns the next journaled call if it equals the run's, and otherwise aborts the run. */
   private JournaledCall matchCall(
-      String name, String service, byte[] body, @Nullable Duration maxWait) {
+      String name, String service, EncodedRequest<?> encoded, @Nullable Duration maxWait) {
     if (!isReplaying()) {
-      throw guard.abort(new RunResult.Suspended(createRequest(name, service, body), maxWait));
+      throw guard.abort(
+          new RunResult.Suspended(createRequest(name, service, encoded.body()), maxWait));
     }
     JournaledCall call = journal.get(callCount);
     CallRequest request = call.request();
     if (!request.name().equals(name) || !request.service().equals(service)) {
       throw abortAsDivergent("it made call '" + name + "' to service '" + service + "' instead");
     }
-    if (!Arrays.equals(request.body(), body)) {
+    if (!encoded.matchesBody(request.body())) {
       throw abortAsDivergent(
-          "its request differs from byte " + Arrays.mismatch(request.body(), body) + " on");
+          "its request differs from byte "
+              + Arrays.mismatch(request.body(), encoded.body())
+              + " on");
     }
     return call;
   }

@@ -1,5 +1,7 @@
 package dev.dockslip.engine.invocation;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.api.Application;
 import dev.dockslip.api.CallRefusedException;
 import dev.dockslip.api.CallResult;
@@ -195,20 +197,20 @@ public final class InvocationContext implements Context {
 
   @Override
   public <Q, R> R call(String name, Service<Q, R> service, Q request) {
-    byte[] body = Limits.checkPayload("request", encodeRequest(name, service, request));
-    return calls.replayCall(name, service.name(), body).decodeResponse(service);
+    EncodedRequest<Q> encoded = encodeRequest(name, service, request);
+    return calls.replayCall(name, service.name(), encoded).decodeResponse(service);
   }
 
   @Override
   public <Q, R> R call(String name, Service<Q, R> service, Q request, Duration maxWait)
       throws CallTimeoutException {
-    byte[] body = Limits.checkPayload("request", encodeRequest(name, service, request));
-    return calls.replayCall(name, service.name(), body, maxWait).decodeResponse(service);
+    EncodedRequest<Q> encoded = encodeRequest(name, service, request);
+    return calls.replayCall(name, service.name(), encoded, maxWait).decodeResponse(service);
   }
 
   @Override
   public <Q> String callAsync(String name, Service<Q, ?> service, Q request) {
-    byte[] body = countEffect("request", name, encodeRequest(name, service, request));
+    byte[] body = countEffect("request", name, encodeRequest(name, service, request).body());
     String callId =
         ids.deriveId(StableIds.Purpose.ASYNC_CALL, name, effects.asyncCalls.size()).toString();
     effects.asyncCalls.add(new CallRequest(callId, name, service.name(), body));
@@ -255,10 +257,13 @@ public final class InvocationContext implements Context {
     effects.isKeyDeleted = true;
   }
 
-  private <Q> byte[] encodeRequest(String name, Service<Q, ?> service, Q request) {
+  private <Q> EncodedRequest<Q> encodeRequest(String name, Service<Q, ?> service, Q request) {
     checkDeclared("service", service.name(), application.services());
     Limits.checkKey("call name", name);
-    return service.requestCodec().encode(request);
+    return EncodedRequest.encode(
+        service.requestCodec(),
+        request,
+        requireNonNull(application.services().get(service.name())).endpoint());
   }
 
   private void checkDeclared(String kind, String name, Map<String, ?> declared) {

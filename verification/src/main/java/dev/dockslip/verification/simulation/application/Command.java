@@ -1,8 +1,6 @@
 package dev.dockslip.verification.simulation.application;
 
 import dev.dockslip.api.Codec;
-import dev.dockslip.protocol.ByteReader;
-import dev.dockslip.protocol.ByteWriter;
 
 /**
  * The input of one invocation: an event, a message, a timer's payload or a call's result.
@@ -13,10 +11,7 @@ import dev.dockslip.protocol.ByteWriter;
  */
 public record Command(String id, long nonce) {
   /** Decodes every command, including those that the application's event codec rejects. */
-  public static final Codec<Command> CODEC =
-      Codec.of(
-          command -> command.writeTo(new ByteWriter()).toByteArray(),
-          bytes -> readFrom(new ByteReader(bytes)));
+  public static final Codec<Command> CODEC = Codec.json(Command.class);
 
   /** Returns the id of the step at {@code stepIndex}, and of the input that it causes. */
   public String getStepId(int stepIndex) {
@@ -26,13 +21,5 @@ public record Command(String id, long nonce) {
   /** Returns whether a producer, and not an invocation, created this command. */
   public boolean isExternal() {
     return id.indexOf('/') < 0;
-  }
-
-  ByteWriter writeTo(ByteWriter writer) {
-    return writer.writeString(id).writeLong(nonce);
-  }
-
-  static Command readFrom(ByteReader reader) {
-    return new Command(reader.readString(), reader.readLong());
   }
 }

@@ -1,8 +1,5 @@
 package dev.dockslip.verification.simulation.application;
 
-import dev.dockslip.api.Codec;
-import dev.dockslip.protocol.ByteReader;
-import dev.dockslip.protocol.ByteWriter;
 import java.util.List;
 
 /**
@@ -29,37 +26,10 @@ public record InvocationReport(
   /** The result of reading something that does not exist. */
   public static final String ABSENT = "-";
 
-  static final Codec<InvocationReport> CODEC =
-      Codec.of(InvocationReport::encode, InvocationReport::decode);
-
   /** The handler method that ran. */
   public enum Trigger {
     EVENT,
     TIMER,
     CALL_RESULT
-  }
-
-  private byte[] encode() {
-    return command
-        .writeTo(new ByteWriter(256).writeEnum(trigger).writeString(triggerDetail))
-        .writeVarint(invocationId)
-        .writeVarint(nowMillis)
-        .writeString(previousHead)
-        .writeVarint(runNanos)
-        .writeList(results, (result, writer) -> writer.writeString(result))
-        .toByteArray();
-  }
-
-  private static InvocationReport decode(byte[] bytes) {
-    ByteReader reader = new ByteReader(bytes);
-    return new InvocationReport(
-        reader.readEnum(Trigger.values()),
-        reader.readString(),
-        Command.readFrom(reader),
-        reader.readVarint(),
-        reader.readVarint(),
-        reader.readString(),
-        reader.readVarint(),
-        reader.readList(ByteReader::readString));
   }
 }

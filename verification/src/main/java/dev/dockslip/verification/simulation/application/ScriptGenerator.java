@@ -60,9 +60,12 @@ public final class ScriptGenerator {
   /** Encodes an event. In some runs, a tenth of the events are padded to a large size. */
   public byte[] encodeEvent(Command command) {
     byte[] bytes = Command.CODEC.encode(command);
-    return hasLargeEvents && command.id().hashCode() % 10 == 0
-        ? Arrays.copyOf(bytes, LARGE_EVENT_BYTES)
-        : bytes;
+    if (!hasLargeEvents || command.id().hashCode() % 10 != 0) {
+      return bytes;
+    }
+    byte[] padded = Arrays.copyOf(bytes, LARGE_EVENT_BYTES);
+    Arrays.fill(padded, bytes.length, padded.length, (byte) ' ');
+    return padded;
   }
 
   public Script getScript(String commandId) {

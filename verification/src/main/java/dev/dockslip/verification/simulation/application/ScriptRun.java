@@ -2,7 +2,6 @@ package dev.dockslip.verification.simulation.application;
 
 import dev.dockslip.api.CallOutcomeUnknownException;
 import dev.dockslip.api.CallRefusedException;
-import dev.dockslip.api.Codec;
 import dev.dockslip.api.Context;
 import dev.dockslip.api.StoredMap;
 import dev.dockslip.api.StoredValue;
@@ -89,7 +88,7 @@ final class ScriptRun {
           writePayload(step, stepId, value -> context.emit(ScriptedApplication.NOTES, value));
       case PREVIEW ->
           writePayload(step, stepId, value -> context.preview(ScriptedApplication.NOTES, value));
-      case REPLY -> writePayload(step, stepId, value -> context.reply(Codec.utf8(), value));
+      case REPLY -> writePayload(step, stepId, context::reply);
       case NEW_ID -> context.newId().toString();
       case DELETE_KEY -> runWithoutResult(context::deleteKey);
       case FAIL -> failFirstRuns(step, stepId, IllegalStateException::new);

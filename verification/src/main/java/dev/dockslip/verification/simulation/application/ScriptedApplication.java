@@ -52,8 +52,8 @@ public final class ScriptedApplication {
   public static final String UNKNOWN_OUTCOME = "unknown";
 
   public static final Output<InvocationReport> REPORTS =
-      new Output<>("reports", InvocationReport.CODEC);
-  public static final Output<String> NOTES = new Output<>("notes", Codec.utf8());
+      Output.of("reports", InvocationReport.class);
+  public static final Output<String> NOTES = Output.of("notes", String.class);
 
   // One name is a prefix of the other, to expose row keys that are not prefix-free.
   public static final List<String> MAP_NAMES = List.of("map", "map2");
@@ -87,11 +87,10 @@ public final class ScriptedApplication {
     for (String name : List.of(PAUSING_KEY_TYPE, DEAD_LETTERING_KEY_TYPE)) {
       keyTypes.put(name, new KeyType<>(name, eventCodec));
     }
-    SERVICE_NAMES.forEach(
-        name -> services.put(name, new Service<>(name, Codec.utf8(), Codec.utf8())));
-    VALUE_NAMES.forEach(name -> values.put(name, new ValueState<>(name, Codec.utf8())));
-    values.put(HEAD_NAME, new ValueState<>(HEAD_NAME, Codec.utf8()));
-    MAP_NAMES.forEach(name -> maps.put(name, new MapState<>(name, Codec.utf8())));
+    SERVICE_NAMES.forEach(name -> services.put(name, Service.of(name, String.class)));
+    VALUE_NAMES.forEach(name -> values.put(name, ValueState.of(name, String.class)));
+    values.put(HEAD_NAME, ValueState.of(HEAD_NAME, String.class));
+    MAP_NAMES.forEach(name -> maps.put(name, MapState.of(name, String.class)));
   }
 
   /** Returns {@code keyCount} keys. Pairs of them differ only in their type. */

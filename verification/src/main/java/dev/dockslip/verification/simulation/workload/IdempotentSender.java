@@ -1,8 +1,8 @@
 package dev.dockslip.verification.simulation.workload;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.dockslip.api.Codec;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Frame;
@@ -122,7 +122,7 @@ final class IdempotentSender {
             case FAILED -> SubmittedEvent.Outcome.FAILED;
           },
           submitted.status() == InputResult.Status.REPLIED
-              ? Payloads.computeDigest(new String(submitted.detail(), UTF_8))
+              ? Payloads.computeDigest(Codec.json(String.class).decode(submitted.detail()))
               : null,
           context.getNowNanos());
       if (simulator.drawChance(REPEAT_PROBABILITY)) {

@@ -186,7 +186,7 @@ final class ProducerActor {
     private void recordOutcome(SubmittedEvent submission, Outcome outcome) {
       submission.recordOutcome(
           SubmittedEvent.Outcome.valueOf(outcome.status().name()),
-          outcome.decodeReply(Codec.utf8()).map(Payloads::computeDigest).orElse(null),
+          outcome.decodeReply(Codec.json(String.class)).map(Payloads::computeDigest).orElse(null),
           context.getNowNanos());
       simulator.trace(name, () -> submission + ": " + outcome);
       if (outcome.isDurable()) {

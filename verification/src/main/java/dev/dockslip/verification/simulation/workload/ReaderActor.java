@@ -1,8 +1,7 @@
 package dev.dockslip.verification.simulation.workload;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.dockslip.api.KeyType;
+import dev.dockslip.api.ValueState;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.DockslipException;
 import dev.dockslip.client.StateReader;
@@ -108,7 +107,8 @@ final class ReaderActor {
   private static String formatKey(Response.KeyState state) {
     SortedMap<String, String> values = new TreeMap<>();
     for (Response.NamedValue value : state.values()) {
-      values.put(value.name(), Payloads.computeDigest(new String(value.value(), UTF_8)));
+      String decoded = ValueState.of(value.name(), String.class).codec().decode(value.value());
+      values.put(value.name(), Payloads.computeDigest(decoded));
     }
     return StateFormat.formatKey(values, state.timers());
   }

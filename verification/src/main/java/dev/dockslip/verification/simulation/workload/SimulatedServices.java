@@ -3,6 +3,7 @@ package dev.dockslip.verification.simulation.workload;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.dockslip.api.Application;
+import dev.dockslip.api.Codec;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.protocol.TraceContext;
@@ -71,7 +72,10 @@ public final class SimulatedServices implements ServiceTransport {
       Consumer<AttemptResult> callback) {
     var attempt =
         new History.CallAttempt(
-            service.name(), callId, new String(request, UTF_8), simulator.getNowNanos());
+            service.name(),
+            callId,
+            Codec.json(String.class).decode(request),
+            simulator.getNowNanos());
     history.callAttempts.add(attempt);
     simulator.trace("services", attempt::toString);
     simulator.incrementCounter(seenCallIds.add(callId) ? "call.first_attempts" : "call.repeats");

@@ -1,0 +1,25 @@
+package dev.dockslip.engine.invocation;
+
+import dev.dockslip.api.Codec;
+import dev.dockslip.api.ServiceEndpoint;
+import dev.dockslip.api.codec.JsonCodec;
+import dev.dockslip.protocol.Limits;
+import java.util.Arrays;
+
+/** The request that a run passes to a call, and its bytes. */
+record EncodedRequest<Q>(Codec<Q> codec, Q value, byte[] body) {
+  /** An HTTP service reads the JSON itself, so its request need not decode to {@code value}. */
+  static <Q> EncodedRequest<Q> encode(Codec<Q> codec, Q value, ServiceEndpoint endpoint) {
+    byte[] body =
+        endpoint instanceof ServiceEndpoint.Http && codec instanceof JsonCodec<Q> json
+            ? json.encodeOneWay(value)
+            : codec.encode(value);
+    return new EncodedRequest<>(codec, value, Limits.checkPayload("request", body));
+  }
+
+  /** Returns whether {@code journaledBody} holds the same request. */
+  boolean matchesBody(byte[] journaledBody) {
+    return Arrays.equals(body, journaledBody)
+        || (codec instanceof JsonCodec<Q> json && json.matchesFormat1Request(value, journaledBody));
+  }
+}

@@ -1,0 +1,129 @@
+package dev.dockslip.verification.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import dev.dockslip.api.Codec;
+import dev.dockslip.api.Service;
+import dev.dockslip.api.ValueState;
+import java.time.DayOfWeek;
+import java.time.ZonedDateTime;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+
+/** The default codecs within invocations: refused values, replies, requests and their replays. */
+class DefaultCodecTest extends SimulatedScenario {
+  record Item(DayOfWeek day, String name) {}
+
+  sealed interface Payment {}
+
+  record Paid(int cents) implements Payment {}
+
+  record Hold(Set<Item> items, List<Integer> stops, Payment payment, ZonedDateTime time) {}
+
+  record Names(Set<String> all) {}
+
+  record Masked(String digits) {
+    @JsonValue
+    String formatMasked() {
+      return "*".repeat(digits.length());
+    }
+  }
+
+  private static final Service<Hold, String> HOLDS = Service.of(PAYMENTS.name(), Hold.class);
+
+  /** A set in hash order, no type property and no zone id. */
+  private static final String FORMAT_1_REQUEST =
+      """
+      {"items":[{"day":"FRIDAY","name":"b"},{"day":"MONDAY","name":"a"}],"stops":[1,2],\
+      "payment":{"cents":5},"time":"2030-01-01T10:00:00-06:00"}""";
+
+  @Test
+  void callFromAJournalOfFormat1Continues() {
+    replayFormat1Call(createHold("b", List.of(1, 2)));
+
+    assertEmits("key", "held");
+    assertThat(services.getRequests()).containsExactly(FORMAT_1_REQUEST);
+    assertThat(services.getCallIds()).hasSize(1);
+  }
+
+  @Test
+  void anotherSetElementStillPausesTheKey() {
+    replayFormat1Call(createHold("c", List.of(1, 2)));
+
+    assertThat(waitUntilPaused("key").toString()).contains("its request differs");
+  }
+
+  @Test
+  void anotherListOrderStillPausesTheKey() {
+    replayFormat1Call(createHold("b", List.of(2, 1)));
+
+    assertThat(waitUntilPaused("key").toString()).contains("its request differs");
+  }
+
+  @Test
+  void inexactValueCommitsNothing() {
+    ValueState<Names> names = ValueState.of("names", Names.class);
+    eventHandler =
+        (context, _) ->
+            context.state(names).set(new Names(new TreeSet<>(String.CASE_INSENSITIVE_ORDER)));
+    startCluster();
+
+    var _ = submitEvent("key", "event");
+
+    assertThat(waitUntilPaused("key").toString()).contains("Names.all", "comparator");
+    assertThat(readKey("key").values()).isEmpty();
+  }
+
+  @Test
+  void httpRequestNeedNotBeDecodable() {
+    eventHandler =
+        (context, event) ->
+            context.call("hold", Service.of(PAYMENTS.name(), Masked.class), new Masked(event));
+    startCluster();
+
+    processEvent("key", "123");
+
+    assertThat(services.getRequests()).containsExactly("\"***\"");
+  }
+
+  @Test
+  void replyDecodesAsItsSealedInterfaceAndAMapIsPlainJson() {
+    eventHandler =
+        (context, event) -> context.reply(event.equals("map") ? Map.of("count", 5L) : new Paid(5));
+    startCluster();
+
+    assertThat(processEvent("key", "record").decodeReply(Codec.json(Payment.class)))
+        .contains(new Paid(5));
+    assertThat(processEvent("key", "record").decodeReply(Codec.json(Paid.class)))
+        .contains(new Paid(5));
+    assertThat(processEvent("key", "map").decodeReply(Codec.utf8())).contains("{\"count\":5}");
+  }
+
+  private void replayFormat1Call(Hold replayedRequest) {
+    eventHandler = (context, _) -> context.call("hold", PAYMENTS, FORMAT_1_REQUEST);
+    services.responder = _ -> null;
+    startCluster();
+    var _ = submitEvent("key", "event");
+    waitUntil("the call is sent", () -> !services.getAttempts().isEmpty());
+
+    eventHandler =
+        (context, _) -> {
+          context.call("hold", HOLDS, replayedRequest);
+          context.emit(LOG, "held");
+        };
+    services.responder = RecordingServices::answerWithIndex;
+    failOver();
+  }
+
+  private static Hold createHold(String secondName, List<Integer> stops) {
+    return new Hold(
+        Set.of(new Item(DayOfWeek.MONDAY, "a"), new Item(DayOfWeek.FRIDAY, secondName)),
+        stops,
+        new Paid(5),
+        ZonedDateTime.parse("2030-01-01T10:00-06:00[America/Chicago]"));
+  }
+}
