@@ -1,11 +1,14 @@
 package dev.dockslip.client;
 
 import dev.dockslip.protocol.Limits;
+import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
@@ -17,6 +20,9 @@ import java.util.function.IntFunction;
  *
  * <p>A pause, retry or skip takes effect at most once, and no delayed attempt of it undoes a later
  * one. Commands that are in progress at the same time have no guaranteed order.
+ *
+ * <p>A bulk deletion commits page by page, so one that fails may have deleted a part, and can be
+ * repeated. Its count omits a page whose answer was lost.
  */
 public final class Admin {
   private static final long NO_INVOCATION = 0;
@@ -166,12 +172,65 @@ public final class Admin {
    */
   public CompletableFuture<Void> deleteSubscription(String output, String subscription) {
     Limits.checkKey("subscription name", subscription);
-    return callAllPartitions(
-        partition ->
-            ConditionalCommand.start(
-                router,
-                (commandId, version) ->
-                    new Request.DeleteSubscription(partition, output, subscription, version)));
+    return findPartitionsWithOutput(output)
+        .thenCompose(
+            partitions ->
+                callPartitions(
+                    partitions,
+                    partition ->
+                        ConditionalCommand.start(
+                            router,
+                            (commandId, version) ->
+                                new Request.DeleteSubscription(
+                                    partition, output, subscription, version))));
+  }
+
+  /**
+   * Deletes the events and messages that wait in the inbox of a paused key, and returns their
+   * count. Their outcome is {@code FAILED}, without a dead letter. The open invocation, the results
+   * of asynchronous calls and inputs that arrive meanwhile stay.
+   */
+  public CompletableFuture<Long> purgeInbox(String keyType, String key) {
+    List<Integer> partitions = List.of(router.findPartition(key));
+    return router
+        .getLoop()
+        .<Long>startOperation(commandId -> commandId.complete(router.getLoop().createCommandId()))
+        .thenCompose(
+            commandId ->
+                PagedPurge.start(
+                    router,
+                    partitions,
+                    (partition, pageToken) ->
+                        new Request.PurgeInbox(partition, keyType, key, commandId, pageToken)));
+  }
+
+  /**
+   * Deletes the dead letters that exist now, and returns their count.
+   *
+   * @param keyType selects one key type, unless it is empty
+   * @param errorText selects the letters whose error contains it
+   */
+  public CompletableFuture<Long> discardDeadLetters(String keyType, String errorText) {
+    return PagedPurge.start(
+        router,
+        listPartitions(),
+        (partition, pageToken) ->
+            new Request.DiscardDeadLetters(partition, keyType, errorText, pageToken));
+  }
+
+  /**
+   * Deletes the emits that {@code output} keeps now, and returns their count. The application may
+   * have dropped the output. Fails with {@code CONFLICT} if it has a subscription.
+   */
+  public CompletableFuture<Long> discardEmits(String output) {
+    return findPartitionsWithOutput(output)
+        .thenCompose(
+            partitions ->
+                PagedPurge.start(
+                    router,
+                    partitions,
+                    (partition, pageToken) ->
+                        new Request.DiscardEmits(partition, output, pageToken)));
   }
 
   /** Lets every partition make calls again after a forced recovery. */
@@ -219,10 +278,36 @@ public final class Admin {
   }
 
   private CompletableFuture<Void> callAllPartitions(IntFunction<CompletableFuture<?>> call) {
+    return callPartitions(listPartitions(), call);
+  }
+
+  private static CompletableFuture<Void> callPartitions(
+      List<Integer> partitions, IntFunction<CompletableFuture<?>> call) {
     return CompletableFuture.allOf(
-        router.getPlacement().partitions().stream()
-            .map(partition -> call.apply(partition.id()))
-            .toArray(CompletableFuture<?>[]::new));
+        partitions.stream().map(call::apply).toArray(CompletableFuture<?>[]::new));
+  }
+
+  private List<Integer> listPartitions() {
+    return router.getPlacement().partitions().stream().map(Placement.Partition::id).toList();
+  }
+
+  /**
+   * An output that the application has dropped exists only on the partitions that have used it. If
+   * it exists on none, all are returned, so that the command fails with their error.
+   */
+  private CompletableFuture<List<Integer>> findPartitionsWithOutput(String output) {
+    Set<Integer> partitions = new ConcurrentSkipListSet<>();
+    return callAllPartitions(
+            partition ->
+                getPartitionStatus(partition)
+                    .thenAccept(
+                        status -> {
+                          if (status.subscriptions().stream()
+                              .anyMatch(lag -> lag.output().equals(output))) {
+                            partitions.add(partition);
+                          }
+                        }))
+        .thenApply(answered -> partitions.isEmpty() ? listPartitions() : List.copyOf(partitions));
   }
 
   private CompletableFuture<List<Response.FailedInvocation>> listFailures(

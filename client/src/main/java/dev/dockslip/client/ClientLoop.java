@@ -48,6 +48,11 @@ final class ClientLoop {
     return random;
   }
 
+  /** Returns a positive id that no other command has. */
+  long createCommandId() {
+    return random.nextLong(1, Long.MAX_VALUE);
+  }
+
   /** Returns a name that no other client will choose. */
   String createUniqueName() {
     return new UUID(random.nextLong(), random.nextLong()).toString();

@@ -27,7 +27,7 @@ final class ConditionalCommand {
     this.router = router;
     this.factory = factory;
     this.result = result;
-    commandId = router.getLoop().getRandom().nextLong(1, Long.MAX_VALUE);
+    commandId = router.getLoop().createCommandId();
     startTimeNanos = router.getLoop().getNanoTime();
   }
 

@@ -27,7 +27,7 @@ public record Outcome(Status status, byte @Nullable [] reply, @Nullable String e
     ACCEPTED,
     /** The invocation's record is on a majority of disks. */
     PROCESSED,
-    /** Processed by a failure record: consumed without effect, and sent to the dead letters. */
+    /** Consumed without effect: sent to the dead letters, or purged by an operator. */
     FAILED
   }
 

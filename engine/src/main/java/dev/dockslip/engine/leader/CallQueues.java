@@ -322,7 +322,7 @@ final class CallQueues {
       if (!isRowComplete) {
         isRowComplete = true;
         byte[] rowKey = queue.createKey(sequence);
-        table.add(rowKey, table.remove(rowKey).withStartTime(startTime));
+        table.putIndexRow(rowKey, updateRow(call -> call.withStartTime(startTime)));
       }
     }
 

@@ -39,8 +39,12 @@ final class CallTable {
 
   void add(byte[] rowKey, StoredCall call) {
     putRow(rowKey, call);
-    journal.insert(createIndexKey(call.keyId(), call.request().callId()), rowKey);
+    putIndexRow(rowKey, call);
     attemptRows.addCall(getSequence(rowKey), call.request().service());
+  }
+
+  void putIndexRow(byte[] rowKey, StoredCall call) {
+    journal.insert(createIndexKey(call.keyId(), call.request().callId()), rowKey);
   }
 
   void replace(byte[] rowKey, StoredCall call) {

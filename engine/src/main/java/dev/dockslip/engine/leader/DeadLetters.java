@@ -12,7 +12,10 @@ import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.message.Emit;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Response;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Failed invocations, kept whole so that a redrive reuses their ids and call results. */
 final class DeadLetters {
@@ -60,6 +63,39 @@ final class DeadLetters {
     ByteReader reader = new ByteReader(journal.removeBacklog(key));
     reader.skip(reader.readVarintAsInt());
     return Invocation.readFrom(reader);
+  }
+
+  /**
+   * Deletes a page of the letters up to the cursor's invocation id, and returns the next page's
+   * cursor or null. An empty {@code keyType} or {@code errorText} matches every letter.
+   */
+  @Nullable PurgeCursor discardLetters(
+      String keyType, String errorText, PurgeCursor cursor, PurgePage page) {
+    byte[] prefix = Table.DEAD_LETTER.getPrefix();
+    List<byte[]> selectedKeys = new ArrayList<>();
+    List<byte[]> nextKeys = new ArrayList<>();
+    journal.scan(
+        prefix,
+        Table.DEAD_LETTER.startKey().writeRaw(cursor.position()).toByteArray(),
+        (key, value) -> {
+          if (page.isFull()) {
+            nextKeys.add(Arrays.copyOfRange(key, prefix.length, key.length));
+            return false;
+          }
+
+          page.countRow(value.length);
+          Response.FailedInvocation letter = describeRow(key, value);
+          if (letter.invocationId() <= cursor.bound()
+              && (keyType.isEmpty() || letter.keyType().equals(keyType))
+              && letter.error().contains(errorText)) {
+            selectedKeys.add(key);
+          }
+          return true;
+        });
+
+    selectedKeys.forEach(journal::removeBacklog);
+    page.countDeleted(selectedKeys.size());
+    return nextKeys.isEmpty() ? null : cursor.withPosition(nextKeys.getFirst());
   }
 
   /** Summarizes a {@link Table#DEAD_LETTER} row. */

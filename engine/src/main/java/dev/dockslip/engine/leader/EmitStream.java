@@ -166,6 +166,12 @@ final class EmitStream {
     }
   }
 
+  /** Deletes a page of the emits up to {@code sequence}, and returns whether some remain. */
+  boolean discardEmits(long sequence) {
+    changeListener.accept(this);
+    return trimBlocks(Math.min(sequence, committedSequence));
+  }
+
   void removeCursor(String subscriber) {
     cursors.remove(subscriber);
     changeListener.accept(this);
@@ -201,7 +207,8 @@ final class EmitStream {
     if (openEmitCount > 0) {
       closeBlock();
     }
-    if (trimBlocks()) {
+    // Without subscribers, everything is kept.
+    if (trimBlocks(cursors.values().stream().mapToLong(Cursor::sequence).min().orElse(0))) {
       journal.afterCommit(() -> changeListener.accept(this));
     }
     history.trimBefore(trimmedSequence);
@@ -234,10 +241,8 @@ final class EmitStream {
     openEmitCount = 0;
   }
 
-  /** Returns whether acknowledged blocks remain. Without subscribers, everything is kept. */
-  private boolean trimBlocks() {
-    long acknowledgedSequence =
-        cursors.values().stream().mapToLong(Cursor::sequence).min().orElse(0);
+  /** Returns whether acknowledged blocks remain. */
+  private boolean trimBlocks(long acknowledgedSequence) {
     for (int count = 0; trimmedSequence < acknowledgedSequence; count++) {
       if (count == MAX_TRIMMED_BLOCKS_PER_ENTRY) {
         return true;

@@ -30,11 +30,16 @@ final class KeyCommands {
     this.idempotencyKeys = idempotencyKeys;
   }
 
-  CommandResult controlKey(KeyId keyId, Request.ControlKey request) {
-    if (request.commandId() <= 0) {
+  static long checkCommandId(long commandId) {
+    if (commandId <= 0) {
       throw new RequestException(
-          ErrorCode.INVALID_REQUEST, "commandId " + request.commandId() + " is not positive");
+          ErrorCode.INVALID_REQUEST, "commandId " + commandId + " is not positive");
     }
+    return commandId;
+  }
+
+  CommandResult controlKey(KeyId keyId, Request.ControlKey request) {
+    checkCommandId(request.commandId());
     KeyRow row = keys.load(keyId);
     boolean isConditional =
         request.action() != Request.KeyAction.REDRIVE

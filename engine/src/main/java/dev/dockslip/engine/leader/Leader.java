@@ -104,6 +104,11 @@ public final class Leader {
             new KeyQueries(journal, keys, calls.queries(), recentRecords),
             new KeyCommands(clock, keys, runQueue, recorder, deadLetters, idempotencyKeys),
             calls,
+            new Purges(
+                context,
+                new InboxPurge(keys, idempotencyKeys, this::getOutcomes),
+                deadLetters,
+                streams),
             this::getStatus);
     TimerIndex.Cursor current = timers.getCurrentCursor();
     overdueTimers = new OverdueTimers(context, timers, starter);

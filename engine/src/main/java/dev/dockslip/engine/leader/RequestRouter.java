@@ -20,6 +20,7 @@ final class RequestRouter {
   private final KeyQueries queries;
   private final KeyCommands commands;
   private final Calls calls;
+  private final Purges purges;
   private final Supplier<Response> statusSupplier;
   private int waitingScanCount;
 
@@ -30,6 +31,7 @@ final class RequestRouter {
       KeyQueries queries,
       KeyCommands commands,
       Calls calls,
+      Purges purges,
       Supplier<Response> statusSupplier) {
     this.context = context;
     this.admission = admission;
@@ -38,6 +40,7 @@ final class RequestRouter {
     this.queries = queries;
     this.commands = commands;
     this.calls = calls;
+    this.purges = purges;
     this.statusSupplier = statusSupplier;
   }
 
@@ -79,6 +82,7 @@ final class RequestRouter {
                 caller, calls.timeouts().stopCall(getKeyId(stop), stop.callId()));
         case Request.ListOpenCalls list ->
             context.respondAfterCommit(caller, calls.queries().listOpenCalls(list));
+        case Request.Purge purge -> context.respondAfterCommit(caller, purges.purgePage(purge));
         case Request.EnableCalls _ -> runCommand(caller, this::enableCalls);
         case Request.GetPartitionStatus _ ->
             context.respondAfterCommit(caller, statusSupplier.get());

@@ -108,15 +108,18 @@ final class Streams {
     return outboxes.values();
   }
 
-  /** Lists every subscription. An output without one appears with an empty subscription name. */
+  /**
+   * Lists every subscription. An output without one appears with an empty subscription name, unless
+   * it is removed and empty.
+   */
   List<Response.SubscriptionLag> listLags() {
     List<Response.SubscriptionLag> lags = new ArrayList<>();
     outputs.forEach(
         (name, output) -> {
-          if (output.getCursors().isEmpty()) {
-            lags.add(
-                new Response.SubscriptionLag(
-                    name, "", output.getCommittedSequence() - output.getTrimmedSequence()));
+          long keptCount = output.getCommittedSequence() - output.getTrimmedSequence();
+          if (output.getCursors().isEmpty()
+              && (keptCount > 0 || context.application().outputs().containsKey(name))) {
+            lags.add(new Response.SubscriptionLag(name, "", keptCount));
           }
           output
               .getCursors()

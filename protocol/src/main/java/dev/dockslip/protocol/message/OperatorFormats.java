@@ -4,7 +4,7 @@ import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import java.util.List;
 
-/** The encoding of operators' requests about open calls, and of their responses. */
+/** The encoding of operators' requests about open calls and purges, and of their responses. */
 final class OperatorFormats {
   static final List<MessageFormat<?>> ALL =
       List.of(
@@ -30,6 +30,52 @@ final class OperatorFormats {
               reader ->
                   new Request.ListOpenCalls(
                       reader.readVarintAsInt(), reader.readVarint(), reader.readBytes())),
+          new MessageFormat<>(
+              44,
+              Request.PurgeInbox.class,
+              (request, writer) ->
+                  RequestFormats.writeKey(request, writer)
+                      .writeLong(request.commandId())
+                      .writeBytes(request.pageToken()),
+              reader ->
+                  new Request.PurgeInbox(
+                      reader.readVarintAsInt(),
+                      reader.readString(),
+                      reader.readString(),
+                      reader.readLong(),
+                      reader.readBytes())),
+          new MessageFormat<>(
+              45,
+              Request.DiscardDeadLetters.class,
+              (request, writer) ->
+                  writer
+                      .writeVarint(request.partition())
+                      .writeString(request.keyType())
+                      .writeString(request.errorText())
+                      .writeBytes(request.pageToken()),
+              reader ->
+                  new Request.DiscardDeadLetters(
+                      reader.readVarintAsInt(),
+                      reader.readString(),
+                      reader.readString(),
+                      reader.readBytes())),
+          new MessageFormat<>(
+              46,
+              Request.DiscardEmits.class,
+              (request, writer) ->
+                  writer
+                      .writeVarint(request.partition())
+                      .writeString(request.output())
+                      .writeBytes(request.pageToken()),
+              reader ->
+                  new Request.DiscardEmits(
+                      reader.readVarintAsInt(), reader.readString(), reader.readBytes())),
+          new MessageFormat<>(
+              162,
+              Response.Purged.class,
+              (response, writer) ->
+                  writer.writeVarint(response.deletedCount()).writeBytes(response.nextPageToken()),
+              reader -> new Response.Purged(reader.readVarint(), reader.readBytes())),
           new MessageFormat<>(
               160,
               Response.CallStopped.class,

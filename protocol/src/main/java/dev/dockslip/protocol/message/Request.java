@@ -204,6 +204,31 @@ public sealed interface Request extends Message {
   record ListOpenCalls(int partition, long minAgeMillis, byte[] pageToken) implements ToPartition {}
 
   /**
+   * One page of a bulk deletion. Answered by {@link Response.Purged}. The first request, whose
+   * {@code pageToken} is empty, deletes nothing.
+   */
+  sealed interface Purge extends ToPartition {
+    byte[] pageToken();
+  }
+
+  /**
+   * Deletes the events and messages in a paused key's inbox.
+   *
+   * @param commandId as in {@link ControlKey}, and the same in every page
+   */
+  record PurgeInbox(int partition, String keyType, String key, long commandId, byte[] pageToken)
+      implements Purge, ToKey {}
+
+  /**
+   * Deletes the dead letters of {@code keyType}, or of all if it is empty, with {@code errorText}.
+   */
+  record DiscardDeadLetters(int partition, String keyType, String errorText, byte[] pageToken)
+      implements Purge {}
+
+  /** Deletes the emits of an output that has no subscription. */
+  record DiscardEmits(int partition, String output, byte[] pageToken) implements Purge {}
+
+  /**
    * Lists paused keys or dead letters. Answered by {@link Response.Failures}.
    *
    * @param pageToken empty, or the previous page's {@code nextPageToken}

@@ -135,6 +135,9 @@ public sealed interface Response extends Message {
   /** No further attempt of the call starts. It is {@code resolvable} once none is in flight. */
   record CallStopped(boolean resolvable) implements Response {}
 
+  /** A page of a {@link Request.Purge}. {@code nextPageToken} is empty on the last one. */
+  record Purged(long deletedCount, byte[] nextPageToken) implements Response {}
+
   /** An encoded value state or map entry. */
   record NamedValue(String name, byte[] value) {}
 

@@ -50,6 +50,11 @@ record ApiContext(Application application, CompletableFuture<DockslipClient> con
     return command.thenApply(_ -> ApiResponse.ofJson(Map.of()));
   }
 
+  /** Answers with the count of {@code deletion} once it has succeeded. */
+  static CompletableFuture<ApiResponse> confirmDeletion(CompletableFuture<Long> deletion) {
+    return deletion.thenApply(count -> ApiResponse.ofJson(Map.of("discarded_count", count)));
+  }
+
   /** Returns the results of {@code futures} in order, or fails if one of them does. */
   static <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures) {
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))

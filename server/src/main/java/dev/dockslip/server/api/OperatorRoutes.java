@@ -51,6 +51,10 @@ final class OperatorRoutes {
             .handleRequest(this::listOpenCalls),
         createKeyRoute("pause", Admin::pauseKey),
         createKeyRoute("retry", Admin::retryKey),
+        startCommandRoute("inbox/purge").handleRequest(this::purgeInbox),
+        Route.post("/v1/dead-letters/discard", Role.ADMIN)
+            .acceptQuery("type", "error_contains")
+            .handleRequest(this::discardDeadLetters),
         createInvocationRoute("invocations/{invocation_id}/skip", Admin::skipInvocation),
         createInvocationRoute("dead-letters/{invocation_id}/redrive", Admin::redriveDeadLetter),
         createInvocationRoute("dead-letters/{invocation_id}/discard", Admin::discardDeadLetter),
@@ -98,6 +102,23 @@ final class OperatorRoutes {
               return runCommand(
                   request, (admin, keyType, key) -> command.run(admin, keyType, key, invocationId));
             });
+  }
+
+  private CompletableFuture<ApiResponse> purgeInbox(ApiRequest request) {
+    return ApiContext.confirmDeletion(
+        context
+            .getClient()
+            .getAdmin()
+            .purgeInbox(context.getKeyType(request), request.getParameter("key")));
+  }
+
+  private CompletableFuture<ApiResponse> discardDeadLetters(ApiRequest request) {
+    String keyType = request.parameters().containsKey("type") ? context.getKeyType(request) : "";
+    return ApiContext.confirmDeletion(
+        context
+            .getClient()
+            .getAdmin()
+            .discardDeadLetters(keyType, request.getParameter("error_contains", "")));
   }
 
   private CompletableFuture<ApiResponse> stopCall(ApiRequest request) {

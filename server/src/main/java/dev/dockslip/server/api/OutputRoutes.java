@@ -1,16 +1,20 @@
 package dev.dockslip.server.api;
 
 import dev.dockslip.api.Output;
+import dev.dockslip.client.Admin;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.PreviewStream;
 import dev.dockslip.protocol.Limits;
 import dev.dockslip.server.http.ApiRequest;
 import dev.dockslip.server.http.ApiResponse;
 import dev.dockslip.server.http.Json;
+import dev.dockslip.server.http.Problem;
+import dev.dockslip.server.http.ProblemType;
 import dev.dockslip.server.http.Role;
 import dev.dockslip.server.http.Route;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 
 /** Subscriptions to an output's committed emits, and its previews. */
 final class OutputRoutes {
@@ -38,6 +42,7 @@ final class OutputRoutes {
                 (request, body) ->
                     new SubscriptionRequest(context, request).acknowledgeEmits(body)),
         Route.delete(SUBSCRIPTION_PATH, Role.ADMIN).handleRequest(this::deleteSubscription),
+        Route.post("/v1/outputs/{output}/discard", Role.ADMIN).handleRequest(this::discardEmits),
         Route.get("/v1/outputs/{output}/previews", Role.CONSUME)
             .acceptQuery("key")
             .handleRequest(this::watchPreviews));
@@ -49,12 +54,27 @@ final class OutputRoutes {
   }
 
   private CompletableFuture<ApiResponse> deleteSubscription(ApiRequest request) {
+    String subscription = request.getParameter("subscription");
     return ApiContext.confirmCommand(
-        context
-            .getClient()
-            .getAdmin()
-            .deleteSubscription(
-                context.getOutputName(request), request.getParameter("subscription")));
+        runCommand(request, (admin, output) -> admin.deleteSubscription(output, subscription)));
+  }
+
+  private CompletableFuture<ApiResponse> discardEmits(ApiRequest request) {
+    return ApiContext.confirmDeletion(runCommand(request, Admin::discardEmits));
+  }
+
+  /** Only the partitions know whether an output that the application lacks still exists. */
+  private <T> CompletableFuture<T> runCommand(
+      ApiRequest request, BiFunction<Admin, String, CompletableFuture<T>> command) {
+    return command
+        .apply(context.getClient().getAdmin(), request.getParameter("output"))
+        .exceptionally(
+            failure -> {
+              Problem problem = Problem.fromFailure(failure);
+              throw problem.getType() == ProblemType.INVALID_REQUEST
+                  ? new Problem(ProblemType.NOT_FOUND, String.valueOf(problem.getMessage()))
+                  : problem;
+            });
   }
 
   private CompletableFuture<ApiResponse> watchPreviews(ApiRequest request) {

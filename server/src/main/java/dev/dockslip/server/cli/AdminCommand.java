@@ -80,6 +80,13 @@ abstract class AdminCommand implements Runnable, CommandLine.IExitCodeGenerator 
     output.printResult(Map.of("result", message), List.of(message));
   }
 
+  /** Waits for {@code deletion}, and prints its count before {@code description}. */
+  void awaitDeletion(CompletableFuture<Long> deletion, String description) {
+    long count = deletion.join();
+    output.printResult(
+        Map.of("discarded_count", count), List.of("Discarded " + count + " " + description));
+  }
+
   private ClientConfiguration findConfiguration() {
     if (directory == null) {
       return clientOptions

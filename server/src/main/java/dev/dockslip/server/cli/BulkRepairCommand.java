@@ -1,7 +1,6 @@
 package dev.dockslip.server.cli;
 
 import dev.dockslip.client.Admin;
-import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.DockslipException;
 import dev.dockslip.protocol.message.Response.FailedInvocation;
 import java.util.ArrayList;
@@ -16,63 +15,35 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
 
 /** Lists paused keys or dead letters once, and repairs those that match the filters. */
-abstract class BulkRepairCommand extends AdminCommand {
+abstract class BulkRepairCommand extends FailureSelectionCommand {
   private static final int MAX_CONCURRENT_KEY_COUNT = 128;
 
   /** The {@code error} of an entry in {@code unrepaired} tells why it was not repaired. */
   record Result(int selectedCount, int repairedCount, List<FailedInvocation> unrepaired) {}
 
-  @Option(names = "--key-type", paramLabel = "TYPE", description = "Only this key type.")
-  @Nullable String keyType;
-
-  @Option(
-      names = "--error-contains",
-      paramLabel = "TEXT",
-      description = "Only entries whose error has this text.")
-  String errorText = "";
-
-  @Option(names = "--dry-run", description = "List the selected entries, and change nothing.")
-  boolean isDryRun;
-
   private final AtomicInteger repairedCount = new AtomicInteger();
   private final Queue<FailedInvocation> unrepaired = new ConcurrentLinkedQueue<>();
   private volatile boolean hasTimedOut;
 
-  abstract List<FailedInvocation> listFailures(Admin admin, int maxCount);
-
   abstract CompletableFuture<Void> repairFailure(Admin admin, FailedInvocation failure);
 
-  boolean isSelected(FailedInvocation failure) {
-    return (keyType == null || keyType.equals(failure.keyType()))
-        && failure.error().contains(errorText);
-  }
-
   @Override
-  final void execute(DockslipClient client) {
-    if (keyType != null) {
-      client.checkKeyType(keyType);
-    }
-    List<FailedInvocation> failures = listFailures(client.getAdmin(), ListCommand.MAX_LIMIT + 1);
-    boolean hasMore = failures.size() > ListCommand.MAX_LIMIT;
-    List<FailedInvocation> selected = failures.stream().filter(this::isSelected).toList();
-    if (isDryRun) {
-      output.printResult(
-          new ListCommand.Result(selected, hasMore), FailureListCommand.formatFailures(selected));
-      return;
-    }
-    repairAll(client.getAdmin(), selected);
-    Result result = new Result(selected.size(), repairedCount.get(), List.copyOf(unrepaired));
+  final void applyCommand(Admin admin) {
+    Selection selection = selectFailures(admin);
+    repairAll(admin, selection.entries());
+    Result result =
+        new Result(selection.entries().size(), repairedCount.get(), List.copyOf(unrepaired));
     List<String> lines =
         new ArrayList<>(
             List.of(
                 "Queued %d of %d entries to run again"
                     .formatted(result.repairedCount(), result.selectedCount())));
     String error =
-        hasMore ? "only the first " + failures.size() + " entries were considered" : null;
+        selection.hasMore()
+            ? "only the first " + ListCommand.MAX_LIMIT + " entries were considered"
+            : null;
     if (!unrepaired.isEmpty()) {
       lines.addAll(FailureListCommand.formatFailures(result.unrepaired()));
       error =

@@ -1,5 +1,7 @@
 package dev.dockslip.server.cli;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.dockslip.client.Admin;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.protocol.message.Response;
@@ -16,7 +18,8 @@ import picocli.CommandLine.Command;
       DeadLetterCommands.ListAll.class,
       DeadLetterCommands.Redrive.class,
       DeadLetterCommands.RedriveAll.class,
-      DeadLetterCommands.Discard.class
+      DeadLetterCommands.Discard.class,
+      DeadLetterCommands.DiscardAll.class
     })
 final class DeadLetterCommands {
   private DeadLetterCommands() {}
@@ -63,6 +66,20 @@ final class DeadLetterCommands {
       awaitCommand(
           client.getAdmin().discardDeadLetter(keyType, key, invocationId),
           "Discarded " + describeInvocation());
+    }
+  }
+
+  @Command(name = "discard-all", description = "Delete dead letters for good.")
+  static final class DiscardAll extends FailureSelectionCommand {
+    @Override
+    List<Response.FailedInvocation> listFailures(Admin admin, int maxCount) {
+      return admin.listDeadLetters(maxCount).join();
+    }
+
+    @Override
+    void applyCommand(Admin admin) {
+      awaitDeletion(
+          admin.discardDeadLetters(requireNonNullElse(keyType, ""), errorText), "dead letters");
     }
   }
 }

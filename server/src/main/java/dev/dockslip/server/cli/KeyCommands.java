@@ -28,6 +28,7 @@ import picocli.CommandLine.Parameters;
       KeyCommands.Retry.class,
       KeyCommands.RetryAll.class,
       KeyCommands.Skip.class,
+      KeyCommands.PurgeInbox.class,
       KeyCommands.StopCall.class,
       KeyCommands.ResolveCall.class
     })
@@ -90,6 +91,16 @@ final class KeyCommands {
       awaitCommand(
           client.getAdmin().skipInvocation(keyType, key, invocationId),
           "Skipped " + describeInvocation());
+    }
+  }
+
+  @Command(
+      name = "purge-inbox",
+      description = "Delete the events and messages that wait for a paused key, for good.")
+  static final class PurgeInbox extends SingleKeyCommand {
+    @Override
+    void execute(DockslipClient client) {
+      awaitDeletion(client.getAdmin().purgeInbox(keyType, key), "inputs of " + describeKey());
     }
   }
 

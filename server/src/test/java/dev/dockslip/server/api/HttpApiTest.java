@@ -260,6 +260,45 @@ class HttpApiTest {
   }
 
   @Test
+  void operatorDeletesInBulk() {
+    String path = "/v1/keys/mailbox/purged";
+    ApiClient node = selectNode();
+    node.send(
+        "POST",
+        path + "/events",
+        "{}",
+        "Content-Type",
+        "application/json",
+        "Idempotency-Key",
+        "undecodable");
+    node.post(path + "/inbox/purge", "").expectStatus(409);
+    node.post(path + "/pause", "").expectStatus(200);
+    node.send(
+            "POST",
+            path + "/events?wait_ms=0",
+            "\"text\"",
+            "Content-Type",
+            "application/json",
+            "Idempotency-Key",
+            "waiting")
+        .expectStatus(202);
+
+    for (String deletion :
+        List.of(path + "/inbox/purge", "/v1/dead-letters/discard?type=mailbox")) {
+      assertThat(node.post(deletion, "").expectStatus(200).get("discarded_count").asInt()).isOne();
+    }
+    node.post("/v1/dead-letters/discard?type=", "").expectStatus(404);
+    assertThat(
+            node.post("/v1/outputs/dead-letters/discard", "")
+                .expectStatus(200)
+                .get("discarded_count")
+                .asInt())
+        .isPositive();
+    node.post("/v1/outputs/notes/discard", "").expectStatus(409);
+    node.post("/v1/outputs/missing/discard", "").expectStatus(404);
+  }
+
+  @Test
   void operatorResolvesExpiredCall() {
     cluster.service.makeUnavailable("expired");
     selectNode()

@@ -162,6 +162,29 @@ class AdminCommandsTest {
   }
 
   @Test
+  void purgesAnInboxAndDiscardsSelectedDeadLetters() {
+    String key = "purged";
+    var _ =
+        cluster.submitScript(key, Action.FAIL_UNTIL_FILE_EXISTS.with(cluster.getSignalFile(key)));
+    var waiting = cluster.submitScript(key, Action.RECORD.with("waiting"));
+    long invocationId = cluster.waitUntilPaused(key).openInvocationId();
+    waitUntil("the second event waits", () -> cluster.readKey(key).inboxSize() == 1);
+
+    assertThat(runCommand("key", "purge-inbox", "script", key).expectSuccess())
+        .contains("Discarded 1 inputs");
+    assertThat(awaitResult(waiting).error()).contains("purged");
+    runCommand("key", "skip", "script", key, invocationId).expectSuccess();
+    runCommand("key", "purge-inbox", "script", key).expectError("pause key");
+
+    assertThat(runCommand("dead-letter", "discard-all", "--dry-run").expectSuccess()).contains(key);
+    runCommand("dead-letter", "discard-all", "--key-type", "mailbox").expectSuccess();
+    runCommand("dead-letter", "discard-all", "--key-type", "").expectError("unknown key type");
+    assertThat(cluster.listDeadLetters(key)).hasSize(1);
+    runCommand("dead-letter", "discard-all", "--error-contains", "skipped").expectSuccess();
+    assertThat(cluster.listDeadLetters(key)).isEmpty();
+  }
+
+  @Test
   void discardsOnlyTheEmitsOfAnOutputWithoutSubscription() {
     runCommand("output", "discard", "notes").expectError("has subscription 'declared'");
     runCommand("output", "discard", "missing").expectError("no output 'missing'");

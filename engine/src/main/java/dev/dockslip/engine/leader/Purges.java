@@ -1,0 +1,61 @@
+package dev.dockslip.engine.leader;
+
+import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.protocol.message.ErrorCode;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import org.jspecify.annotations.Nullable;
+
+/** Runs an operator's bulk deletions, one bounded page per request. */
+final class Purges {
+  private final LeaderContext context;
+  private final InboxPurge inboxes;
+  private final DeadLetters deadLetters;
+  private final Streams streams;
+
+  Purges(LeaderContext context, InboxPurge inboxes, DeadLetters deadLetters, Streams streams) {
+    this.context = context;
+    this.inboxes = inboxes;
+    this.deadLetters = deadLetters;
+    this.streams = streams;
+  }
+
+  Response.Purged purgePage(Request.Purge request) {
+    PurgeCursor cursor = PurgeCursor.readFrom(request);
+    PurgePage page = new PurgePage(context);
+    return page.toResponse(
+        switch (request) {
+          case Request.PurgeInbox purge -> {
+            RequestException.validate(() -> context.checkKey(purge.keyType(), purge.key()));
+            yield inboxes.purgeInbox(
+                new KeyId(purge.keyType(), purge.key()), purge.commandId(), cursor, page);
+          }
+          case Request.DiscardDeadLetters discard ->
+              cursor == null
+                  ? PurgeCursor.create(
+                      context.journal().getHeader().lastInvocationId, /* version= */ 0)
+                  : deadLetters.discardLetters(
+                      discard.keyType(), discard.errorText(), cursor, page);
+          case Request.DiscardEmits discard -> discardEmits(discard.output(), cursor, page);
+        });
+  }
+
+  private @Nullable PurgeCursor discardEmits(
+      String outputName, @Nullable PurgeCursor cursor, PurgePage page) {
+    EmitStream output = streams.getOutput(outputName);
+    if (!output.getCursors().isEmpty()) {
+      throw new RequestException(
+          ErrorCode.CONFLICT,
+          "output '%s' has subscription '%s', which still needs its emits; delete that subscription first"
+              .formatted(outputName, output.getCursors().keySet().iterator().next()));
+    }
+    if (cursor == null) {
+      return PurgeCursor.create(output.getCommittedSequence(), /* version= */ 0);
+    }
+
+    long previousSequence = output.getTrimmedSequence();
+    boolean hasMore = page.isFull() || output.discardEmits(cursor.bound());
+    page.countDeleted(output.getTrimmedSequence() - previousSequence);
+    return hasMore ? cursor : null;
+  }
+}
