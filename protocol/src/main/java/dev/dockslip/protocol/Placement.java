@@ -52,6 +52,7 @@ public record Placement(
    *
    * @param zone the failure domain, or empty
    * @param dead whether the node has been silent for so long that its replicas are replaced
+   * @param replacedAddresses the peer addresses of dead nodes whose id this one has taken over
    */
   public record Member(
       int id,
@@ -59,9 +60,9 @@ public record Placement(
       String clientAddress,
       String zone,
       MemberState state,
-      boolean dead) {
+      boolean dead, List<String> replacedAddresses) {
     public Member(int id, String peerAddress, String clientAddress, String zone) {
-      this(id, peerAddress, clientAddress, zone, MemberState.ACTIVE, false);
+      this(id, peerAddress, clientAddress, zone, MemberState.ACTIVE, false, List.of());
     }
 
     public Member(int id, String peerAddress, String clientAddress) {
@@ -74,7 +75,24 @@ public record Placement(
     }
 
     public Member withState(MemberState newState, boolean isDead) {
-      return new Member(id, peerAddress, clientAddress, zone, newState, isDead);
+      return new Member(id, peerAddress, clientAddress, zone, newState, isDead, replacedAddresses);
+    }
+
+    /** Returns this member with the addresses of {@code override}, unless that is null or replaced. */
+    public Member withAddressesOf(@Nullable Member override) {
+      return override == null || replacedAddresses.contains(override.peerAddress)
+          ? this
+          : new Member(id, override.peerAddress, override.clientAddress, zone, state, dead, replacedAddresses);
+    }
+
+    /** Returns this member after a node that is configured as {@code reported} has used its id. */
+    public Member withReport(Member reported) {
+      List<String> addresses = new ArrayList<>(replacedAddresses);
+      if (dead) {
+        addresses.add(peerAddress);
+      }
+      addresses.remove(reported.peerAddress);
+      return new Member(id, reported.peerAddress, reported.clientAddress, reported.zone, state, false, List.copyOf(addresses));
     }
   }
 
@@ -226,15 +244,7 @@ public record Placement(
     other.members.forEach(member -> overrides.put(member.id(), member));
     List<Member> updated = new ArrayList<>();
     for (Member member : members) {
-      Member source = overrides.getOrDefault(member.id(), member);
-      updated.add(
-          new Member(
-              member.id(),
-              source.peerAddress(),
-              source.clientAddress(),
-              member.zone(),
-              member.state(),
-              member.dead()));
+      updated.add(member.withAddressesOf(overrides.get(member.id())));
     }
     return new Placement(clusterId, version, List.copyOf(updated), partitions, controlGroup);
   }

@@ -63,22 +63,9 @@ public final class ControlPlane {
     return stateMachine;
   }
 
-  /**
-   * Follows the placement.
-   *
-   * @throws IllegalStateException if this node has started without data under a live member's id
-   */
+  /** Follows the placement. */
   public void onPlacementChanged(Placement placement) {
     Placement.Member member = placement.findMember(self.id());
-    if (!hasPlacement
-        && member != null
-        && !settings.seeds().isEmpty()
-        && !member.dead()
-        && !member.peerAddress().equals(self.peerAddress())) {
-      throw new IllegalStateException(
-          "node.id = %d belongs to the member at %s, which is not dead; give the node at %s an unused id"
-              .formatted(self.id(), member.peerAddress(), self.peerAddress()));
-    }
     hasPlacement = true;
     if (!isRemoved && member != null && member.state() == Placement.MemberState.REMOVED) {
       isRemoved = true;

@@ -134,7 +134,7 @@ final class Controller {
       Placement.Member updated =
           report == null
               ? member.withState(member.state(), member.dead() || deathTimeNanos > 0)
-              : report.member().withState(member.state(), false);
+              : member.withReport(report.member());
       if (member.state() != MemberState.REMOVED && !updated.equals(member)) {
         LOGGER.info("Node {} is now {}", member.id(), updated);
         draft.putMember(updated);

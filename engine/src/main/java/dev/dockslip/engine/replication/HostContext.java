@@ -85,6 +85,7 @@ final class HostContext {
               .formatted(offered.clusterId(), placement.clusterId()));
     }
     if (offered.version() > placement.version()) {
+      NodeIdFence.checkPlacement(nodeId, configuredPlacement, placement, offered);
       Placement previous = placement;
       placement = offered;
       metadata.putPlacement(offered);
@@ -119,8 +120,7 @@ final class HostContext {
 
   /** Returns a member's address. One in this node's configuration overrides the placement's. */
   String getPeerAddress(int peerId) {
-    Placement.Member configured = configuredPlacement.findMember(peerId);
-    return requireNonNull(configured != null ? configured : placement.findMember(peerId))
+    return requireNonNull(placement.findMember(peerId)).withAddressesOf(configuredPlacement.findMember(peerId))
         .peerAddress();
   }
 

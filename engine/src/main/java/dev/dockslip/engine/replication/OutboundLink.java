@@ -58,6 +58,7 @@ final class OutboundLink implements PeerConnections.Handler {
 
   private State state = State.DISCONNECTED;
   private @Nullable Connection connection;
+  private String connectedAddress = "";
   private ByteWriter frame = new ByteWriter();
   private boolean isFlushScheduled;
   private long backlogBytes;
@@ -75,9 +76,12 @@ final class OutboundLink implements PeerConnections.Handler {
     this.peerId = peerId;
   }
 
-  /** Connects to a new replication peer, which has ignored the positions reported so far. */
+  /** Follows a change of the peer's address, and connects to a new replication peer, which has ignored the positions reported so far. */
   void onPlacementChanged() {
     reportedPosition = 0;
+    if (connection != null && !connectedAddress.equals(host.getPeerAddress(peerId))) {
+      host.connections.close(connection);
+    }
     if (connection == null && host.isReplicationPeer(peerId)) {
       connect();
     }
@@ -247,7 +251,8 @@ final class OutboundLink implements PeerConnections.Handler {
     silentTicks = 0;
     ticksSincePing = 0;
     isResponseDue = true;
-    connection = host.connections.connect(host.getPeerAddress(peerId), this);
+    connectedAddress = host.getPeerAddress(peerId);
+ connection = host.connections.connect(connectedAddress, this);
     connection.send(PeerMessage.encodeFrame(host.createHello(peerId)));
   }
 

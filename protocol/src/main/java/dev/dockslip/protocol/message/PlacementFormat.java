@@ -1,4 +1,5 @@
 package dev.dockslip.protocol.message;
+import java.util.stream.Stream;
 
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
@@ -31,6 +32,7 @@ public final class PlacementFormat {
         readPartition(reader));
   }
 
+  /** Writes {@code member}. Its dead flag is the lowest bit of the count of replaced addresses. */
   public static void writeMember(Placement.Member member, ByteWriter writer) {
     writer
         .writeVarint(member.id())
@@ -38,17 +40,19 @@ public final class PlacementFormat {
         .writeString(member.clientAddress())
         .writeString(member.zone())
         .writeEnum(member.state())
-        .writeBoolean(member.dead());
+        .writeVarint(member.replacedAddresses().size() * 2L + (member.dead() ? 1 : 0));
+ member.replacedAddresses().forEach(writer::writeString);
   }
 
   public static Placement.Member readMember(ByteReader reader) {
-    return new Placement.Member(
-        reader.readVarintAsInt(),
-        reader.readString(),
-        reader.readString(),
-        reader.readString(),
-        reader.readEnum(Placement.MemberState.values()),
-        reader.readBoolean());
+    int id = reader.readVarintAsInt();
+    String peerAddress = reader.readString();
+    String clientAddress = reader.readString();
+    String zone = reader.readString();
+    Placement.MemberState state = reader.readEnum(Placement.MemberState.values());
+    int countAndFlag = reader.readVarintAsInt();
+    List<String> replacedAddresses = Stream.generate(reader::readString).limit(countAndFlag / 2).toList();
+    return new Placement.Member(id, peerAddress, clientAddress, zone, state, countAndFlag % 2 == 1, replacedAddresses);
   }
 
   static void writeNodeIds(List<Integer> nodeIds, ByteWriter writer) {

@@ -1,4 +1,5 @@
 package dev.dockslip.verification.simulation.fault;
+import java.io.IOException;
 
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.verification.simulation.disk.SimulatedDisk;
@@ -218,7 +219,7 @@ public final class FaultInjector {
     if (!node.isRunning()) {
       return null;
     }
-    node.expectDiskFailure();
+    node.expectFailure(IOException.class::isInstance);
     failure.accept(node.getStorage().logDisk());
     return () -> {
       if (simulator.drawChance(0.5)) {

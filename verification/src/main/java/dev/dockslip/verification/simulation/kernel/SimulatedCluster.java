@@ -71,6 +71,20 @@ public final class SimulatedCluster {
     handlerRunListeners.add(listener);
   }
 
+  /** Starts an empty node on {@code host} that joins as {@code nodeId}. {@link #getNodes} omits it. */
+  public SimulatedNode startReplacement(int nodeId, String host) {
+    SimulatedNode node = new SimulatedNode(this, createMember(nodeId, host));
+    node.start();
+    return node;
+  }
+
+  /** Returns a line for each node, with the status of its replicas. */
+  public String describeNodes() {
+    StringBuilder text = new StringBuilder();
+    nodes.forEach(node -> text.append("\n" + node.getHost() + " " + node.getStatus()));
+    return text.toString();
+  }
+
   public List<String> getClientAddresses() {
     return placement.members().stream().map(Placement.Member::clientAddress).toList();
   }
@@ -115,6 +129,10 @@ public final class SimulatedCluster {
   }
 
   private static Placement.Member createMember(int id) {
-    return new Placement.Member(id, "node" + id + ":1", "node" + id + ":2");
+    return createMember(id, "node" + id);
+  }
+
+  private static Placement.Member createMember(int id, String host) {
+    return new Placement.Member(id, host + ":1", host + ":2");
   }
 }

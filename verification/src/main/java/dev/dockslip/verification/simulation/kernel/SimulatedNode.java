@@ -1,4 +1,5 @@
 package dev.dockslip.verification.simulation.kernel;
+import java.util.function.Predicate;
 
 import static java.util.Objects.requireNonNull;
 
@@ -43,7 +44,7 @@ public final class SimulatedNode {
   private long clockOffsetNanos;
   private long diskStalledUntilNanos;
   private boolean isDiskSpaceLow;
-  private boolean expectsDiskFailure;
+  private Predicate<Throwable> expectedFailure = _ -> false;
 
   SimulatedNode(SimulatedCluster cluster, Placement.Member member) {
     this.cluster = cluster;
@@ -121,9 +122,9 @@ public final class SimulatedNode {
     diskStalledUntilNanos = simulator.getNowNanos() + durationNanos;
   }
 
-  /** Lets the current process stop on an I/O error, which is otherwise a fatal error of the run. */
-  public void expectDiskFailure() {
-    expectsDiskFailure = true;
+  /** Lets the current process stop on a matching error, which is otherwise a fatal error of the run. */
+  public void expectFailure(Predicate<Throwable> matcher) {
+    expectedFailure = matcher;
   }
 
   /** Sets the application that the node runs from its next start on. */
@@ -155,7 +156,7 @@ public final class SimulatedNode {
   }
 
   public String getHost() {
-    return "node" + member.id();
+    return member.peerAddress().substring(0, member.peerAddress().lastIndexOf(':'));
   }
 
   public int getStartCount() {
@@ -271,7 +272,7 @@ public final class SimulatedNode {
             () -> isDiskSpaceLow,
             this::handleError);
     Placement founding = cluster.getPlacement();
-    boolean isFounder = founding.findMember(member.id()) != null;
+    boolean isFounder = founding.members().contains(member);
     List<String> seeds =
         isFounder
             ? List.of()
@@ -318,8 +319,8 @@ public final class SimulatedNode {
   }
 
   private void handleError(Throwable error) {
-    if (expectsDiskFailure && error instanceof IOException) {
-      simulator.incrementCounter("disk.stops_on_io_error");
+    if (expectedFailure.test(error)) {
+      simulator.incrementCounter("node.stops_on_expected_error");
       simulator.trace(getHost(), () -> "stops: " + error);
     } else {
       simulator.reportFatalError(getHost(), error);
@@ -338,7 +339,7 @@ public final class SimulatedNode {
       maxStoppedPlacementVersion = Math.max(maxStoppedPlacementVersion, getPlacementVersion());
       process = null;
       node = null;
-      expectsDiskFailure = false;
+      expectedFailure = _ -> false;
     }
   }
 
