@@ -60,7 +60,8 @@ public record Placement(
       String clientAddress,
       String zone,
       MemberState state,
-      boolean dead, List<String> replacedAddresses) {
+      boolean dead,
+      List<String> replacedAddresses) {
     public Member(int id, String peerAddress, String clientAddress, String zone) {
       this(id, peerAddress, clientAddress, zone, MemberState.ACTIVE, false, List.of());
     }
@@ -78,11 +79,20 @@ public record Placement(
       return new Member(id, peerAddress, clientAddress, zone, newState, isDead, replacedAddresses);
     }
 
-    /** Returns this member with the addresses of {@code override}, unless that is null or replaced. */
+    /**
+     * Returns this member with the addresses of {@code override}, unless that is null or replaced.
+     */
     public Member withAddressesOf(@Nullable Member override) {
       return override == null || replacedAddresses.contains(override.peerAddress)
           ? this
-          : new Member(id, override.peerAddress, override.clientAddress, zone, state, dead, replacedAddresses);
+          : new Member(
+              id,
+              override.peerAddress,
+              override.clientAddress,
+              zone,
+              state,
+              dead,
+              replacedAddresses);
     }
 
     /** Returns this member after a node that is configured as {@code reported} has used its id. */
@@ -92,7 +102,14 @@ public record Placement(
         addresses.add(peerAddress);
       }
       addresses.remove(reported.peerAddress);
-      return new Member(id, reported.peerAddress, reported.clientAddress, reported.zone, state, false, List.copyOf(addresses));
+      return new Member(
+          id,
+          reported.peerAddress,
+          reported.clientAddress,
+          reported.zone,
+          state,
+          false,
+          List.copyOf(addresses));
     }
   }
 

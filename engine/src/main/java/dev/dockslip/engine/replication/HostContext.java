@@ -120,7 +120,8 @@ final class HostContext {
 
   /** Returns a member's address. One in this node's configuration overrides the placement's. */
   String getPeerAddress(int peerId) {
-    return requireNonNull(placement.findMember(peerId)).withAddressesOf(configuredPlacement.findMember(peerId))
+    return requireNonNull(placement.findMember(peerId))
+        .withAddressesOf(configuredPlacement.findMember(peerId))
         .peerAddress();
   }
 

@@ -15,10 +15,14 @@ final class NodeIdFence {
    *
    * @throws IllegalStateException if {@code offered} gives {@code nodeId} to another live node
    */
-  static void checkPlacement(int nodeId, Placement configured, Placement current, Placement offered) {
+  static void checkPlacement(
+      int nodeId, Placement configured, Placement current, Placement offered) {
     Placement.Member self = configured.findMember(nodeId);
     Placement.Member member = offered.findMember(nodeId);
-    if (self == null || member == null || member.dead() || member.peerAddress().equals(self.peerAddress())) {
+    if (self == null
+        || member == null
+        || member.dead()
+        || member.peerAddress().equals(self.peerAddress())) {
       return;
     }
     // Unless one of these holds, the member is this node before a change of its address.
@@ -26,7 +30,8 @@ final class NodeIdFence {
     boolean isReplaced =
         member.replacedAddresses().contains(self.peerAddress())
             && (previous == null || !previous.replacedAddresses().contains(self.peerAddress()));
-    boolean isJoiningWithUsedId = configured.version() == 0 && (previous == null || previous.dead());
+    boolean isJoiningWithUsedId =
+        configured.version() == 0 && (previous == null || previous.dead());
     if (isReplaced || isJoiningWithUsedId) {
       throw new IllegalStateException(
           "node.id = %d belongs to the member at %s, which is not dead; give the node at %s an unused id and an empty data directory"

@@ -76,7 +76,10 @@ final class OutboundLink implements PeerConnections.Handler {
     this.peerId = peerId;
   }
 
-  /** Follows a change of the peer's address, and connects to a new replication peer, which has ignored the positions reported so far. */
+  /**
+   * Follows a change of the peer's address, and connects to a new replication peer, which has
+   * ignored the positions reported so far.
+   */
   void onPlacementChanged() {
     reportedPosition = 0;
     if (connection != null && !connectedAddress.equals(host.getPeerAddress(peerId))) {
@@ -252,7 +255,7 @@ final class OutboundLink implements PeerConnections.Handler {
     ticksSincePing = 0;
     isResponseDue = true;
     connectedAddress = host.getPeerAddress(peerId);
- connection = host.connections.connect(connectedAddress, this);
+    connection = host.connections.connect(connectedAddress, this);
     connection.send(PeerMessage.encodeFrame(host.createHello(peerId)));
   }
 

@@ -1,11 +1,11 @@
 package dev.dockslip.protocol.message;
-import java.util.stream.Stream;
 
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.Placement;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * The encoding of a {@link Placement}. The enclosing frame or record carries the format version.
@@ -41,7 +41,7 @@ public final class PlacementFormat {
         .writeString(member.zone())
         .writeEnum(member.state())
         .writeVarint(member.replacedAddresses().size() * 2L + (member.dead() ? 1 : 0));
- member.replacedAddresses().forEach(writer::writeString);
+    member.replacedAddresses().forEach(writer::writeString);
   }
 
   public static Placement.Member readMember(ByteReader reader) {
@@ -51,8 +51,10 @@ public final class PlacementFormat {
     String zone = reader.readString();
     Placement.MemberState state = reader.readEnum(Placement.MemberState.values());
     int countAndFlag = reader.readVarintAsInt();
-    List<String> replacedAddresses = Stream.generate(reader::readString).limit(countAndFlag / 2).toList();
-    return new Placement.Member(id, peerAddress, clientAddress, zone, state, countAndFlag % 2 == 1, replacedAddresses);
+    List<String> replacedAddresses =
+        Stream.generate(reader::readString).limit(countAndFlag / 2).toList();
+    return new Placement.Member(
+        id, peerAddress, clientAddress, zone, state, countAndFlag % 2 == 1, replacedAddresses);
   }
 
   static void writeNodeIds(List<Integer> nodeIds, ByteWriter writer) {

@@ -10,15 +10,19 @@ import dev.dockslip.verification.simulation.checker.CompletedRun;
 import dev.dockslip.verification.simulation.checker.Violation;
 import dev.dockslip.verification.simulation.fault.FaultInjector;
 import dev.dockslip.verification.simulation.history.History;
+import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
 import dev.dockslip.verification.simulation.kernel.SimulatedCluster;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import dev.dockslip.verification.simulation.kernel.Simulator;
+import dev.dockslip.verification.simulation.recovery.RecoverySimulation;
 import dev.dockslip.verification.simulation.workload.SimulatedServices;
 import dev.dockslip.verification.simulation.workload.Workload;
 import dev.dockslip.verification.simulation.workload.WorkloadContext;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +40,9 @@ public final class Simulation {
 
   /** The checker name of a log that stays far above its retention once all work is done. */
   public static final String BOUNDED_LOG = "BoundedLog";
+
+  /** A seed that is a multiple of this also runs a {@link RecoverySimulation}. */
+  private static final int RECOVERY_SEED_INTERVAL = 5;
 
   /** Room for segments that hold one very large entry, and for spare segment files. */
   private static final long LOG_SLACK_BYTES = 2 << 20;
@@ -91,8 +98,17 @@ public final class Simulation {
   /** Runs {@code seed}, and passes its trace to {@code traceSink} unless that is null. */
   public static RunResult runSeed(long seed, @Nullable Consumer<String> traceSink) {
     Simulator simulator = new Simulator(seed, traceSink);
-    List<Violation> violations = new Simulation(simulator).run();
-    return new RunResult(seed, violations, simulator.getCounters());
+    List<Violation> violations = new ArrayList<>(new Simulation(simulator).run());
+    SortedMap<String, Long> counters = new TreeMap<>(simulator.getCounters());
+    if (seed % RECOVERY_SEED_INTERVAL == 0) {
+      Simulator recoverySimulator = new Simulator(seed, traceSink);
+      ClusterConfiguration cluster = RunConfiguration.draw(recoverySimulator).cluster();
+      violations.addAll(new RecoverySimulation(recoverySimulator, cluster).runLosses());
+      recoverySimulator
+          .getCounters()
+          .forEach((name, count) -> counters.merge(name, count, Long::sum));
+    }
+    return new RunResult(seed, violations, counters);
   }
 
   private List<Violation> run() {
@@ -105,7 +121,7 @@ public final class Simulation {
       return List.of(new Violation(NO_FATAL_ERROR, simulator.getFatalErrors().getFirst()));
     }
     if (unfinishedWork != null) {
-      return List.of(new Violation(PROGRESS, unfinishedWork + describeNodes()));
+      return List.of(new Violation(PROGRESS, unfinishedWork + cluster.describeNodes()));
     }
     List<Violation> violations = findOversizedLogs();
     violations.addAll(
@@ -161,12 +177,6 @@ public final class Simulation {
       }
     }
     return false;
-  }
-
-  private String describeNodes() {
-    StringBuilder text = new StringBuilder();
-    cluster.getNodes().forEach(node -> text.append("\n" + node.getHost() + " " + node.getStatus()));
-    return text.toString();
   }
 
   private void recordHandlerStart(

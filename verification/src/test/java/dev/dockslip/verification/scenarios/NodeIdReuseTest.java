@@ -77,7 +77,8 @@ class NodeIdReuseTest extends SimulatedScenario {
         () -> {
           ClusterStatus status = awaitResult(client.getClusterAdmin().getStatus());
           return status.hasConverged()
-              && status.nodes().stream().anyMatch(node -> node.member().id() == nodeId && node.leaderCount() > 0);
+              && status.nodes().stream()
+                  .anyMatch(node -> node.member().id() == nodeId && node.leaderCount() > 0);
         });
   }
 

@@ -1,11 +1,11 @@
 package dev.dockslip.verification.simulation.fault;
-import java.io.IOException;
 
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.verification.simulation.disk.SimulatedDisk;
 import dev.dockslip.verification.simulation.kernel.SimulatedCluster;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import dev.dockslip.verification.simulation.kernel.Simulator;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

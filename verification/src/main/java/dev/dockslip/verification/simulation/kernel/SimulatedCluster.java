@@ -71,7 +71,9 @@ public final class SimulatedCluster {
     handlerRunListeners.add(listener);
   }
 
-  /** Starts an empty node on {@code host} that joins as {@code nodeId}. {@link #getNodes} omits it. */
+  /**
+   * Starts an empty node on {@code host} that joins as {@code nodeId}. {@link #getNodes} omits it.
+   */
   public SimulatedNode startReplacement(int nodeId, String host) {
     SimulatedNode node = new SimulatedNode(this, createMember(nodeId, host));
     node.start();

@@ -1,5 +1,4 @@
 package dev.dockslip.verification.simulation.kernel;
-import java.util.function.Predicate;
 
 import static java.util.Objects.requireNonNull;
 
@@ -26,6 +25,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One machine: its storage, its wall clock and the production node that runs on it, if any. */
@@ -122,7 +122,9 @@ public final class SimulatedNode {
     diskStalledUntilNanos = simulator.getNowNanos() + durationNanos;
   }
 
-  /** Lets the current process stop on a matching error, which is otherwise a fatal error of the run. */
+  /**
+   * Lets the current process stop on a matching error, which is otherwise a fatal error of the run.
+   */
   public void expectFailure(Predicate<Throwable> matcher) {
     expectedFailure = matcher;
   }

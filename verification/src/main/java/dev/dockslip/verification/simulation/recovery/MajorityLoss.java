@@ -1,0 +1,153 @@
+package dev.dockslip.verification.simulation.recovery;
+
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.verification.simulation.kernel.NodeStorage;
+import dev.dockslip.verification.simulation.kernel.SimulatedCluster;
+import dev.dockslip.verification.simulation.kernel.SimulatedNode;
+import dev.dockslip.verification.simulation.kernel.Simulator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/**
+ * Takes backups, destroys a majority's data, and runs the operator's commands on the stopped nodes.
+ */
+final class MajorityLoss {
+  /**
+   * Copies of all nodes.
+   *
+   * @param events what every replica held when the first copies were taken
+   * @param simultaneousCopies taken at one instant, so they agree on the placement during a move
+   * @param laterCopies each taken at a time of its own
+   */
+  private record Backup(
+      Set<String> events,
+      Placement placement,
+      Map<SimulatedNode, NodeStorage> simultaneousCopies,
+      Map<SimulatedNode, NodeStorage> laterCopies) {}
+
+  private final SimulatedCluster cluster;
+  private final Simulator simulator;
+  private final RecoveryHistory history;
+  private final List<Backup> backups = new ArrayList<>();
+
+  MajorityLoss(SimulatedCluster cluster, RecoveryHistory history) {
+    this.cluster = cluster;
+    this.simulator = cluster.getSimulator();
+    this.history = history;
+  }
+
+  /** Copies all nodes now, and each one again within {@code duration}. Some then pause, and lag. */
+  void takeBackup(Duration duration) {
+    Backup backup =
+        new Backup(
+            history.copyRetainedEvents(),
+            cluster.findNewestPlacement(),
+            new HashMap<>(),
+            new HashMap<>());
+    backups.add(backup);
+    for (SimulatedNode node : cluster.getNodes()) {
+      backup.simultaneousCopies().put(node, node.getStorage().copyFiles());
+      simulator.schedule(
+          simulator.getRandom().nextLong(duration.toNanos()),
+          () -> {
+            if (hasNoMovesSince(backup)) {
+              backup.laterCopies().put(node, node.getStorage().copyFiles());
+              if (simulator.drawChance(0.2)) {
+                node.pause();
+              }
+            }
+          });
+    }
+  }
+
+  /** Stops all nodes, and leaves them ready to start after a restore or a forced recovery. */
+  void loseData() {
+    boolean isPlacementStable = hasNoMovesSince(backups.getLast());
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    Set<Integer> lostIds = drawLostNodeIds(backups.getLast().placement());
+    if (isPlacementStable && !lostIds.isEmpty() && simulator.drawChance(0.4)) {
+      forceRecovery(lostIds);
+    } else if (isPlacementStable && simulator.drawChance(0.5)) {
+      simulator.incrementCounter("recovery.partial_restores");
+      restoreBackup(backups.getLast(), /* intactShare= */ 0.3);
+    } else {
+      simulator.incrementCounter("recovery.full_restores");
+      restoreBackup(simulator.drawElement(backups), /* intactShare= */ 0);
+    }
+  }
+
+  private void forceRecovery(Set<Integer> lostIds) {
+    simulator.incrementCounter("recovery.forced_recoveries");
+    simulator.trace("operator", () -> "force-recover without nodes " + lostIds);
+    Set<Integer> recoveredGroups = new TreeSet<>();
+    for (SimulatedNode node : cluster.getNodes()) {
+      if (lostIds.contains(node.getId())) {
+        node.replaceStorage(NodeStorage.createEmpty(simulator));
+      } else {
+        recoveredGroups.addAll(node.forceRecover(lostIds).recoveredGroups());
+      }
+    }
+    history.recordLoss(backups.getLast().events(), recoveredGroups);
+  }
+
+  private void restoreBackup(Backup backup, double intactShare) {
+    Set<Integer> restoredIds = new TreeSet<>();
+    for (SimulatedNode node : cluster.getNodes()) {
+      if (!simulator.drawChance(intactShare)) {
+        NodeStorage copy = Objects.requireNonNull(backup.simultaneousCopies().get(node));
+        if (simulator.drawChance(0.5)) {
+          copy = backup.laterCopies().getOrDefault(node, copy);
+        }
+        simulator.trace(
+            "operator",
+            () -> "restore backup %d on %s".formatted(backups.indexOf(backup), node.getHost()));
+        node.replaceStorage(copy.copyFiles());
+        node.trustStorage();
+        restoredIds.add(node.getId());
+        simulator.runFor(Duration.ofNanos(simulator.drawNanos(1, 3_000)));
+      }
+    }
+    history.recordLoss(
+        backup.events(),
+        backup.placement().partitions().stream()
+            .filter(
+                group ->
+                    2 * group.replicas().stream().filter(restoredIds::contains).count()
+                        > group.replicas().size())
+            .map(Placement.Partition::id)
+            .collect(Collectors.toSet()));
+  }
+
+  /** Returns random members, among which no group has all its replicas. */
+  private Set<Integer> drawLostNodeIds(Placement placement) {
+    List<Placement.Member> members = new ArrayList<>(placement.members());
+    Collections.shuffle(members, simulator.getRandom());
+    Set<Integer> lostIds = new TreeSet<>();
+    for (Placement.Member member : members) {
+      lostIds.add(member.id());
+      if (simulator.drawChance(0.2)
+          || placement.listGroups().stream()
+              .anyMatch(group -> lostIds.containsAll(group.replicas()))) {
+        lostIds.remove(member.id());
+      }
+    }
+    return lostIds;
+  }
+
+  private boolean hasNoMovesSince(Backup backup) {
+    Placement placement = cluster.findNewestPlacement();
+    return backup.placement().listGroups().stream()
+        .allMatch(
+            group ->
+                !group.isMoving()
+                    && placement.getGroup(group.id()).generation() == group.generation());
+  }
+}

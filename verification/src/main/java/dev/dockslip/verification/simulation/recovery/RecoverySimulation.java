@@ -1,0 +1,153 @@
+package dev.dockslip.verification.simulation.recovery;
+
+import dev.dockslip.client.ClientSettings;
+import dev.dockslip.client.DockslipClient;
+import dev.dockslip.engine.NodeSettings;
+import dev.dockslip.verification.simulation.checker.Violation;
+import dev.dockslip.verification.simulation.fault.FaultInjector;
+import dev.dockslip.verification.simulation.fault.FaultType;
+import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
+import dev.dockslip.verification.simulation.kernel.SimulatedClient;
+import dev.dockslip.verification.simulation.kernel.SimulatedCluster;
+import dev.dockslip.verification.simulation.kernel.SimulatedNode;
+import dev.dockslip.verification.simulation.kernel.Simulator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
+
+/**
+ * One seeded run that repeatedly loses a majority's data. The other runs' checkers do not apply,
+ * because they require every acknowledged event to remain.
+ */
+public final class RecoverySimulation {
+  /** The checker name of a cluster that fails, or does not serve after the operator's commands. */
+  private static final String RECOVERY_COMPLETES = "RecoveryCompletes";
+
+  private static final int LOSS_COUNT = 3;
+  private static final Duration LOAD_DURATION = Duration.ofSeconds(3);
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final String CLIENT_HOST = "client";
+  private static final List<FaultType> FAULTS_DURING_RECOVERY =
+      List.of(
+          FaultType.CONNECTION_RESET,
+          FaultType.PARTITION,
+          FaultType.KILL,
+          FaultType.POWER_LOSS,
+          FaultType.PAUSE,
+          FaultType.KILL_DURING_DISK_WRITE);
+
+  private final Simulator simulator;
+  private final RecoveryHistory history = new RecoveryHistory();
+  private final List<Violation> violations = new ArrayList<>();
+  private final RecoveryWorkload workload;
+  private final SimulatedCluster cluster;
+  private final MajorityLoss majorityLoss;
+
+  public RecoverySimulation(Simulator simulator, ClusterConfiguration configuration) {
+    this.simulator = simulator;
+    workload = new RecoveryWorkload(simulator, history);
+    // A short handler timeout would pause keys, which nobody resumes in this run.
+    cluster =
+        new SimulatedCluster(
+            simulator,
+            configuration.withNodeSettings(NodeSettings.DEFAULT),
+            RecoveryWorkload.createApplication(),
+            workload.createServices());
+    majorityLoss = new MajorityLoss(cluster, history);
+  }
+
+  /** Runs the simulation, and returns its violations. */
+  public List<Violation> runLosses() {
+    simulator.trace("simulation", () -> "majority losses on " + cluster.getConfiguration());
+    try {
+      for (int lossCount = 0; lossCount <= LOSS_COUNT && violations.isEmpty(); lossCount++) {
+        SimulatedClient process = new SimulatedClient(cluster, CLIENT_HOST);
+        DockslipClient client = recoverUnderLoad(process);
+        checkEffects(client);
+        if (lossCount < LOSS_COUNT) {
+          majorityLoss.takeBackup(LOAD_DURATION);
+          runLoad(client);
+          process.kill();
+          majorityLoss.loseData();
+        }
+      }
+    } catch (TimeoutException timeout) {
+      violations.add(
+          new Violation(RECOVERY_COMPLETES, timeout.getMessage() + cluster.describeNodes()));
+    }
+    if (!simulator.getFatalErrors().isEmpty()) {
+      return List.of(new Violation(RECOVERY_COMPLETES, simulator.getFatalErrors().getFirst()));
+    }
+    violations.addAll(history.getViolations());
+    return violations;
+  }
+
+  /** Starts the nodes in random order under faults, and enables calls once all are ready. */
+  private DockslipClient recoverUnderLoad(SimulatedClient process) throws TimeoutException {
+    cluster
+        .getNodes()
+        .forEach(node -> simulator.schedule(simulator.drawNanos(1, 2_000), node::start));
+    CompletableFuture<DockslipClient> connection = new CompletableFuture<>();
+    process.connect(ClientSettings.DEFAULTS, connection::complete);
+    DockslipClient client = awaitResult("the client is connected", connection);
+    FaultInjector faults =
+        new FaultInjector(
+            cluster,
+            List.of(CLIENT_HOST),
+            _ -> () -> {},
+            FAULTS_DURING_RECOVERY,
+            /* meanIntervalMillis= */ 1_000);
+    faults.start();
+    runLoad(client);
+    faults.heal();
+    waitUntilReady();
+    runLoad(client);
+    history.recordCallsEnabled();
+    awaitResult("calls are enabled", client.getAdmin().enableCalls().thenApply(_ -> true));
+    return client;
+  }
+
+  private void checkEffects(DockslipClient client) throws TimeoutException {
+    long deadlineNanos = simulator.getNowNanos() + TIMEOUT.toNanos();
+    List<Violation> effectViolations;
+    do {
+      List<String> appliedInputs = new ArrayList<>();
+      for (String key : RecoveryWorkload.KEYS) {
+        appliedInputs.addAll(
+            awaitResult("key " + key + " is read", RecoveryWorkload.readInputs(client, key)));
+      }
+      // Also lets the effects that were read reach every replica.
+      simulator.runFor(POLL_INTERVAL);
+      waitUntilReady();
+      effectViolations = history.checkEffects(appliedInputs);
+    } while (!effectViolations.isEmpty() && simulator.getNowNanos() < deadlineNanos);
+    violations.addAll(effectViolations);
+  }
+
+  private void runLoad(DockslipClient client) {
+    workload.scheduleEvents(client, LOAD_DURATION);
+    simulator.runFor(LOAD_DURATION);
+  }
+
+  private void waitUntilReady() throws TimeoutException {
+    waitUntil(
+        "all nodes are ready", () -> cluster.getNodes().stream().allMatch(SimulatedNode::isReady));
+  }
+
+  private <T> T awaitResult(String description, CompletableFuture<T> future)
+      throws TimeoutException {
+    waitUntil(description, () -> future.isDone() && !future.isCompletedExceptionally());
+    return future.resultNow();
+  }
+
+  private void waitUntil(String description, BooleanSupplier condition) throws TimeoutException {
+    if (!simulator.runUntil(condition, TIMEOUT)) {
+      throw new TimeoutException(
+          "timeout after " + TIMEOUT + " while waiting until " + description);
+    }
+  }
+}
