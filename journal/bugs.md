@@ -103,6 +103,21 @@ Each was found by reading, and reproduced by a test before its fix.
 | A postponed timer that was due after a recovery fired 7.4 s late | Its old hint was overdue, and waited with a storm of 33,000 others | Preloading moves such hints. Those that it does not reach still wait, as the guarantees say |
 | In virtual time, a storm that started at 4 s paused twice and ended after 20.9 s | Its own firings counted as a resend, and its minimum rate ignored the pauses | The firings are excluded, and an interrupted drain gets a new minimum rate |
 
+## Default codecs
+
+The simulator missed these because its application had codecs of its own, and all its nodes share one JVM.
+It now uses the defaults. [Exact values](exact-values.md) has the design.
+
+| symptom | root cause | fix | test |
+| --- | --- | --- | --- |
+| -500 came back as 0, `[x]` as `[x, x]`, and a package-private field as 0 | Jackson prefers accessors to fields, and outside state saw only public ones | `FieldIntrospector` | `ExactValuesTest` |
+| Subclasses, comparators and the classes in an `Object` were lost; some values committed and could not be decoded | Nothing related what was written to what would be read | `TypeAnalysis`, else `ValueComparison` | `ExactnessPropertyTest`, `DefaultCodecTest` |
+| A sealed interface committed `{}` | The root was written as its declared type, without a type id | An implicit `@type` | `ExactValuesTest` |
+| An untyped decimal was rounded | Jackson reads every untyped fraction as a double | `UntypedNumbers` | `ExactValuesTest` |
+| The keys 1.5 and 1.50 merged | Maps were sorted by copying them into a `TreeMap` | Sort a list of the entries | `ExactValuesTest` |
+| A deterministic handler paused after a failover | Incomparable elements were written, and all sets decoded, in hash order, and an enum's hash is its identity | `CanonicalOrder`, `DecodedContainers`; `Format1Requests` for open calls | `ExactValuesClusterTest`, `StableOrderTest`, `DefaultCodecTest` |
+| `Codec.json` threw on Java 17 | Blackbird 3.3 refuses to register there | Register it from Java 25 on | none: CI has one JDK |
+
 ## Contexts, journals and disk space
 
 | symptom | root cause | fix | test |
