@@ -47,6 +47,13 @@ enum Mutation {
       Rewrite.runBeforeCommit("engine.leader.CallQueues.add"),
       "OneIdPerCall",
       "CallsHaveCommittedInvocation"),
+  DUPLICATE_REFUSAL_JOURNALED(
+      Rewrite.replaceResult(
+          "engine.call.AttemptEvaluator.evaluateResult", "mayOverlapEarlierAttempt", 0),
+      "CallResultsStable"),
+  ATTEMPT_BEFORE_MARKER(
+      Rewrite.runBeforeCommit("engine.leader.CallAttemptRows$Marker.commitMarker"),
+      "CallsAtMostOnce"),
   DEDUPLICATION_OFF(
       Rewrite.replaceResult("engine.leader.InputAdmission.admitNext", "GETFIELD lastPosition", 0L),
       "InputsExactlyOnce",
