@@ -139,8 +139,19 @@ final class Exchange {
     response =
         reserveResponse(
             failure == null ? requireNonNull(result) : Problem.fromFailure(failure).toResponse());
+    if (isOverloadedRead() && sequencer.hasWaitingRequests()) {
+      // A client that does not read would never back off, and short refusals never fill its socket.
+      keepAlive = false;
+    }
     responseListener.run();
     sequencer.finishRequest(this);
+  }
+
+  private boolean isOverloadedRead() {
+    return concurrency instanceof Concurrency.Read
+        && response instanceof ApiResponse.Content content
+        && (content.status() == ProblemType.OVERLOADED.getStatus()
+            || content.status() == ProblemType.TIMEOUT.getStatus());
   }
 
   /** Replaces a large response that does not fit. Every request is safe to repeat. */

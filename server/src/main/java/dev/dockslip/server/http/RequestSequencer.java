@@ -43,6 +43,10 @@ final class RequestSequencer {
     startRequests();
   }
 
+  boolean hasWaitingRequests() {
+ return !waiting.isEmpty();
+ }
+
   /** Ends the requests that have not started. */
   void abortRequests(String reason) {
     List<Exchange> aborted = List.copyOf(waiting);

@@ -1,5 +1,6 @@
 package dev.dockslip.server.console;
 
+import org.junit.jupiter.api.Tag;
 import static dev.dockslip.server.Conditions.waitUntil;
 import static dev.dockslip.server.Step.Action.CALL;
 import static dev.dockslip.server.Step.Action.EMIT;
@@ -34,6 +35,7 @@ import org.openqa.selenium.interactions.Actions;
 /** The console in Chromium, against three node processes. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@Tag("program:chromedriver")
 class ConsoleTest {
   private static final String MARKUP = "<img src=x onerror=alert(1)> a/b?c#d&e+f%20 é";
 

@@ -241,6 +241,20 @@ class HttpConnectionTest {
   }
 
   @Test
+  void overloadEndsAPipelineOfReadsButNotASequentialClient() {
+    ApiResponse refusal = new Problem(ProblemType.OVERLOADED, "full").toResponse();
+    sendText(channel, createHead("GET /deferred", ""));
+    pendingResponses.removeFirst().complete(refusal);
+    assertThat(sendText(channel, "")).contains("connection: keep-alive");
+
+    sendText(channel, createHead("GET /deferred", "").repeat(10));
+    pendingResponses.getFirst().complete(refusal);
+
+    assertThat(sendText(channel, "")).startsWith("HTTP/1.1 429").contains("connection: close");
+    assertThat(pendingResponses).hasSize(2);
+  }
+
+  @Test
   void noRequestStartsWhileClientIsNotReading() {
     sendText(channel, createHead("POST /deferred", "").repeat(2));
     channel.unsafe().outboundBuffer().setUserDefinedWritability(1, false);
