@@ -187,7 +187,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     isFinished = !keepAlive;
     ChannelFuture write = channel.writeAndFlush(response);
     if (isFinished) {
- sequencer.abortRequests("the connection is closing");
+      sequencer.abortRequests("the connection is closing");
       // A full close with unread input would reset the connection, and could discard the response.
       var _ = write.addListener(_ -> shutDownOutput());
     }

@@ -44,8 +44,8 @@ final class RequestSequencer {
   }
 
   boolean hasWaitingRequests() {
- return !waiting.isEmpty();
- }
+    return !waiting.isEmpty();
+  }
 
   /** Ends the requests that have not started. */
   void abortRequests(String reason) {
