@@ -8,6 +8,7 @@ import dev.dockslip.engine.control.ClusterSettings;
 import dev.dockslip.engine.control.ControlPlane;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.engine.leader.Leader;
+import dev.dockslip.engine.limit.MemoryBudgets;
 import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.metrics.ServiceSample;
 import dev.dockslip.engine.partition.NodeServices;
@@ -39,6 +40,7 @@ public final class Node {
   private final int nodeId;
   private final Placement configuredPlacement;
   private final NodeSettings settings;
+  private final MemoryBudgets memoryBudgets;
   private final Application application;
   private final NodeEnvironment environment;
   private final ReplicationHost replication;
@@ -74,6 +76,7 @@ public final class Node {
     this.settings = settings;
     this.application = application;
     this.environment = environment;
+    memoryBudgets = new MemoryBudgets(settings.maxBufferBytes());
     replication =
         new ReplicationHost(
             nodeId,
@@ -198,6 +201,7 @@ public final class Node {
         partitions::getPlacement,
         settings,
         Math.ceilDiv(settings.maxDirtyBytes(), partitionCount),
+        memoryBudgets,
         environment,
         checkpointExecutor,
         leaderCount,

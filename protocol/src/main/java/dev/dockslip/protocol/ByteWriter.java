@@ -21,6 +21,9 @@ public final class ByteWriter {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
   private static final int MAX_VARINT_BYTES = 10;
 
+  /** The largest buffer that is kept for reuse, so that one large value pins no memory. */
+  public static final int MAX_RETAINED_BYTES = 256 << 10;
+
   private byte[] buffer;
   private int size;
 
@@ -120,8 +123,11 @@ public final class ByteWriter {
     return Arrays.copyOf(buffer, size);
   }
 
-  /** Empties the writer and keeps its capacity. */
+  /** Empties the writer, and keeps its capacity up to {@link #MAX_RETAINED_BYTES}. */
   public ByteWriter clear() {
+    if (buffer.length > MAX_RETAINED_BYTES) {
+      buffer = new byte[0];
+    }
     size = 0;
     return this;
   }

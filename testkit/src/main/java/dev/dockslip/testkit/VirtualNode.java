@@ -8,6 +8,7 @@ import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.engine.leader.Caller;
 import dev.dockslip.engine.leader.OutboxRoute;
 import dev.dockslip.engine.leader.Session;
+import dev.dockslip.engine.limit.MemoryBudgets;
 import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.partition.NodeServices;
 import dev.dockslip.engine.partition.Partition;
@@ -50,12 +51,7 @@ final class VirtualNode {
 
   /** A restart takes no time, so there is no outage that timers should wait out. */
   private static final NodeSettings SETTINGS =
-      new NodeSettings(
-          NodeSettings.DEFAULT.maxDirtyBytes(),
-          NodeSettings.DEFAULT.maxQueuedInputBytes(),
-          NodeSettings.DEFAULT.maxBacklogBytes(),
-          Duration.ZERO,
-          NodeSettings.DEFAULT.handlerTimeout());
+      NodeSettings.DEFAULT.withTimerGracePeriod(Duration.ZERO);
 
   /** How often calls without a result are checked for the end of their backoff. */
   private static final long CALL_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -139,6 +135,7 @@ final class VirtualNode {
                 () -> PLACEMENT,
                 SETTINGS,
                 SETTINGS.maxDirtyBytes(),
+                new MemoryBudgets(SETTINGS.maxBufferBytes()),
                 process,
                 process,
                 new AtomicInteger(),

@@ -35,13 +35,15 @@ public final class EntryFormat {
   private static final LZ4SafeDecompressor DECOMPRESSOR =
       LZ4Factory.fastestInstance().safeDecompressor();
 
-  /** Reused between entries, so that each one allocates only its command. */
-  private byte[] buffer = new byte[0];
+  private record Operations(byte[] buffer, int length) {}
+
+  /** Reused between entries, so that a small one allocates only its command. */
+  private byte[] reusableBuffer = new byte[0];
 
   /** Returns the command that holds the first {@code length} bytes of {@code operations}. */
   byte[] encode(byte[] operations, int length) {
     ByteWriter header = new ByteWriter().writeByte(VERSION).writeVarint(length);
-    ensureCapacity(MAX_HEADER_BYTES + COMPRESSOR.maxCompressedLength(length));
+    byte[] buffer = getBuffer(MAX_HEADER_BYTES + COMPRESSOR.maxCompressedLength(length));
     System.arraycopy(header.getBuffer(), 0, buffer, 0, header.getSize());
     int compressedLength = COMPRESSOR.compress(operations, 0, length, buffer, header.getSize());
     return Arrays.copyOf(buffer, header.getSize() + compressedLength);
@@ -49,18 +51,19 @@ public final class EntryFormat {
 
   /** Returns a cursor before the first operation. It is valid until this format is used again. */
   public EntryCursor openCursor(byte[] command) {
-    int length = decompress(command);
-    return new EntryCursor(buffer, length);
+    Operations operations = decompress(command);
+    return new EntryCursor(operations.buffer(), operations.length());
   }
 
   /** Applies the row changes of {@code command} to {@code rows}. */
   public void apply(byte[] command, RowCache rows) {
-    int length = decompress(command);
-    ByteReader reader = new ByteReader(buffer, 0, length);
-    ByteReader lookahead = new ByteReader(buffer, 0, length);
+    Operations operations = decompress(command);
+    byte[] buffer = operations.buffer();
+    ByteReader reader = new ByteReader(buffer, 0, operations.length());
+    ByteReader lookahead = new ByteReader(buffer, 0, operations.length());
     while (reader.hasRemaining()) {
       if (reader.getOffset() == lookahead.getOffset()) {
-        prefetchRows(lookahead, rows);
+        prefetchRows(buffer, lookahead, rows);
       }
       int operation = reader.readByte();
       switch (operation) {
@@ -81,7 +84,7 @@ public final class EntryFormat {
   }
 
   /** Advances {@code reader} over one batch of puts, and prefetches their rows. */
-  private void prefetchRows(ByteReader reader, RowCache rows) {
+  private static void prefetchRows(byte[] buffer, ByteReader reader, RowCache rows) {
     int putCount = 0;
     while (reader.hasRemaining() && putCount < RowCache.PREFETCH_BATCH_SIZE) {
       int operation = reader.readByte();
@@ -100,8 +103,8 @@ public final class EntryFormat {
     rows.prefetchBatch(/* isForReading= */ false);
   }
 
-  /** Decompresses the operations of {@code command} into the buffer, and returns their length. */
-  private int decompress(byte[] command) {
+  /** Returns the operations of {@code command}. */
+  private Operations decompress(byte[] command) {
     ByteReader header = new ByteReader(command);
     int version = header.readByte();
     if (version != VERSION) {
@@ -109,14 +112,20 @@ public final class EntryFormat {
           "log entry has format version " + version + "; this release reads " + VERSION);
     }
     int length = header.readVarintAsInt();
-    ensureCapacity(length);
+    byte[] buffer = getBuffer(length);
     int offset = header.getOffset();
-    return DECOMPRESSOR.decompress(command, offset, command.length - offset, buffer, 0, length);
+    return new Operations(
+        buffer,
+        DECOMPRESSOR.decompress(command, offset, command.length - offset, buffer, 0, length));
   }
 
-  private void ensureCapacity(int capacity) {
-    if (buffer.length < capacity) {
-      buffer = new byte[capacity + capacity / 4];
+  private byte[] getBuffer(int capacity) {
+    if (capacity > ByteWriter.MAX_RETAINED_BYTES) {
+      return new byte[capacity];
     }
+    if (reusableBuffer.length < capacity) {
+      reusableBuffer = new byte[capacity + capacity / 4];
+    }
+    return reusableBuffer;
   }
 }

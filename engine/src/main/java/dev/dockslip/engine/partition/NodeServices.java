@@ -3,6 +3,7 @@ package dev.dockslip.engine.partition;
 import dev.dockslip.engine.NodeSettings;
 import dev.dockslip.engine.call.CallScheduler;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
+import dev.dockslip.engine.limit.MemoryBudgets;
 import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Response;
@@ -27,6 +28,7 @@ public record NodeServices(
     Supplier<Placement> placementSupplier,
     NodeSettings settings,
     long maxDirtyBytes,
+    MemoryBudgets memoryBudgets,
     PartitionEnvironment environment,
     Executor serialExecutor,
     AtomicInteger leaderCount,

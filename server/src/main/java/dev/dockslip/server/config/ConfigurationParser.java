@@ -167,12 +167,15 @@ final class ConfigurationParser {
     NodeSettings defaults = NodeSettings.DEFAULT;
     // With the leaders' read caches, rows occupy up to twice this much heap.
     long dirtyBytes = Math.min(defaults.maxDirtyBytes(), Runtime.getRuntime().maxMemory() / 32 * 9);
+    long bufferBytes = Math.min(defaults.maxBufferBytes(), Runtime.getRuntime().maxMemory() / 4);
     return new NodeSettings(
         reader.readBytes("limits.dirty-state", 1, dirtyBytes),
         reader.readBytes("limits.queued-input", 1, defaults.maxQueuedInputBytes()),
+        reader.readBytes("limits.buffers", MEBIBYTE, bufferBytes),
         reader.readBytes("limits.backlog", 1, defaults.maxBacklogBytes()),
         reader.readDuration("timers.grace-period", Duration.ZERO, defaults.timerGracePeriod()),
-        reader.readDuration("handlers.timeout", Duration.ofMillis(1), defaults.handlerTimeout()));
+        reader.readDuration("handlers.timeout", Duration.ofMillis(1), defaults.handlerTimeout()),
+        defaults.limits());
   }
 
   private WriteAheadLog.Settings parseLogSettings() {

@@ -63,9 +63,11 @@ record RunConfiguration(
         new NodeSettings(
             simulator.drawElement(List.of(8L << 10, 128L << 10, 1L << 20, 64L << 20)),
             simulator.drawElement(List.of(1L << 10, 4L << 20, 4L << 20)),
+            NodeSettings.DEFAULT.maxBufferBytes(),
             simulator.drawElement(List.of(8L << 10, 128L << 10, 1L << 30, 1L << 30)),
             Duration.ofMillis(simulator.drawElement(List.of(0, 1_000))),
-            Duration.ofMillis(simulator.drawElement(List.of(50, 30_000, 30_000)))),
+            Duration.ofMillis(simulator.drawElement(List.of(50, 30_000, 30_000))),
+            NodeSettings.DEFAULT.limits()),
         new WriteAheadLog.Settings(
             segmentBytes,
             (long) segmentBytes * simulator.drawElement(List.of(2, 4, 16)),

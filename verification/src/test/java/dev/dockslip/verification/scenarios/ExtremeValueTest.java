@@ -38,7 +38,17 @@ class ExtremeValueTest extends SimulatedScenario {
         "timeout",
         () -> ServicePolicy.DEFAULT.withIdempotencyWindow(FOREVER).withTimeout(duration));
     assertRefused("timerGracePeriod", () -> setTimerGracePeriod(duration));
-    assertRefused("handlerTimeout", () -> new NodeSettings(1, 1, 1, YEAR, duration));
+    assertRefused(
+        "handlerTimeout",
+        () ->
+            new NodeSettings(
+                1,
+                1,
+                NodeSettings.DEFAULT.maxBufferBytes(),
+                1,
+                YEAR,
+                duration,
+                NodeSettings.DEFAULT.limits()));
     assertRefused("deadNodeTimeout", () -> new ClusterSettings(List.of(), duration, YEAR));
     assertRefused("rebalanceDelay", () -> new ClusterSettings(List.of(), YEAR, duration));
   }
@@ -63,7 +73,15 @@ class ExtremeValueTest extends SimulatedScenario {
   @Test
   void clusterWorksWithTheLargestValueOfEverySetting() {
     MapState<String> map = new MapState<>("map", Codec.utf8());
-    nodeSettings = new NodeSettings(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, YEAR, YEAR);
+    nodeSettings =
+        new NodeSettings(
+            Long.MAX_VALUE,
+            Long.MAX_VALUE,
+            NodeSettings.DEFAULT.maxBufferBytes(),
+            Long.MAX_VALUE,
+            YEAR,
+            YEAR,
+            NodeSettings.DEFAULT.limits());
     failurePolicy = new FailurePolicy(Integer.MAX_VALUE, FOREVER, FailurePolicy.Action.PAUSE_KEY);
     paymentPolicy =
         new ServicePolicy(YEAR, FOREVER, Integer.MAX_VALUE, Double.MAX_VALUE)

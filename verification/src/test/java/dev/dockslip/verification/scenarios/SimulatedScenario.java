@@ -99,23 +99,11 @@ abstract class SimulatedScenario {
   }
 
   void limitBacklog(long maxBacklogBytes) {
-    nodeSettings =
-        new NodeSettings(
-            nodeSettings.maxDirtyBytes(),
-            nodeSettings.maxQueuedInputBytes(),
-            maxBacklogBytes,
-            nodeSettings.timerGracePeriod(),
-            nodeSettings.handlerTimeout());
+    nodeSettings = nodeSettings.withMaxBacklogBytes(maxBacklogBytes);
   }
 
   void setTimerGracePeriod(Duration gracePeriod) {
-    nodeSettings =
-        new NodeSettings(
-            nodeSettings.maxDirtyBytes(),
-            nodeSettings.maxQueuedInputBytes(),
-            nodeSettings.maxBacklogBytes(),
-            gracePeriod,
-            nodeSettings.handlerTimeout());
+    nodeSettings = nodeSettings.withTimerGracePeriod(gracePeriod);
   }
 
   void startCluster() {

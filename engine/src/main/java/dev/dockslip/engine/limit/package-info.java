@@ -1,0 +1,5 @@
+/** The bounds on the engine's batches and on its memory. */
+@NullMarked
+package dev.dockslip.engine.limit;
+
+import org.jspecify.annotations.NullMarked;
