@@ -144,6 +144,22 @@ It now uses the defaults. [Exact values](exact-values.md) has the design.
 | A double click on Retry resumed another key | The first click's outcome moved the rows under the pointer | The outcome moves nothing, and a button must have been pointed at | `ConsoleTest.repeatedClickOnRetryResumesNoOtherKey` |
 | The console said Healthy while input was refused | The partition's status did not carry the admission check's result | It does, from the same method | `ConsoleTest.overviewIsNotHealthyWhileAPartitionRefusesInput` |
 
+## Set-up, Kafka and slow clients
+
+| symptom | root cause | fix | test |
+| --- | --- | --- | --- |
+| With `LC_ALL=C`, a command read another key | The JVM decodes arguments by the locale, and replaces what it cannot decode | [UTF-8 in every locale](text-encoding.md) | `LocaleTest` |
+| A sink could spread a key over partitions | Only the properties that the connector sets were reserved | [Plug-ins on the record's path are refused](kafka-connectors.md) | `ConnectorConfigurationTest` |
+| The cursor topic was less durable than the output | It took the broker's defaults, and an existing one was not compared | Its settings are raised at each start | `TransactionWriterTest` |
+| A record of 1.2 MB stopped a source | The dead-letter topic's default limit equals that of an event | Fragments | `KafkaSourceTest` |
+| `config.providers` was refused | Names and values were validated before Kafka had resolved them | They are validated afterwards | `KafkaSourceTest` |
+| Stalled clients exhausted direct memory, or blocked HTTP for a minute | Bounds per connection, and a budget that nothing reclaimed | [Node-wide budgets](client-memory.md) | `StalledClientTest` |
+| A burst of large reads exhausted the heap with 240 partitions | The bound was per partition | `ReadBudget` | `ReadBudgetTest`, `StalledClientTest` |
+| A full pipe on standard error stopped a node | Each thread wrote its own lines | [A bounded queue](logging.md) | `AsyncStandardErrorTest` |
+| A `noexec` data volume crashed the node | RocksDB was unpacked there | [It is unpacked at build time](native-libraries.md) | `bin/test-tutorial` |
+| Strict TLS clients saw a truncated response | `shutdownOutput` bypasses the TLS handler, as does the end of the event loop | `close_notify` comes first | `SecuredClusterTest` |
+| `bootstrap` failed in the systemd instructions | `StateDirectory` exists only after the first start | The instructions create it | none |
+
 ## Review of changes to the tests
 
 The reviewer wrote none of the changes. The corrections of `HealthMonitor`, of a fault's duration and of `TcpProxy` are the reviewer's own.
