@@ -31,8 +31,6 @@ import org.slf4j.LoggerFactory;
  */
 final class CallQueues {
   private static final Logger LOGGER = LoggerFactory.getLogger(CallQueues.class);
-  private static final int MAX_WINDOW_COUNT = 2048;
-  private static final int MAX_WINDOW_BYTES = 8 << 20;
 
   private record QueueId(String service, boolean isBacklog) {}
 
@@ -163,15 +161,19 @@ final class CallQueues {
         .orElse(0);
   }
 
-  /** Stores the attempts of failing calls for the next leader, as far as the open entry allows. */
+  /**
+   * Stores the attempts of failing calls for the next leader, as far as the open entry allows, and
+   * lets spilled calls into the windows in their stead.
+   */
   void saveAttempts() {
     for (ActiveCall call : activeCalls.values()) {
       if (journal.isEntryFull() || journal.isCongested()) {
-        return;
+        break;
       }
       call.completeRow();
       call.saveAttempts();
     }
+    queues.values().forEach(CallQueue::refillIfDue);
   }
 
   /**
@@ -203,10 +205,8 @@ final class CallQueues {
   private final class CallQueue {
     private final boolean isBacklog;
     private final byte[] prefix;
-
+    private final CallWindow window = new CallWindow();
     private long submittedSequence;
-    private int windowCount;
-    private long windowBytes;
 
     /** Whether committed calls wait beyond the window. */
     private boolean hasSpilledCalls;
@@ -225,12 +225,14 @@ final class CallQueues {
     }
 
     void offerCall(long sequence, StoredCall call) {
-      hasSpilledCalls |= isWindowFull();
-      if (hasSpilledCalls) {
+      hasSpilledCalls |= window.isFull();
+      if (!hasSpilledCalls) {
+        submittedSequence = sequence;
+      } else if (!window.takeProbeSlot()) {
         spilledCount++;
-      } else {
-        context.host().submitCall(addToWindow(sequence, call));
+        return;
       }
+      context.host().submitCall(addToWindow(sequence, call));
     }
 
     void fillWindow() {
@@ -243,7 +245,7 @@ final class CallQueues {
               return false;
             }
 
-            hasSpilledCalls = isWindowFull();
+            hasSpilledCalls = window.isFull();
             if (!hasSpilledCalls) {
               resumeCall(CallTable.getSequence(key), StoredCall.readFrom(new ByteReader(value)));
             }
@@ -253,22 +255,19 @@ final class CallQueues {
 
     void removeFromWindow(ActiveCall call) {
       activeCalls.remove(call.sequence);
-      windowCount--;
-      windowBytes -= call.requestBytes;
-      // Refilling in steps of a sixteenth shares the cost of one scan among many calls.
-      if (hasSpilledCalls
-          && !isWindowFull()
-          && windowCount <= MAX_WINDOW_COUNT - MAX_WINDOW_COUNT / 16) {
+      window.removeCall(call.sequence, call.requestBytes);
+      refillIfDue();
+    }
+
+    void refillIfDue() {
+      if (hasSpilledCalls && window.isRefillDue()) {
         fillWindow();
       }
     }
 
-    private boolean isWindowFull() {
-      return windowCount >= MAX_WINDOW_COUNT || windowBytes >= MAX_WINDOW_BYTES;
-    }
-
     private void resumeCall(long sequence, StoredCall call) {
-      if (!call.isStopped()) {
+      submittedSequence = sequence;
+      if (!call.isStopped() && !activeCalls.containsKey(sequence)) {
         PendingCall pendingCall = addToWindow(sequence, call);
         pendingCall.markResumed(spilledCount);
         spilledCount = 0;
@@ -279,9 +278,7 @@ final class CallQueues {
     private PendingCall addToWindow(long sequence, StoredCall call) {
       ActiveCall activeCall = new ActiveCall(this, sequence, call);
       activeCalls.put(sequence, activeCall);
-      submittedSequence = sequence;
-      windowCount++;
-      windowBytes += activeCall.requestBytes;
+      window.addCall(activeCall.requestBytes);
       return activeCall.pendingCall;
     }
   }
@@ -331,7 +328,7 @@ final class CallQueues {
       if (pendingCall.getLastFailure().isEmpty()) {
         return;
       }
-
+      queue.window.markFailing(sequence, requestBytes);
       StoredCall.Attempts attempts = getAttempts();
       if (attempts.count() > storedAttemptCount + storedAttemptCount / 4) {
         storedAttemptCount = attempts.count();
