@@ -229,7 +229,10 @@ public final class DockslipServer implements AutoCloseable {
         new ThreadedServiceTransport(application.services().values());
     closeActions.push(serviceTransport);
     ThreadedWorkerScheduler scheduler =
-        new ThreadedWorkerScheduler(configuration.workerThreadCount(), this::haltAfterFatalError);
+        new ThreadedWorkerScheduler(
+            configuration.workerThreadCount(),
+            configuration.nodeSettings().handlerTimeout(),
+            this::haltAfterFatalError);
     closeActions.push(
         () -> {
           if (!scheduler.stop(STOP_TIMEOUT)) {

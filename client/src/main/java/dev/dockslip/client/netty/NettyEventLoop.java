@@ -25,9 +25,12 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final io.netty.channel.EventLoop delegate;
   private final Consumer<Throwable> failureHandler;
 
-  /** Creates a loop that logs what its tasks and connection listeners throw. */
+  /**
+   * Creates a loop that logs what its tasks and connection listeners throw. An {@link
+   * OutOfMemoryError} goes to the uncaught exception handler instead.
+   */
   public NettyEventLoop(String threadName) {
-    this(threadName, failure -> LOGGER.error("Task failed on event loop {}", threadName, failure));
+    this(threadName, NettyEventLoop::reportFailure);
   }
 
   /**
@@ -95,6 +98,15 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
       task.run();
     } catch (Throwable failure) {
       failureHandler.accept(failure);
+    }
+  }
+
+  private static void reportFailure(Throwable failure) {
+    Thread thread = Thread.currentThread();
+    if (failure instanceof OutOfMemoryError) {
+      thread.getUncaughtExceptionHandler().uncaughtException(thread, failure);
+    } else {
+      LOGGER.error("Task failed on event loop {}", thread.getName(), failure);
     }
   }
 }

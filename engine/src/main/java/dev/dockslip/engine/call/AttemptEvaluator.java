@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.dockslip.api.CallResult;
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.engine.spi.Violation;
 import dev.dockslip.protocol.Limits;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -18,7 +19,7 @@ final class AttemptEvaluator {
 
   sealed interface Decision {}
 
-  record Complete(AttemptResult.Definite result) implements Decision {}
+  record Complete(AttemptResult.CallOutcome result) implements Decision {}
 
   record Retry(String reason, long delayMillis) implements Decision {}
 
@@ -55,6 +56,18 @@ final class AttemptEvaluator {
               0);
       case AttemptResult.Refused(int status, byte[] body) ->
           evaluateResult(attempt, new AttemptResult.Definite(status, body), nowNanos);
+      case AttemptResult.Violated violated
+          when !call.isAtMostOnce() && (call.isSuspect || violated.violation().isConclusive()) ->
+          new Complete(violated);
+      case AttemptResult.Violated(Violation violation) -> {
+        call.isSuspect = true;
+        // A random delay separates the calls that were suspected together.
+        long delayMillis = random.nextLong(MAX_BACKOFF_MILLIS);
+        yield evaluateResult(
+            attempt,
+            new AttemptResult.Ambiguous(violation.error().toString(), delayMillis),
+            nowNanos);
+      }
       case AttemptResult.NotProcessed(String reason, long retryAfterMillis) ->
           createRetry(call, reason, retryAfterMillis);
       case AttemptResult.Ambiguous(String reason, _) when call.isAtMostOnce() ->

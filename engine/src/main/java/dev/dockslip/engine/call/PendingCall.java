@@ -23,6 +23,9 @@ public final class PendingCall {
   boolean isResumed;
   boolean isInherited;
 
+  /** Whether an attempt has had an inconclusive violation. */
+  boolean isSuspect;
+
   /** The time at which the last attempt with an unknown outcome was abandoned, if there was one. */
   @Nullable Long lastAmbiguityNanos;
 
@@ -40,7 +43,8 @@ public final class PendingCall {
    *
    * @param deadline epoch milliseconds by which every attempt must have ended
    * @param isBacklog whether it yields most of a limited service to live calls
-   * @param callback receives the definite result, or an ambiguous one once the deadline has passed
+   * @param callback receives the definite result, an ambiguous one once the deadline has passed, or
+   *     the violation that quarantines the call
    */
   public PendingCall(
       CallOwner owner,

@@ -364,17 +364,19 @@ final class ServiceQueue {
     long nowNanos = eventLoop.getNanoTime();
     switch (result) {
       case AttemptResult.Definite _, AttemptResult.Refused _ -> limiter.onAnswer();
-      case AttemptResult.Ambiguous _, AttemptResult.NotProcessed _ ->
+      case AttemptResult.Ambiguous _, AttemptResult.Violated _, AttemptResult.NotProcessed _ ->
           limiter.onFailure(attempt.priority, nowNanos);
     }
     switch (evaluator.evaluateResult(attempt, result, nowNanos)) {
-      case AttemptEvaluator.Complete(AttemptResult.Definite definite) -> {
-        switch (definite.refusalStatus()) {
+      case AttemptEvaluator.Complete(AttemptResult.CallOutcome outcome) -> {
+        switch (outcome instanceof AttemptResult.Definite definite
+            ? definite.refusalStatus()
+            : CallResult.UNKNOWN_OUTCOME) {
           case 0 -> responseCount++;
           case CallResult.UNKNOWN_OUTCOME -> ambiguousCount++;
           default -> refusalCount++;
         }
-        call.callback.accept(definite);
+        call.callback.accept(outcome);
       }
       case AttemptEvaluator.Retry(String reason, long delayMillis) -> {
         ambiguousCount++;

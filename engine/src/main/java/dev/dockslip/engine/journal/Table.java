@@ -48,7 +48,9 @@ public enum Table {
   /** Sequence: whether that at-most-once call may have been sent. */
   CALL_MARKER(18),
   /** No field: the last call that may have had an attempt, from a handover to the next commit. */
-  CALL_HANDOVER(19);
+  CALL_HANDOVER(19),
+  /** Key: the long runs of its open invocation that have started and not ended. */
+  UNFINISHED_RUN_COUNT(21);
 
   private final int tag;
 

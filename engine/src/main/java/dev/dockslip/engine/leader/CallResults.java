@@ -7,6 +7,7 @@ import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.engine.spi.Violation;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.Limits;
@@ -39,6 +40,8 @@ final class CallResults {
           deliverResult(keys.load(call.keyId()), call, definite);
       case AttemptResult.Ambiguous ambiguous ->
           addUnresolvedCall(call, "reached its deadline", ambiguous.reason());
+      case AttemptResult.Violated(Violation violation) ->
+          addUnresolvedCall(call, "was quarantined", violation.error().toString());
     }
   }
 

@@ -9,6 +9,7 @@ import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.engine.invocation.RunResult;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.spi.HandlerRun;
+import dev.dockslip.engine.spi.Violation;
 import dev.dockslip.protocol.TraceContext;
 import org.jspecify.annotations.Nullable;
 
@@ -38,13 +39,19 @@ public final class Execution implements HandlerRun {
   /** The trigger's event, if it has been decoded in advance. */
   @Nullable Object decodedEvent;
 
-  /** When a detached run times out. Set once the leader has seen it started. */
-  @Nullable Long deadlineNanos;
+  /** When the leader first saw that this detached run had started. */
+  @Nullable Long startNanos;
+
+  boolean isSuspect;
+
+  /** Whether {@link Quarantine} has counted this run as unfinished. */
+  boolean isCounted;
 
   private final InvocationEnvironment environment;
   private @Nullable RunResult result;
   private volatile boolean isStarted;
   private volatile boolean isAbandoned;
+  private volatile @Nullable Violation violation;
 
   Execution(InvocationEnvironment environment, KeyRow row, Invocation invocation, Source source) {
     this.environment = environment;
@@ -77,10 +84,26 @@ public final class Execution implements HandlerRun {
   @Override
   public void execute() {
     isStarted = true;
-    if (!isAbandoned) {
+    if (!isAbandoned && violation == null) {
       result =
           new InvocationContext(environment, keyId, invocation, row.data).runHandler(decodedEvent);
+      if (result instanceof RunResult.Failed failure
+          && failure.cause() instanceof OutOfMemoryError error) {
+        reportViolation(new Violation(error, /* isConclusive= */ false));
+      }
     }
+  }
+
+  @Override
+  public synchronized void reportViolation(Violation newViolation) {
+    if (!hasConclusiveViolation()) {
+      violation = newViolation;
+    }
+  }
+
+  @Override
+  public boolean isSuspect() {
+    return isSuspect;
   }
 
   @Override
@@ -101,7 +124,21 @@ public final class Execution implements HandlerRun {
     isAbandoned = true;
   }
 
+  @Nullable Violation getViolation() {
+    return violation;
+  }
+
+  boolean hasConclusiveViolation() {
+    Violation current = violation;
+    return current != null && current.isConclusive();
+  }
+
   RunResult getResult() {
+    Violation current = violation;
+    if (current != null) {
+      return new RunResult.Failed(
+          RunResult.Recovery.PAUSE, "quarantined: " + current.error(), current.error());
+    }
     return requireNonNull(result, "the run has not been executed");
   }
 }

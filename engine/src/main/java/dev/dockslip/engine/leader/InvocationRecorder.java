@@ -40,6 +40,7 @@ final class InvocationRecorder {
   private final Journal journal;
   private final KeyStore keys;
   private final RunQueue runQueue;
+  private final Quarantine quarantine;
   private final Function<Trigger.Event, InputOutcomes> outcomes;
   private final Streams streams;
   private final CallQueues calls;
@@ -52,6 +53,7 @@ final class InvocationRecorder {
       LeaderContext context,
       KeyStore keys,
       RunQueue runQueue,
+      Quarantine quarantine,
       Function<Trigger.Event, InputOutcomes> outcomes,
       Streams streams,
       CallQueues calls,
@@ -61,6 +63,7 @@ final class InvocationRecorder {
     this.journal = context.journal();
     this.keys = keys;
     this.runQueue = runQueue;
+    this.quarantine = quarantine;
     this.outcomes = outcomes;
     this.streams = streams;
     this.calls = calls;
@@ -75,6 +78,10 @@ final class InvocationRecorder {
     }
     if (run.isDetached) {
       runQueue.removeDetachedRun(run.keyId);
+    }
+    if (quarantine.endRun(run)) {
+      keys.save(pinInvocation(run, run.invocation));
+      return;
     }
     switch (run.getResult()) {
       case RunResult.Succeeded(Effects effects) -> recordSuccess(run, effects);
@@ -92,17 +99,27 @@ final class InvocationRecorder {
   }
 
   /**
-   * Pauses the keys whose detached runs have exceeded the handler timeout. Each pause rewrites an
-   * input, so those that do not fit the open entry are left for the next call.
+   * Pauses the keys whose detached runs have a conclusive violation, or have exceeded the handler
+   * timeout. Each pause rewrites an input, so those that do not fit the open entry are left for the
+   * next call.
    */
-  void pauseTimedOutRuns(long nowNanos) {
+  void checkDetachedRuns(long nowNanos) {
     Duration timeout = context.settings().handlerTimeout();
     for (Execution run : List.copyOf(runQueue.getDetachedRuns())) {
-      if (run.deadlineNanos == null) {
-        run.deadlineNanos = run.isStarted() ? nowNanos + timeout.toNanos() : null;
-      } else if (nowNanos - run.deadlineNanos >= 0 && !journal.isEntryFull()) {
+      if (journal.isEntryFull()) {
+        return;
+      }
+      if (run.hasConclusiveViolation()) {
+        recordResult(run);
+        run.abandon();
+      } else if (run.startNanos == null) {
+        run.startNanos = run.isStarted() ? nowNanos : null;
+      } else if (nowNanos - run.startNanos < timeout.toNanos()) {
+        quarantine.countRunIfLong(run, nowNanos - run.startNanos);
+      } else {
         run.abandon();
         runQueue.removeDetachedRun(run.keyId);
+        quarantine.clearEvidence(run.keyId);
         recordFailedRun(
             run,
             new RunResult.Failed(
@@ -113,6 +130,7 @@ final class InvocationRecorder {
 
   /** Consumes the input of {@code invocation} with a failure record, and saves {@code row}. */
   void recordFailure(KeyRow row, Invocation invocation, Execution.Source source, String error) {
+    quarantine.clearEvidence(row.id);
     beginRecord(row, invocation, source, error, /* reply= */ null);
     if (invocation.trigger() instanceof Trigger.Timer timer && !invocation.redriven()) {
       row.data.removeTimer(timer.name());

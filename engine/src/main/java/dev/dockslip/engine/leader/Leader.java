@@ -43,6 +43,7 @@ public final class Leader {
   private final TimerIndex timers;
   private final OverdueTimers overdueTimers;
   private final RunQueue runQueue;
+  private final Quarantine quarantine;
   private final ProducerTable producers;
   private final IdempotencyTable idempotencyKeys;
   private final Streams streams;
@@ -75,6 +76,7 @@ public final class Leader {
     context = new LeaderContext(partition, placement, settings, invocations, host, journal, clock);
     timers = new TimerIndex(journal);
     runQueue = new RunQueue(journal);
+    quarantine = new Quarantine(journal, runQueue, clock);
     producers = new ProducerTable(context);
     idempotencyKeys = new IdempotencyTable(context);
     streams = new Streams(context);
@@ -89,6 +91,7 @@ public final class Leader {
             context,
             keys,
             runQueue,
+            quarantine,
             this::getOutcomes,
             streams,
             calls.queues(),
@@ -167,6 +170,7 @@ public final class Leader {
       roundStepCount++;
       Execution run = shares.runStep();
       if (run != null) {
+        quarantine.prepareRun(run);
         return run;
       }
     }
@@ -226,8 +230,19 @@ public final class Leader {
     return isWaiting ? Math.min(timerDelayNanos, BUSY_TICK_NANOS) : timerDelayNanos;
   }
 
+  /** Tells a planned successor that no unfinished run has caused the end of this term. */
+  public void discountDetachedRuns() {
+    for (Execution run : runQueue.getDetachedRuns()) {
+      if (isEntryFull()) {
+        proposeEntry();
+      }
+      quarantine.discountRun(run);
+    }
+  }
+
   /** Adds what a planned successor should know to the open entry. No attempt may start later. */
   public void recordHandover() {
+
     calls.queues().recordHandover();
   }
 
@@ -252,7 +267,7 @@ public final class Leader {
     lastTickNanos = nowNanos;
     runQueue.endBackoffs(nowNanos);
     overdueTimers.tick(nowNanos);
-    recorder.pauseTimedOutRuns(nowNanos);
+    recorder.checkDetachedRuns(nowNanos);
     subscriptions.answerWaitingFetches();
     idempotencyKeys.expireEntries(nowNanos);
     streams.getOutboxes().forEach(outbox -> outbox.retryIfDue(nowNanos));

@@ -3,7 +3,6 @@ package dev.dockslip.engine.partition;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.engine.call.PendingCall;
-import dev.dockslip.engine.invocation.StackReserve;
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.leader.Caller;
 import dev.dockslip.engine.leader.Leader;
@@ -19,23 +18,20 @@ import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.raft.Terms;
 import dev.dockslip.storage.state.RowReader;
-import dev.dockslip.storage.state.RowVisitor;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Connects the {@link Leader} of one term to its partition, and cuts it off when the term ends. */
-final class Leadership implements LeaderHost, RowReader {
+final class Leadership implements LeaderHost {
   private final long term;
   private final PartitionEngine engine;
   private final Partition partition;
   private final NodeServices services;
   private final AtomicLong unsentResponseBytes = new AtomicLong();
-  private final Journal journal;
+  private final SynchronizedRows synchronizedRows;
   private final Leader leader;
   private final CallDrain callDrain;
 
@@ -50,12 +46,14 @@ final class Leadership implements LeaderHost, RowReader {
     this.partition = partition;
     this.services = services;
     services.leaderCount().incrementAndGet();
-    journal = new Journal(engine.getRows().getCache(), engine.getRows().getAppliedIndex());
+    Journal journal = new Journal(engine.getRows().getCache(), engine.getRows().getAppliedIndex());
     callDrain =
         new CallDrain(
             () -> services.callScheduler().getRemainingAttemptNanos(this),
             callback -> post(() -> journal.afterCommit(callback)));
     partition.callDrain = callDrain;
+    synchronizedRows =
+        new SynchronizedRows(engine, journal, services.environment().fatalErrorHandler());
     leader =
         new Leader(
             partition.getId(),
@@ -88,6 +86,7 @@ final class Leadership implements LeaderHost, RowReader {
 
   /** Raft takes this only during a planned transfer, but the writes must count as speculative. */
   void proposeLastEntry() {
+    leader.discountDetachedRuns();
     if (callDrain.isComplete()) {
       leader.recordHandover();
     }
@@ -99,6 +98,7 @@ final class Leadership implements LeaderHost, RowReader {
     partition.callDrain = null;
     services.leaderCount().decrementAndGet();
     leader.close();
+    synchronizedRows.close();
   }
 
   @Override
@@ -160,7 +160,7 @@ final class Leadership implements LeaderHost, RowReader {
 
   @Override
   public RowReader getSynchronizedRows() {
-    return this;
+    return synchronizedRows;
   }
 
   @Override
@@ -237,46 +237,5 @@ final class Leadership implements LeaderHost, RowReader {
   @Override
   public ClockBounds getClockBounds() {
     return requireNonNull(partition.getClockBounds());
-  }
-
-  @Override
-  public byte @Nullable [] get(byte[] key) {
-    return readRows(() -> Optional.ofNullable(journal.get(key))).orElse(null);
-  }
-
-  @Override
-  public void scan(byte[] prefix, byte[] startKey, RowVisitor visitor) {
-    readRows(
-        () -> {
-          journal.scan(prefix, startKey, visitor);
-          return true;
-        });
-  }
-
-  private <T> T readRows(Supplier<T> read) {
-    StackReserve.checkAvailable();
-    long threadId = engine.getCurrentThreadId();
-    engine.readingThreadIds.add(threadId);
-    try {
-      return readUnderLock(read);
-    } finally {
-      engine.readingThreadIds.remove(threadId);
-    }
-  }
-
-  /** A failed read stops the node here, because the handler that asked for it might catch it. */
-  private <T> T readUnderLock(Supplier<T> read) {
-    synchronized (engine) {
-      if (!isLeading) {
-        throw new IllegalStateException(
-            "this run was abandoned, because term " + term + " has ended");
-      }
-      try {
-        return read.get();
-      } catch (RuntimeException failure) {
-        services.environment().fatalErrorHandler().accept(failure);
-        throw failure;
-      }
-    }
   }
 }

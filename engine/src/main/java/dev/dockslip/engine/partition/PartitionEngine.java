@@ -162,10 +162,9 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
     isClosed = true;
     if (leadership != null) {
       leadership.close();
+      leadership = null;
     }
-    if (rows != null) {
-      rows.close();
-    }
+    releaseRows();
   }
 
   void releaseRows() {

@@ -28,6 +28,9 @@ public sealed interface AttemptResult {
    */
   record Ambiguous(String reason, long retryAfterMillis) implements CallOutcome {}
 
+  /** The service function endangered its JVM. The call may or may not take effect. */
+  record Violated(Violation violation) implements CallOutcome {}
+
   /** The service refused this attempt, which is definite unless an earlier one may still run. */
   record Refused(int status, byte[] body) implements AttemptResult {}
 
@@ -66,6 +69,8 @@ public sealed interface AttemptResult {
           requireNonNull(endpoint.function().call(callId, request), "the function returned null"));
     } catch (CallRefusedException refusal) {
       return new Refused(refusal.getStatus(), refusal.getBodyBytes());
+    } catch (OutOfMemoryError error) {
+      return new Violated(new Violation(error, /* isConclusive= */ false));
     } catch (Exception exception) {
       return new Ambiguous(exception.toString(), 0);
     }

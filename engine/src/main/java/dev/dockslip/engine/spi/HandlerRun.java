@@ -18,4 +18,13 @@ public interface HandlerRun {
 
   /** Returns whether the result is no longer needed, so that its thread may be interrupted. */
   boolean isAbandoned();
+
+  /**
+   * Replaces the result. A conclusive violation pauses the key even if the run never ends.
+   * Thread-safe.
+   */
+  void reportViolation(Violation violation);
+
+  /** Returns whether the previous run had an inconclusive violation. Suspects must not overlap. */
+  boolean isSuspect();
 }

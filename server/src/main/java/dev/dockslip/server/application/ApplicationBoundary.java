@@ -12,6 +12,8 @@ import dev.dockslip.api.KeyedHandler;
 import dev.dockslip.api.ResponseClassifier;
 import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.api.ServiceResponse;
+import dev.dockslip.server.containment.GuardedThread;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -84,15 +86,21 @@ public final class ApplicationBoundary {
   }
 
   private ServiceBinding wrapService(ServiceBinding service) {
-    return new ServiceBinding(service.name(), wrapEndpoint(service.endpoint()), service.policy());
+    return new ServiceBinding(
+        service.name(),
+        wrapEndpoint(service.endpoint(), service.policy().timeout()),
+        service.policy());
   }
 
-  private ServiceEndpoint wrapEndpoint(ServiceEndpoint endpoint) {
+  private ServiceEndpoint wrapEndpoint(ServiceEndpoint endpoint, Duration timeout) {
     // Record patterns, so that a new component cannot be left out.
     return switch (endpoint) {
       case ServiceEndpoint.Http(var uri, var headers, var callIdHeader, var classifier) ->
           new ServiceEndpoint.Http(
-              uri, () -> callInScope(headers), callIdHeader, wrapClassifier(classifier));
+              uri,
+              () -> callOnNetworkThread(timeout, headers),
+              callIdHeader,
+              wrapClassifier(classifier, timeout));
       case ServiceEndpoint.Local(var function) ->
           new ServiceEndpoint.Local(
               (callId, request) -> {
@@ -103,18 +111,28 @@ public final class ApplicationBoundary {
     };
   }
 
-  private ResponseClassifier wrapClassifier(ResponseClassifier classifier) {
+  private ResponseClassifier wrapClassifier(ResponseClassifier classifier, Duration timeout) {
     return new ResponseClassifier() {
       @Override
       public Verdict classify(ServiceResponse response) {
-        return callInScope(() -> classifier.classify(response));
+        return callOnNetworkThread(timeout, () -> classifier.classify(response));
       }
 
       @Override
       public boolean isBodyComplete(ServiceResponse response) {
-        return callInScope(() -> classifier.isBodyComplete(response));
+        return callOnNetworkThread(timeout, () -> classifier.isBodyComplete(response));
       }
     };
+  }
+
+  /** A network thread is not guarded otherwise, and expects a failure to be an exception. */
+  private <T> T callOnNetworkThread(Duration timeout, Supplier<T> callback) {
+    try (GuardedThread thread = GuardedThread.guardCurrentThread(timeout)) {
+      thread.beginCallback();
+      return callInScope(callback);
+    } catch (Error error) {
+      throw new IllegalStateException(error);
+    }
   }
 
   private <T> T callInScope(Supplier<T> callback) {

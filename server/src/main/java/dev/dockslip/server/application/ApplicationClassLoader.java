@@ -1,13 +1,30 @@
 package dev.dockslip.server.application;
 
+import dev.dockslip.server.containment.ClassRewriter;
+import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.JarURLConnection;
+import java.net.URISyntaxException;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.net.URLConnection;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.security.CodeSigner;
+import java.security.CodeSource;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.jar.JarEntry;
+import java.util.jar.JarFile;
+import java.util.stream.Stream;
 import org.slf4j.spi.SLF4JServiceProvider;
 
-/** Loads one version of an application and its libraries, below a {@link SharedClassLoader}. */
+/**
+ * Loads one version of an application and its libraries, below a {@link SharedClassLoader}, and
+ * passes each class through {@link ClassRewriter}.
+ */
 public final class ApplicationClassLoader extends URLClassLoader {
   static {
     registerAsParallelCapable();
@@ -17,6 +34,8 @@ public final class ApplicationClassLoader extends URLClassLoader {
       List.of(
           "org/slf4j/LoggerFactory.class",
           "META-INF/services/" + SLF4JServiceProvider.class.getName());
+
+  private final Map<String, JarFile> jarsByUrl = new HashMap<>();
 
   private ApplicationClassLoader(URL[] classPath, boolean isLoggingShared) {
     super(classPath, new SharedClassLoader(isLoggingShared));
@@ -32,6 +51,77 @@ public final class ApplicationClassLoader extends URLClassLoader {
       return new ApplicationClassLoader(
           classPath,
           LOGGING_RESOURCES.stream().anyMatch(path -> resources.findResource(path) == null));
+    }
+  }
+
+  /**
+   * Returns a loader for an application on the JVM's class path, with its own copy of each class.
+   */
+  public static ClassLoader createForClassPath() throws IOException {
+    List<Path> entries =
+        Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+            .map(Path::of)
+            .toList();
+    return new ApplicationClassLoader(convertToUrls(entries), /* isLoggingShared= */ true);
+  }
+
+  @Override
+  protected Class<?> findClass(String name) throws ClassNotFoundException {
+    URL resource = findResource(name.replace('.', '/') + ".class");
+    if (resource == null) {
+      throw new ClassNotFoundException(name);
+    }
+    try {
+      return defineRewrittenClass(name, resource.openConnection());
+    } catch (IOException | URISyntaxException | IllegalArgumentException exception) {
+      throw new ClassNotFoundException(name + " in " + resource, exception);
+    }
+  }
+
+  /** Gives the class the code source and package that {@link URLClassLoader} would. */
+  private Class<?> defineRewrittenClass(String name, URLConnection connection)
+      throws IOException, URISyntaxException {
+    if (connection instanceof JarURLConnection location) {
+      JarFile jar = openJar(location);
+      JarEntry entry = jar.getJarEntry(location.getEntryName());
+      byte[] classFile = readRewrittenClass(jar.getInputStream(entry));
+      definePackageIfAbsent(
+          name.substring(0, Math.max(0, name.lastIndexOf('.'))), jar, location.getJarFileURL());
+      return defineClass(
+          name,
+          ByteBuffer.wrap(classFile),
+          new CodeSource(location.getJarFileURL(), entry.getCodeSigners()));
+    }
+    int depth = (int) name.chars().filter(letter -> letter == '.').count();
+    URL directory = connection.getURL().toURI().resolve("./" + "../".repeat(depth)).toURL();
+    return defineClass(
+        name,
+        ByteBuffer.wrap(readRewrittenClass(connection.getInputStream())),
+        new CodeSource(directory, (CodeSigner[]) null));
+  }
+
+  private static byte[] readRewrittenClass(InputStream input) throws IOException {
+    try (input) {
+      return ClassRewriter.rewriteClass(input.readAllBytes());
+    }
+  }
+
+  private synchronized JarFile openJar(JarURLConnection location) throws IOException {
+    String url = location.getJarFileURL().toString();
+    JarFile jar = jarsByUrl.get(url);
+    if (jar == null) {
+      // The JVM's cache may hold an earlier file with this path.
+      location.setUseCaches(false);
+      jar = location.getJarFile();
+      jarsByUrl.put(url, jar);
+    }
+    return jar;
+  }
+
+  private synchronized void definePackageIfAbsent(String name, JarFile jar, URL url)
+      throws IOException {
+    if (getDefinedPackage(name) == null && jar.getManifest() != null) {
+      definePackage(name, jar.getManifest(), url);
     }
   }
 

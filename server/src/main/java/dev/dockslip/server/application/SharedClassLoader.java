@@ -1,5 +1,6 @@
 package dev.dockslip.server.application;
 
+import dev.dockslip.server.containment.ApplicationHooks;
 import java.net.URL;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ final class SharedClassLoader extends ClassLoader {
   private static final Pattern LOGGING_PATH =
       Pattern.compile("org/slf4j/((event|helpers|spi)/)?[^/]+");
 
+  private static final String HOOKS_PATH = ApplicationHooks.class.getName().replace('.', '/');
   private static final ClassLoader SERVER_LOADER = SharedClassLoader.class.getClassLoader();
 
   private final boolean isLoggingShared;
@@ -42,6 +44,7 @@ final class SharedClassLoader extends ClassLoader {
 
   private boolean isShared(String path) {
     return API_PATH.matcher(path).matches()
+        || path.equals(HOOKS_PATH)
         || (isLoggingShared && LOGGING_PATH.matcher(path).matches());
   }
 }

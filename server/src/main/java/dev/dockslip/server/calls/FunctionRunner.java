@@ -2,8 +2,11 @@ package dev.dockslip.server.calls;
 
 import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.engine.spi.Violation;
+import dev.dockslip.server.containment.GuardedThread;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -36,7 +39,22 @@ final class FunctionRunner {
       byte[] request,
       Consumer<AttemptResult> callback) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    threads.execute(() -> callback.accept(runAttempt(endpoint, callId, request, deadlineNanos)));
+    // The first result counts: after a conclusive violation, the function may never return.
+    CompletableFuture<AttemptResult> result = new CompletableFuture<>();
+    var _ = result.thenAccept(callback);
+    Consumer<Violation> violationListener =
+        violation -> result.complete(new AttemptResult.Violated(violation));
+    threads.execute(
+        () -> {
+          try (GuardedThread thread =
+              GuardedThread.guardCurrentThread(timeout, violationListener)) {
+            thread.beginCallback();
+            AttemptResult functionResult = runAttempt(endpoint, callId, request, deadlineNanos);
+            Violation violation = thread.endCallback();
+            result.complete(
+                violation == null ? functionResult : new AttemptResult.Violated(violation));
+          }
+        });
   }
 
   void close() {
@@ -61,6 +79,8 @@ final class FunctionRunner {
           ? new AttemptResult.Ambiguous(
               "refused with status " + status + ", but an attempt that timed out may still run", 0)
           : result;
+    } catch (Error error) {
+      return new AttemptResult.Ambiguous(error.toString(), 0);
     } finally {
       interruption.cancel(false);
       runningAttemptCounts.computeIfPresent(callId, (_, count) -> count == 1 ? null : count - 1);

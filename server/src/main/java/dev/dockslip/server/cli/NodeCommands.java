@@ -1,6 +1,8 @@
 package dev.dockslip.server.cli;
 
+import dev.dockslip.api.Application;
 import dev.dockslip.server.DockslipServer;
+import dev.dockslip.server.application.ApplicationClassLoader;
 import dev.dockslip.server.config.ServerConfiguration;
 import dev.dockslip.server.logging.AsyncStandardError;
 import java.io.IOException;
@@ -8,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -43,8 +46,10 @@ final class NodeCommands {
   static final class Server extends NodeCommand {
     @Override
     void run(ServerConfiguration configuration) throws IOException, InterruptedException {
-      DockslipServer server =
-          DockslipServer.start(configuration, configuration.application().loadApplication());
+      Thread.setDefaultUncaughtExceptionHandler(Server::handleUncaughtFailure);
+      Application application =
+          configuration.application().loadApplication(ApplicationClassLoader.createForClassPath());
+      DockslipServer server = DockslipServer.start(configuration, application);
       Runnable shutdown =
           () -> {
             server.close();
@@ -53,6 +58,20 @@ final class NodeCommands {
       Runtime.getRuntime().addShutdownHook(new Thread(shutdown, "shutdown"));
       printResult("Started the node of " + configurationFile);
       Thread.currentThread().join();
+    }
+
+    /** A thread of the node that has run out of memory may have left its state half changed. */
+    private static void handleUncaughtFailure(Thread thread, Throwable failure) {
+      try {
+        LoggerFactory.getLogger(DockslipServer.class)
+            .error("Thread {} failed", thread.getName(), failure);
+      } finally {
+        if (failure instanceof OutOfMemoryError
+            && !(thread.getContextClassLoader() instanceof ApplicationClassLoader)) {
+          AsyncStandardError.awaitDrained();
+          Runtime.getRuntime().halt(DockslipServer.FATAL_EXIT_STATUS);
+        }
+      }
     }
   }
 

@@ -43,6 +43,10 @@ public final class JavaCommand {
   }
 
   private static List<String> readOptions(String fileName) {
-    return Resources.readText(fileName).lines().filter(line -> line.startsWith("-")).toList();
+    return Resources.readText(fileName)
+        .lines()
+        .map(line -> line.replace("\"", ""))
+        .filter(line -> line.startsWith("-"))
+        .toList();
   }
 }

@@ -89,9 +89,11 @@ public final class LocalNode {
     if (options.cores != null) {
       command.addAll(List.of("taskset", "--cpu-list", options.cores));
     }
+    List<String> jvmOptions = new ArrayList<>(options.jvmOptions);
+    jvmOptions.addFirst("-XX:-ExitOnOutOfMemoryError"); // See jvm-node.options.
     command.addAll(
         JavaCommand.create(
-            options.jvmOptions,
+            jvmOptions,
             List.of(),
             "dev.dockslip.server.cli.DockslipCommand",
             List.of("server", "--config", getConfigurationFile().toString())));

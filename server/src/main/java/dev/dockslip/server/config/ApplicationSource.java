@@ -42,9 +42,16 @@ public record ApplicationSource(
    * loader whenever that version's code runs.
    */
   public Application loadApplication() {
+    return loadApplication(ApplicationSource.class.getClassLoader());
+  }
+
+  /**
+   * Creates the application, with the provider from {@code classPathLoader} if {@code jar} is null.
+   */
+  public Application loadApplication(ClassLoader classPathLoader) {
     Application application =
         jar == null
-            ? createApplication(ApplicationSource.class.getClassLoader(), null)
+            ? createApplication(classPathLoader, null)
             : loadVersion("application.jar", jar);
     for (Path other : otherJars) {
       application = application.withOtherVersion(loadVersion("application.other-jars", other));

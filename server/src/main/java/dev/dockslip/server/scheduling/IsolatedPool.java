@@ -9,19 +9,34 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Executes detached runs in order of arrival, a limited number at once. A runaway run stops
- * counting against the limit, so that endless loops cannot block the pool.
+ * Executes detached runs in order of arrival, a limited number at once. An abandoned run stops
+ * counting against the limit, because it may never return.
  *
  * <p>The engine bounds the queue: a key has one open run, which counts against the backlog quota.
  */
 final class IsolatedPool {
+  /** What the limit bounds. */
+  enum Resource {
+    THREADS,
+
+    /** A run also stops counting once it blocks or may be an endless loop. */
+    CORES
+  }
+
+  private final Resource resource;
   private final Executor threads;
   private final Watchdog watchdog;
   private final SlowRunPredictor predictor;
   private final Queue<IsolatedRun> waitingRuns = new ArrayDeque<>();
   private int freeSlotCount;
 
-  IsolatedPool(int maxRunCount, Executor threads, Watchdog watchdog, SlowRunPredictor predictor) {
+  IsolatedPool(
+      Resource resource,
+      int maxRunCount,
+      Executor threads,
+      Watchdog watchdog,
+      SlowRunPredictor predictor) {
+    this.resource = resource;
     this.freeSlotCount = maxRunCount;
     this.threads = threads;
     this.watchdog = watchdog;
@@ -73,7 +88,14 @@ final class IsolatedPool {
     }
 
     @Override
-    public void onRunawayRun() {
+    public void onUnboundedRun() {
+      if (resource == Resource.CORES) {
+        releaseSlot();
+      }
+    }
+
+    @Override
+    public void onAbandonedRun() {
       releaseSlot();
     }
 

@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.engine.spi.HandlerRun;
 import dev.dockslip.engine.spi.PartitionWorker;
+import dev.dockslip.engine.spi.Violation;
+import dev.dockslip.server.containment.GuardedThread;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.lang.management.ThreadMXBean;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -22,8 +25,11 @@ final class RunMonitor implements AutoCloseable {
     /** The run is slow, and {@link #execute} will return false. */
     default void onSlowRun(HandlerRun run) {}
 
-    /** The slow run has used so much CPU time that it may never end. */
-    default void onRunawayRun() {}
+    /** The slow run is blocked, or has used so much CPU time that it may never end. */
+    default void onUnboundedRun() {}
+
+    /** The slow run's result is no longer needed, and its thread has been interrupted. */
+    default void onAbandonedRun() {}
   }
 
   /** The ticks after a run was first seen before it can count as slow. */
@@ -41,6 +47,7 @@ final class RunMonitor implements AutoCloseable {
   private static final ThreadLocal<RunMonitor> OPEN_MONITOR = new ThreadLocal<>();
 
   private final Thread thread = Thread.currentThread();
+  private final GuardedThread guardedThread;
   private final PartitionWorker worker;
   private final SlowRunPredictor predictor;
   private final Listener listener;
@@ -60,17 +67,20 @@ final class RunMonitor implements AutoCloseable {
   private long observedState = NO_RUN;
   private int tickCount;
   private long startCpuNanos;
-  private boolean isRunaway;
+  private boolean isUnbounded;
+  private boolean isAbandoned;
 
   RunMonitor(
       PartitionWorker worker,
       SlowRunPredictor predictor,
+      Duration handlerTimeout,
       Listener listener,
       Consumer<RunMonitor> closeAction) {
     this.worker = worker;
     this.predictor = predictor;
     this.listener = listener;
     this.closeAction = closeAction;
+    guardedThread = GuardedThread.guardCurrentThread(handlerTimeout);
     OPEN_MONITOR.set(this);
   }
 
@@ -85,7 +95,9 @@ final class RunMonitor implements AutoCloseable {
     long sequence = ++runCount;
     currentRun = run;
     state.setRelease(sequence);
+    guardedThread.beginCallback();
     run.execute();
+    reportViolation(run, guardedThread.endCallback());
     boolean wasFast = state.compareAndSet(sequence, NO_RUN);
     if (!wasFast) {
       synchronized (this) {
@@ -97,11 +109,16 @@ final class RunMonitor implements AutoCloseable {
     return wasFast;
   }
 
+  /** Returns whether a sample has found the run abandoned. No further sample may follow. */
+  boolean isAbandoned() {
+    return isAbandoned;
+  }
+
   /** Takes one sample. A run is reported slow only if {@code mayReport}. */
   void inspect(boolean mayReport) {
     long currentState = state.get();
     if (currentState == SLOW_RUN) {
-      inspectSlowRun(mayReport);
+      inspectSlowRun(requireNonNull(currentRun), mayReport);
     } else if (currentState != observedState) {
       observedState = currentState;
       tickCount = 0;
@@ -136,21 +153,29 @@ final class RunMonitor implements AutoCloseable {
         && !worker.isReadingState(thread.threadId());
   }
 
-  private void inspectSlowRun(boolean mayReport) {
-    if (requireNonNull(currentRun).isAbandoned()) {
+  private void inspectSlowRun(HandlerRun run, boolean mayReport) {
+    if (run.isAbandoned()) {
+      isAbandoned = true;
       synchronized (this) {
         if (mayInterrupt) {
-          mayInterrupt = false;
           thread.interrupt();
         }
       }
+      listener.onAbandonedRun();
+      return;
     }
+    reportViolation(run, guardedThread.findCurrentViolation());
     if (mayReport
-        && !isRunaway
-        && thread.getState() == Thread.State.RUNNABLE
-        && getUsedCpuNanos() >= RUNAWAY_CPU_NANOS) {
-      isRunaway = true;
-      listener.onRunawayRun();
+        && !isUnbounded
+        && (getUsedCpuNanos() >= RUNAWAY_CPU_NANOS || isBlockedInHandler())) {
+      isUnbounded = true;
+      listener.onUnboundedRun();
+    }
+  }
+
+  private static void reportViolation(HandlerRun run, @Nullable Violation violation) {
+    if (violation != null) {
+      run.reportViolation(violation);
     }
   }
 
@@ -161,6 +186,7 @@ final class RunMonitor implements AutoCloseable {
   @Override
   public void close() {
     OPEN_MONITOR.remove();
+    guardedThread.close();
     closeAction.accept(this);
   }
 }

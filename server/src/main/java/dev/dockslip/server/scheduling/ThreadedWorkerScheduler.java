@@ -1,9 +1,13 @@
 package dev.dockslip.server.scheduling;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.engine.spi.HandlerRun;
 import dev.dockslip.engine.spi.OptionalTask;
 import dev.dockslip.engine.spi.PartitionWorker;
 import dev.dockslip.engine.spi.WorkerScheduler;
+import dev.dockslip.server.containment.GuardedThread;
+import dev.dockslip.server.scheduling.IsolatedPool.Resource;
 import java.time.Duration;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutorService;
@@ -12,6 +16,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +32,7 @@ public final class ThreadedWorkerScheduler implements WorkerScheduler {
   /** The isolated runs that may block at once. Further ones wait for a thread. */
   private static final int MAX_BLOCKING_RUN_COUNT = 1024;
 
-  /** The threads inside handlers, above which no further thread is replaced. */
+  /** The threads inside runs that are not abandoned, above which no further thread is replaced. */
   private static final int MAX_HANDLER_THREAD_COUNT = 2 * MAX_BLOCKING_RUN_COUNT;
 
   /** A smaller task saves less than the wake-up of a thread costs. */
@@ -54,16 +59,21 @@ public final class ThreadedWorkerScheduler implements WorkerScheduler {
 
   private final RunQueue<Partition> runQueue = new RunQueue<>();
   private final SlowRunPredictor predictor = new SlowRunPredictor();
-  private final Watchdog watchdog = new Watchdog(predictor, MAX_HANDLER_THREAD_COUNT);
+  private final Duration handlerTimeout;
+  private final Watchdog watchdog;
   private final IsolatedPool blockingPool;
   private final IsolatedPool cpuBoundPool;
+  private final IsolatedPool suspectPool;
 
   /** Starts {@code threadCount} workers and the watchdog. */
-  public ThreadedWorkerScheduler(int threadCount, Consumer<Throwable> fatalErrorHandler) {
+  public ThreadedWorkerScheduler(
+      int threadCount, Duration handlerTimeout, Consumer<Throwable> fatalErrorHandler) {
     this.fatalErrorHandler = fatalErrorHandler;
-    blockingPool = new IsolatedPool(MAX_BLOCKING_RUN_COUNT, this::startThread, watchdog, predictor);
-    cpuBoundPool =
-        new IsolatedPool(Math.max(1, threadCount / 2), this::startThread, watchdog, predictor);
+    this.handlerTimeout = handlerTimeout;
+    watchdog = new Watchdog(predictor, MAX_HANDLER_THREAD_COUNT, handlerTimeout);
+    blockingPool = createPool(Resource.THREADS, MAX_BLOCKING_RUN_COUNT);
+    cpuBoundPool = createPool(Resource.CORES, Math.max(1, threadCount / 2));
+    suspectPool = createPool(Resource.THREADS, 1);
     startThread(watchdog::inspectUntilInterrupted);
     for (int index = 0; index < threadCount; index++) {
       startThread(() -> drivePartitions(runQueue.take(null)));
@@ -90,10 +100,7 @@ public final class ThreadedWorkerScheduler implements WorkerScheduler {
     if (task.getMaxStepCount() < MIN_OPTIONAL_STEP_COUNT) {
       return false;
     }
-    optionalTasks.execute(
-        () -> {
-          while (task.runStep()) {}
-        });
+    optionalTasks.execute(() -> runOptionalTask(task));
     return true;
   }
 
@@ -107,6 +114,32 @@ public final class ThreadedWorkerScheduler implements WorkerScheduler {
     optionalTasks.shutdownNow();
     threads.shutdownNow();
     return threads.awaitTermination(timeout.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  private IsolatedPool createPool(Resource resource, int maxRunCount) {
+    return new IsolatedPool(resource, maxRunCount, this::startThread, watchdog, predictor);
+  }
+
+  /** Returns null if {@code run} should execute inline. */
+  private @Nullable IsolatedPool choosePool(HandlerRun run) {
+    if (run.isSuspect()) {
+      return suspectPool;
+    }
+    return switch (predictor.predictCause(run)) {
+      case null -> null;
+      case CPU_BOUND -> cpuBoundPool;
+      case BLOCKING -> blockingPool;
+    };
+  }
+
+  private void runOptionalTask(OptionalTask task) {
+    try (GuardedThread thread = GuardedThread.guardCurrentThread(handlerTimeout)) {
+      do {
+        thread.beginCallback();
+      } while (task.runStep());
+    } catch (Error _) {
+      // The run that repeats the step reports its failure.
+    }
   }
 
   private void startThread(Runnable task) {
@@ -161,11 +194,10 @@ public final class ThreadedWorkerScheduler implements WorkerScheduler {
       }
       try (RunMonitor monitor = watchdog.monitorCurrentThread(worker, this)) {
         for (; run != null; run = worker.poll()) {
-          SlowRunCause expectedCause = predictor.predictCause(run);
-          if (expectedCause != null) {
+          IsolatedPool pool = choosePool(run);
+          if (pool != null) {
             worker.detach(run);
-            (expectedCause == SlowRunCause.CPU_BOUND ? cpuBoundPool : blockingPool)
-                .submit(worker, run);
+            pool.submit(worker, run);
             continue;
           }
           boolean wasFast = monitor.execute(run);
@@ -180,9 +212,11 @@ public final class ThreadedWorkerScheduler implements WorkerScheduler {
 
     @Override
     public void onSlowRun(HandlerRun run) {
+      // The task lives as long as its thread is a worker, so it must not retain the run.
+      AtomicReference<@Nullable HandlerRun> slowRun = new AtomicReference<>(run);
       startThread(
           () -> {
-            worker.detach(run);
+            worker.detach(requireNonNull(slowRun.getAndSet(null)));
             drivePartitions(this);
           });
     }

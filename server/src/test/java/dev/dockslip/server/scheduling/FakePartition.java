@@ -22,7 +22,10 @@ final class FakePartition implements PartitionWorker {
   }
 
   FakeRun submit(String keyType, String key, FakeRun.Body body) {
-    FakeRun run = new FakeRun(keyType, key, body);
+    return submitRun(new FakeRun(keyType, key, body));
+  }
+
+  FakeRun submitRun(FakeRun run) {
     pendingRuns.add(run);
     wakeAction.run();
     return run;

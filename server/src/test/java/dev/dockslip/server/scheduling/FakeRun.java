@@ -1,6 +1,7 @@
 package dev.dockslip.server.scheduling;
 
 import dev.dockslip.engine.spi.HandlerRun;
+import dev.dockslip.engine.spi.Violation;
 import dev.dockslip.protocol.TraceContext;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,8 @@ final class FakeRun implements HandlerRun {
   }
 
   final CompletableFuture<Void> completion = new CompletableFuture<>();
+  final boolean isSuspect;
+  volatile Violation violation;
   volatile boolean isAbandoned;
   volatile boolean isStarted;
   volatile boolean wasInterrupted;
@@ -23,6 +26,11 @@ final class FakeRun implements HandlerRun {
   private final Body body;
 
   FakeRun(String keyType, String key, Body body) {
+    this(keyType, key, body, /* isSuspect= */ false);
+  }
+
+  FakeRun(String keyType, String key, Body body, boolean isSuspect) {
+    this.isSuspect = isSuspect;
     this.keyType = keyType;
     this.key = key;
     this.body = body;
@@ -61,5 +69,15 @@ final class FakeRun implements HandlerRun {
   @Override
   public boolean isAbandoned() {
     return isAbandoned;
+  }
+
+  @Override
+  public void reportViolation(Violation newViolation) {
+    violation = newViolation;
+  }
+
+  @Override
+  public boolean isSuspect() {
+    return isSuspect;
   }
 }

@@ -4,6 +4,7 @@ import static dev.dockslip.server.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.engine.spi.HandlerRun;
+import dev.dockslip.server.Conditions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,7 +29,8 @@ class RunMonitorTest implements RunMonitor.Listener {
             .start(
                 () -> {
                   try (RunMonitor opened =
-                      new RunMonitor(partition, new SlowRunPredictor(), this, _ -> {})) {
+                      new RunMonitor(
+                          partition, new SlowRunPredictor(), Conditions.TIMEOUT, this, _ -> {})) {
                     opened.execute(
                         new FakeRun(
                             "type",

@@ -5,6 +5,11 @@ import static dev.dockslip.server.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.server.Conditions;
+import java.io.IOException;
+import java.lang.ref.WeakReference;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +36,7 @@ class ThreadedWorkerSchedulerTest {
 
   @Test
   void losesNoWakeUpUnderContention() {
-    scheduler = new ThreadedWorkerScheduler(3, fatalErrors::add);
+    scheduler = new ThreadedWorkerScheduler(3, Conditions.TIMEOUT, fatalErrors::add);
     List<FakePartition> partitions =
         IntStream.range(0, 4).mapToObj(_ -> new FakePartition(scheduler)).toList();
     AtomicInteger runCount = new AtomicInteger();
@@ -81,13 +86,7 @@ class ThreadedWorkerSchedulerTest {
   @Test
   void limitsConcurrentCpuBoundRunsOfSlowKeyType() {
     FakePartition partition = startPartition();
-    for (int index = 0; index < 5; index++) {
-      AtomicBoolean mayFinish = new AtomicBoolean();
-      FakeRun run = partition.submit("type", "key-" + index, () -> spinUntil(mayFinish::get));
-      waitUntil("the run is detached", () -> run.wasDetached);
-      mayFinish.set(true);
-      awaitResult(run.completion);
-    }
+    isolateTypeAsCpuBound(partition);
     AtomicInteger runningCount = new AtomicInteger();
     AtomicInteger maxRunningCount = new AtomicInteger();
 
@@ -110,6 +109,59 @@ class ThreadedWorkerSchedulerTest {
     runs.forEach(run -> awaitResult(run.completion));
     assertThat(runs).allMatch(run -> run.wasDetachedBeforeStart);
     assertThat(maxRunningCount).hasValue(1);
+  }
+
+  @Test
+  void runsThatBlockInSocketReadsLeaveTheCpuBoundPool() throws IOException {
+    FakePartition partition = startPartition();
+    isolateTypeAsCpuBound(partition);
+    try (ServerSocket server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+        Socket socket = new Socket(server.getInetAddress(), server.getLocalPort())) {
+      // Both runs are queued before the first is seen to block, which changes the prediction.
+      FakeRun queuedRun;
+      synchronized (partition) {
+        partition.submit("type", "blocked", () -> readUntilClosed(socket));
+        queuedRun = partition.submit("type", "queued", () -> {});
+      }
+
+      awaitResult(queuedRun.completion);
+    }
+  }
+
+  @Test
+  void abandonedRunsThatIgnoreInterruptsLeaveTheBlockingPool() {
+    FakePartition partition = startPartition();
+    CompletableFuture<Void> mayFinish = new CompletableFuture<>();
+    try {
+      // More than the pool's slots, and than the threads that the watchdog replaces.
+      for (int round = 0; round < 3; round++) {
+        List<FakeRun> runs =
+            IntStream.range(0, 800)
+                .mapToObj(index -> partition.submit("type", "key-" + index, mayFinish::join))
+                .toList();
+        waitUntil("all runs have started", () -> runs.stream().allMatch(run -> run.isStarted));
+        runs.forEach(run -> run.isAbandoned = true);
+      }
+      partition.submit("other-type", "blocked", mayFinish::join);
+
+      runFast(partition, "fast");
+    } finally {
+      mayFinish.complete(null);
+    }
+  }
+
+  @Test
+  void replacementWorkerDoesNotRetainTheSlowRun() {
+    FakePartition partition = startPartition();
+
+    WeakReference<FakeRun> slowRun = new WeakReference<>(runUntilDetached(partition, "slow"));
+
+    waitUntil(
+        "the slow run is collected",
+        () -> {
+          System.gc();
+          return slowRun.refersTo(null);
+        });
   }
 
   @Test
@@ -181,7 +233,7 @@ class ThreadedWorkerSchedulerTest {
   }
 
   private FakePartition startPartition() {
-    scheduler = new ThreadedWorkerScheduler(1, fatalErrors::add);
+    scheduler = new ThreadedWorkerScheduler(1, Conditions.TIMEOUT, fatalErrors::add);
     return new FakePartition(scheduler);
   }
 
@@ -191,12 +243,31 @@ class ThreadedWorkerSchedulerTest {
     return run;
   }
 
-  private static void runUntilDetached(FakePartition partition, String key) {
+  private static FakeRun runUntilDetached(FakePartition partition, String key) {
     CountDownLatch mayFinish = new CountDownLatch(1);
     FakeRun run = partition.submit("type", key, mayFinish::await);
     waitUntil("the run is detached", () -> run.wasDetached);
     mayFinish.countDown();
     awaitResult(run.completion);
+    return run;
+  }
+
+  private static void isolateTypeAsCpuBound(FakePartition partition) {
+    for (int index = 0; index < 5; index++) {
+      AtomicBoolean mayFinish = new AtomicBoolean();
+      FakeRun run = partition.submit("type", "key-" + index, () -> spinUntil(mayFinish::get));
+      waitUntil("the run is detached", () -> run.wasDetached);
+      mayFinish.set(true);
+      awaitResult(run.completion);
+    }
+  }
+
+  private static void readUntilClosed(Socket socket) {
+    try {
+      var _ = socket.getInputStream().read();
+    } catch (IOException _) {
+      // The test has closed the socket.
+    }
   }
 
   private void spinUntilReleased() {

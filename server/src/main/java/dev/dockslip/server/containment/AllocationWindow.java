@@ -1,0 +1,76 @@
+package dev.dockslip.server.containment;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * What one thread has allocated since a point in time, and how much the heap has grown since. The
+ * thread retains at most the smaller amount, so short-lived garbage is not held against it.
+ */
+abstract class AllocationWindow {
+  /** The share of the free heap that threads may fill. The rest covers the time to stop them. */
+  private static final int FREE_HEAP_DIVISOR = 3;
+
+  /** The old generation includes garbage, so the free heap can seem much smaller than it is. */
+  private static final long MIN_LIMIT_BYTES = HeapUsage.MAX_BYTES / 16;
+
+  private long startAllocatedBytes;
+  private long minRetainedBytes;
+  private long attributedBytes;
+
+  /** Returns an upper bound on the bytes that the thread has allocated in its lifetime. */
+  abstract long getAllocatedBytes();
+
+  final void restartWindow(long retainedBytes) {
+    startAllocatedBytes = getAllocatedBytes();
+    minRetainedBytes = retainedBytes;
+  }
+
+  /** Returns the error for a window that {@link #findCausesOfGrowth} has returned. */
+  final OutOfMemoryError createError() {
+    return new OutOfMemoryError(
+        "the application was stopped after it had retained up to %d MiB of a heap of %d MiB"
+            .formatted(attributedBytes >> 20, HeapUsage.MAX_BYTES >> 20));
+  }
+
+  /**
+   * Returns nothing unless {@code windows} may together retain more than the limit. Then it returns
+   * the largest ones, until the others cannot account for half of the limit.
+   */
+  static <W extends AllocationWindow> List<W> findCausesOfGrowth(
+      Collection<W> windows, long retainedBytes) {
+    long baselineBytes = retainedBytes;
+    for (AllocationWindow window : windows) {
+      window.minRetainedBytes = Math.min(window.minRetainedBytes, retainedBytes);
+      baselineBytes = Math.min(baselineBytes, window.minRetainedBytes);
+    }
+    long limitBytes =
+        Math.max(MIN_LIMIT_BYTES, (HeapUsage.MAX_BYTES - baselineBytes) / FREE_HEAP_DIVISOR);
+    if (retainedBytes - baselineBytes <= limitBytes) {
+      return List.of();
+    }
+    long totalBytes = 0;
+    for (AllocationWindow window : windows) {
+      window.attributedBytes =
+          Math.clamp(
+              window.getAllocatedBytes() - window.startAllocatedBytes,
+              0,
+              retainedBytes - window.minRetainedBytes);
+      totalBytes += window.attributedBytes;
+    }
+    return totalBytes <= limitBytes ? List.of() : takeLargest(windows, totalBytes - limitBytes / 2);
+  }
+
+  private static <W extends AllocationWindow> List<W> takeLargest(
+      Collection<W> windows, long minTotalBytes) {
+    List<W> sorted = new ArrayList<>(windows);
+    sorted.sort(Comparator.comparingLong((AllocationWindow window) -> -window.attributedBytes));
+    int count = 0;
+    for (long totalBytes = 0; totalBytes < minTotalBytes; count++) {
+      totalBytes += ((AllocationWindow) sorted.get(count)).attributedBytes;
+    }
+    return sorted.subList(0, count);
+  }
+}

@@ -1,0 +1,114 @@
+package dev.dockslip.server.containment;
+
+import dev.dockslip.engine.spi.Violation;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A thread that runs an application's callbacks, one at a time, where {@link ResourceGuard} sees
+ * them. A callback costs two ordered stores and two loads.
+ */
+public final class GuardedThread implements AutoCloseable {
+  static final long NO_CALLBACK = 0;
+
+  // Static, because all nodes of a JVM share its heap.
+  private static final Map<Long, GuardedThread> THREADS_BY_ID = new ConcurrentHashMap<>();
+  private static final ResourceGuard GUARD = ResourceGuard.startGuard(THREADS_BY_ID);
+
+  private record Report(long callbackId, Violation violation) {}
+
+  final Thread thread = Thread.currentThread();
+  final Duration timeout;
+
+  /** Used by the guard's thread only. */
+  @Nullable ObservedCallback observedCallback;
+
+  private final Consumer<Violation> violationListener;
+  private final AtomicLong callbackId = new AtomicLong(NO_CALLBACK);
+  private final long startAllocatedBytes = ResourceGuard.THREADS.getCurrentThreadAllocatedBytes();
+  private long callbackCount;
+  private volatile @Nullable Report report;
+
+  private GuardedThread(Duration timeout, Consumer<Violation> violationListener) {
+    this.violationListener = violationListener;
+    this.timeout = timeout;
+  }
+
+  /**
+   * Guards the calling thread until the result is closed.
+   *
+   * @param timeout the time after which a callback that keeps computing is stopped
+   */
+  public static GuardedThread guardCurrentThread(Duration timeout) {
+    return guardCurrentThread(timeout, _ -> {});
+  }
+
+  /**
+   * Also passes each conclusive violation to {@code violationListener}, at once and on any thread.
+   */
+  public static GuardedThread guardCurrentThread(
+      Duration timeout, Consumer<Violation> violationListener) {
+    GuardedThread guarded = new GuardedThread(timeout, violationListener);
+    THREADS_BY_ID.put(guarded.thread.threadId(), guarded);
+    GUARD.wakeIfIdle();
+    return guarded;
+  }
+
+  static @Nullable GuardedThread findCurrent() {
+    return THREADS_BY_ID.get(Thread.currentThread().threadId());
+  }
+
+  public void beginCallback() {
+    callbackId.setRelease(++callbackCount);
+  }
+
+  /** Returns the callback's violation, which stands whatever the callback has caught, or null. */
+  public @Nullable Violation endCallback() {
+    callbackId.setRelease(NO_CALLBACK);
+    return findViolation(callbackCount);
+  }
+
+  /** Returns the violation of the callback in progress, or null. Thread-safe. */
+  public @Nullable Violation findCurrentViolation() {
+    return findViolation(getCallbackId());
+  }
+
+  @Override
+  public void close() {
+    callbackId.setRelease(NO_CALLBACK);
+    THREADS_BY_ID.remove(thread.threadId());
+  }
+
+  /** Must be called on this thread. The JVM does not count the bytes of a virtual thread. */
+  boolean mayHaveAllocated(long byteCount) {
+    return thread.isVirtual()
+        || ResourceGuard.THREADS.getCurrentThreadAllocatedBytes() - startAllocatedBytes
+            >= byteCount;
+  }
+
+  long getCallbackId() {
+    return callbackId.get();
+  }
+
+  /** Keeps the violation of the latest callback, and of those a conclusive one. */
+  synchronized void reportViolation(long id, Violation violation) {
+    Report previous = report;
+    if (previous == null
+        || id > previous.callbackId()
+        || (id == previous.callbackId() && !previous.violation().isConclusive())) {
+      report = new Report(id, violation);
+      if (violation.isConclusive()) {
+        violationListener.accept(violation);
+      }
+    }
+  }
+
+  private @Nullable Violation findViolation(long id) {
+    Report latest = report;
+    return latest != null && latest.callbackId() == id ? latest.violation() : null;
+  }
+}

@@ -1,0 +1,67 @@
+package dev.dockslip.server.containment;
+
+import com.sun.management.GarbageCollectorMXBean;
+import com.sun.management.GcInfo;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryType;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+
+/** Estimates the live heap without forcing a collection, whose pause could cost an election. */
+final class HeapUsage {
+  static final long MAX_BYTES = Runtime.getRuntime().maxMemory();
+
+  /** From here on, the heap may be exhausted before its next collection. */
+  static final long CRITICAL_BYTES = MAX_BYTES / 4 * 3;
+
+  /** Only the old generation supports a usage threshold. */
+  private final List<MemoryPoolMXBean> oldPools =
+      ManagementFactory.getMemoryPoolMXBeans().stream()
+          .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
+          .toList();
+
+  /** Omits G1's concurrent cycle, which counts the large arrays allocated during it as live. */
+  private final List<GarbageCollectorMXBean> collectors =
+      ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class).stream()
+          .filter(collector -> collector.getMemoryPoolNames().length > 1)
+          .toList();
+
+  private long lastCollectionCount;
+  private long bytesAfterCollection;
+
+  /**
+   * Returns the size of the old generation after the latest collection. Large arrays enter it
+   * without a collection, so its current size counts once that is critical.
+   */
+  long estimateRetainedBytes() {
+    long collectionCount = 0;
+    for (GarbageCollectorMXBean collector : collectors) {
+      collectionCount += collector.getCollectionCount();
+    }
+    if (collectionCount != lastCollectionCount) {
+      bytesAfterCollection = readBytesAfterCollection();
+      lastCollectionCount = collectionCount;
+    }
+    long currentBytes = 0;
+    for (MemoryPoolMXBean pool : oldPools) {
+      currentBytes += pool.getUsage().getUsed();
+    }
+    return currentBytes >= CRITICAL_BYTES
+        ? currentBytes
+        : Math.min(currentBytes, bytesAfterCollection);
+  }
+
+  private long readBytesAfterCollection() {
+    return collectors.stream()
+        .map(GarbageCollectorMXBean::getLastGcInfo)
+        .filter(Objects::nonNull)
+        .max(Comparator.comparingLong(GcInfo::getEndTime))
+        .stream()
+        .flatMap(
+            info -> oldPools.stream().map(pool -> info.getMemoryUsageAfterGc().get(pool.getName())))
+        .mapToLong(usage -> Objects.requireNonNull(usage).getUsed())
+        .sum();
+  }
+}

@@ -1,0 +1,92 @@
+package dev.dockslip.server.containment;
+
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * The thread that samples an application's callbacks, and stops those that fill the heap or never
+ * end. It also reports the callback in which the JVM has crashed.
+ */
+final class ResourceGuard {
+  static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+  /** A thread allocates at most about 40 MB in this time. */
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
+  private static final long IDLE_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private final Map<Long, GuardedThread> guardedThreads;
+  private final HeapUsage heap = new HeapUsage();
+  private final CrashReport crashReport = new CrashReport();
+  private final UnguardedThreads unguardedThreads;
+  private final Thread thread =
+      Thread.ofPlatform().name("resource-guard").daemon().unstarted(this::sampleForever);
+  private volatile boolean isIdle;
+
+  private ResourceGuard(Map<Long, GuardedThread> guardedThreads) {
+    this.guardedThreads = guardedThreads;
+    unguardedThreads = new UnguardedThreads(guardedThreads.keySet());
+  }
+
+  static ResourceGuard startGuard(Map<Long, GuardedThread> guardedThreads) {
+    ResourceGuard guard = new ResourceGuard(guardedThreads);
+    guard.thread.start();
+    return guard;
+  }
+
+  void wakeIfIdle() {
+    if (isIdle) {
+      isIdle = false;
+      LockSupport.unpark(thread);
+    }
+  }
+
+  private void sampleForever() {
+    while (true) {
+      LockSupport.parkNanos(this, TICK_NANOS);
+      try {
+        takeSample();
+      } catch (OutOfMemoryError _) {
+        // A sample changes nothing that the next one relies on.
+      }
+      isIdle = true;
+      if (guardedThreads.isEmpty()) {
+        LockSupport.parkNanos(this, IDLE_TICK_NANOS);
+      }
+      isIdle = false;
+    }
+  }
+
+  private void takeSample() {
+    long nowNanos = System.nanoTime();
+    long retainedBytes = heap.estimateRetainedBytes();
+    List<ObservedCallback> longCallbacks = new ArrayList<>();
+    for (GuardedThread guarded : guardedThreads.values()) {
+      long callbackId = guarded.getCallbackId();
+      ObservedCallback callback = guarded.observedCallback;
+      if (callback != null && callback.isRunning()) {
+        callback.takeSample(nowNanos);
+        longCallbacks.add(callback);
+      } else if (callbackId != GuardedThread.NO_CALLBACK) {
+        guarded.observedCallback =
+            new ObservedCallback(guarded, callbackId, nowNanos, retainedBytes);
+      }
+    }
+    if (!longCallbacks.isEmpty()) {
+      AllocationWindow.findCausesOfGrowth(longCallbacks, retainedBytes)
+          .forEach(callback -> callback.stopAllocation(retainedBytes));
+      crashReport
+          .findCrashedThreadName()
+          .ifPresent(
+              name -> longCallbacks.forEach(callback -> callback.reportCrashIfOnThread(name)));
+    }
+    HeapReserve.restoreIfFreed();
+    unguardedThreads.takeSample(nowNanos, retainedBytes);
+    StopRequest.removeInvalidRequests();
+  }
+}
