@@ -160,6 +160,23 @@ It now uses the defaults. [Exact values](exact-values.md) has the design.
 | Strict TLS clients saw a truncated response | `shutdownOutput` bypasses the TLS handler, as does the end of the event loop | `close_notify` comes first | `SecuredClusterTest` |
 | `bootstrap` failed in the systemd instructions | `StateDirectory` exists only after the first start | The instructions create it | none |
 
+## Outside calls
+
+The simulated services answered a duplicate like its original and all deduplicated, and HTTP is not simulated.
+Now they refuse a duplicate in progress, and one is at-most-once. See [call outcomes](call-outcomes.md).
+
+| symptom | root cause | fix | test |
+| --- | --- | --- | --- |
+| A handler saw a refusal, and the charge completed | Each answer was classified without the call's earlier attempts | A refusal waits for `maxProcessingTime` after an unknown attempt | `CallRefusalTest` |
+| A truncated body was final | Netty ends a close-delimited body like any other, and its aggregator adds a length | Such a body must prove its end | `HttpResponseTest` |
+| Gzip and Latin-1 bodies committed as garbage | The headers were ignored, and text was decoded leniently | Strict decoding by the headers | `HttpResponseTest`, `CallResultTest` |
+| A rolling restart sent second texts | A leader resigned with attempts in flight, and dropped their answers | `CallDrain`, `GracefulShutdown` | `CallHandoverTest`, `CallRestartTest` |
+| A huge timeout stopped two nodes. A huge `limits.queued-input` refused requests | Only the configuration file's durations had an upper bound, and a sum overflowed | The settings' constructors check ranges | `ExtremeValueTest` |
+| Failing calls slowed or blocked healthy ones | They shared one concurrency limit and one window | [Separate limits](failing-calls.md) | `FailingCallsTest` |
+| Retries stayed on a dead address | Only the first address was used, names were cached for 30 s, and busy connections never expired | `HttpConnectionPool` | `ThreadedServiceTransportTest` |
+
+`ThreadedServiceTransportTest` had required a close-delimited text to be accepted, which was the bug; that case now has a length.
+
 ## Review of changes to the tests
 
 The reviewer wrote none of the changes. The corrections of `HealthMonitor`, of a fault's duration and of `TcpProxy` are the reviewer's own.

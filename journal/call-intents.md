@@ -50,6 +50,8 @@ The [audit](audit.md#warnings-and-caveats) added the time of the partition's fir
 
 ## Answers that say nothing
 
+The next two paragraphs proved wrong. See [call outcomes](call-outcomes.md) and [failing calls](failing-calls.md).
+
 A 401, 403, 404 or 405 looks like a refusal, but after an attempt whose response was lost it does
 not say whether that attempt succeeded: credentials expire, and routes vanish during a deployment.
 They are retried. A 422 is a refusal. The Idempotency-Key draft uses it for a changed payload, which
