@@ -23,6 +23,7 @@ import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.transport.ConnectionListener;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -34,6 +35,8 @@ import java.util.concurrent.atomic.AtomicInteger;
  * replicates it, and its commit releases the acknowledgement and the emits.
  */
 public final class Node {
+  /** Bounds the journal pages in progress, however many partitions the node leads. */
+  private static final int MAX_SCAN_COUNT = 32;
 
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -56,6 +59,7 @@ public final class Node {
   private final EngineMetrics metrics = new EngineMetrics();
 
   private final AtomicInteger leaderCount = new AtomicInteger();
+  private final Semaphore scanPermits = new Semaphore(MAX_SCAN_COUNT);
   private boolean isClosed;
 
   /**
@@ -205,6 +209,7 @@ public final class Node {
         environment,
         checkpointExecutor,
         leaderCount,
+        scanPermits,
         new InvocationEnvironment(placement.clusterId(), application, previews),
         callScheduler,
         metrics,

@@ -31,6 +31,7 @@ import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -139,6 +140,7 @@ final class VirtualNode {
                 process,
                 process,
                 new AtomicInteger(),
+                new Semaphore(1),
                 new InvocationEnvironment(PLACEMENT.clusterId(), application, previews),
                 callScheduler,
                 metrics,

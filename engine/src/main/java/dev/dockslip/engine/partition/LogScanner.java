@@ -7,6 +7,7 @@ import dev.dockslip.protocol.message.Response;
 import dev.dockslip.storage.log.LogWindow;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
@@ -38,21 +39,25 @@ final class LogScanner {
 
   private final WindowSource windowSource;
   private final PartitionEnvironment environment;
+  private final Semaphore scanPermits;
   private final AtomicInteger prefetchCount = new AtomicInteger();
   private int scanCount;
 
-  LogScanner(WindowSource windowSource, PartitionEnvironment environment) {
+  LogScanner(WindowSource windowSource, PartitionEnvironment environment, Semaphore scanPermits) {
     this.windowSource = windowSource;
     this.environment = environment;
+    this.scanPermits = scanPermits;
   }
 
   /** Runs {@code scan} and sends its answer to {@code caller}. Called on the event loop. */
   void startScan(Caller caller, LogScan scan) {
-    if (scanCount == MAX_SCAN_COUNT) {
+    if (scanCount == MAX_SCAN_COUNT
+        || scanPermits.availablePermits() == 0
+        || !scanPermits.tryAcquire()) {
       caller.respond(
           new Response.Failure(
               ErrorCode.OVERLOADED,
-              "the partition is at its limit of " + MAX_SCAN_COUNT + " concurrent journal reads",
+              "the partition or its node is at its limit of concurrent journal reads",
               0,
               RETRY_AFTER_MILLIS));
     } else {
@@ -154,6 +159,7 @@ final class LogScanner {
         .execute(
             () -> {
               scanCount--;
+              scanPermits.release();
               caller.session().sendFrame(frame);
             });
   }

@@ -8,6 +8,7 @@ import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Response;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -20,6 +21,7 @@ import java.util.function.Supplier;
  * @param maxDirtyBytes one partition's share of {@link NodeSettings#maxDirtyBytes}
  * @param serialExecutor runs background tasks one at a time
  * @param leaderCount the partitions that this node serves
+ * @param scanPermits one for each journal read that may run on this node
  * @param peerSender sends a message to a node; called on the event loop
  * @param leaderListener told when a partition starts or stops serving; called on the event loop
  */
@@ -32,6 +34,7 @@ public record NodeServices(
     PartitionEnvironment environment,
     Executor serialExecutor,
     AtomicInteger leaderCount,
+    Semaphore scanPermits,
     InvocationEnvironment invocations,
     CallScheduler callScheduler,
     EngineMetrics metrics,

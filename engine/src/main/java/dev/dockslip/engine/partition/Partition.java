@@ -59,7 +59,9 @@ public final class Partition implements ReplicaListener {
     this.id = id;
     this.replica = replica;
     this.services = services;
-    logScanner = new LogScanner(replica::openCommittedWindow, services.environment());
+    logScanner =
+        new LogScanner(
+            replica::openCommittedWindow, services.environment(), services.scanPermits());
     loadSampler = new LoadSampler(services.environment().eventLoop().getNanoTime());
     nextReclamationNanos = services.environment().eventLoop().getNanoTime();
     engine = new PartitionEngine(this, services);

@@ -2,7 +2,9 @@ package dev.dockslip.engine.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.engine.leader.Caller;
 import dev.dockslip.engine.leader.LogScan;
+import dev.dockslip.engine.leader.Session;
 import dev.dockslip.engine.spi.WorkerScheduler;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.transport.EventLoop;
@@ -13,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -21,7 +24,8 @@ class LogScannerTest {
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final List<Long> visitedIndexes = new ArrayList<>();
   private final List<FakeWindow> windows = new ArrayList<>();
-  private final LogScanner scanner = new LogScanner(this::openWindow, new Environment());
+  private final Semaphore scanPermits = new Semaphore(32);
+  private final LogScanner scanner = createScanner();
 
   @Test
   void prefetchScansShareWindowsAndCloseThem() {
@@ -44,6 +48,37 @@ class LogScannerTest {
 
       assertThat(visitedIndexes).hasSize(roundCount * 8 * 2);
     }
+  }
+
+  @Test
+  void partitionsShareAndReturnTheNodesPermits() {
+    Session session =
+        new Session() {
+          @Override
+          public void sendFrame(byte[] frame) {}
+
+          @Override
+          public boolean isOpen() {
+            return true;
+          }
+
+          @Override
+          public boolean isPeer() {
+            return false;
+          }
+        };
+    for (int roundCount = 1; roundCount <= 2; roundCount++) {
+      for (int partition = 0; partition < 100; partition++) {
+        createScanner().startScan(new Caller(session, 1), new FakeScan(1, List.of()));
+      }
+      runTasks();
+
+      assertThat(visitedIndexes).hasSize(roundCount * 32);
+    }
+  }
+
+  private LogScanner createScanner() {
+    return new LogScanner(this::openWindow, new Environment(), scanPermits);
   }
 
   private void startPrefetch(long... indexes) {
