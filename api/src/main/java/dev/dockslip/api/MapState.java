@@ -1,5 +1,6 @@
 package dev.dockslip.api;
 
+import dev.dockslip.api.codec.VersionedCodec;
 import java.util.function.Function;
 
 /**

@@ -1,4 +1,6 @@
 package dev.dockslip.client;
+import dev.dockslip.protocol.message.StateValues;
+import dev.dockslip.api.codec.VersionedCodec;
 
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
@@ -27,8 +29,7 @@ public final class JournalReader {
   public CompletableFuture<Response.JournalPage> readJournal(
       String keyType, String key, byte[] pageToken, int limit) {
     return router.call(
-        createRequest(keyType, key, pageToken, limit, /* forReplay= */ false),
-        Response.JournalPage.class);
+        createRequest(keyType, key, pageToken, limit, /* forReplay= */ false), Response.JournalPage.class).thenApply(page -> StateValues.convertValues(page, VersionedCodec::unpackValue));
   }
 
   /** Like {@link #readJournal}, in the form that the engine replays. */

@@ -1,4 +1,7 @@
 package dev.dockslip.client;
+import java.util.function.Function;
+import dev.dockslip.protocol.message.StateValues;
+import dev.dockslip.api.codec.VersionedCodec;
 
 import dev.dockslip.api.Codec;
 import dev.dockslip.api.KeyType;
@@ -46,7 +49,7 @@ public final class StateReader {
   public <V> CompletableFuture<Optional<V>> readMapEntry(
       KeyType<?> keyType, String key, MapState<V> map, String entryKey) {
     Limits.checkKey("entry key", entryKey);
-    return readEntries(keyType, key, map, entryKey, 1)
+    return readEntries(keyType.name(), key, map.name(), entryKey, 1)
         .thenApply(page -> findValue(page.entries(), entryKey, map.valueCodec()));
   }
 
@@ -57,14 +60,15 @@ public final class StateReader {
    */
   public <V> CompletableFuture<MapPage<V>> readMapPage(
       KeyType<?> keyType, String key, MapState<V> map, String firstEntryKey, int limit) {
-    Ranges.checkRange("limit", limit, 1, Integer.MAX_VALUE);
-    return readEntries(keyType, key, map, firstEntryKey, limit)
-        .thenApply(page -> decodePage(page, map.valueCodec()));
-  }
+    return readEntries(keyType.name(), key, map.name(), firstEntryKey, limit).thenApply(page -> decodePage(page, map.valueCodec()::decode)); }
+
+  /** Like {@link #readMapPage}, with each value as the codec of its version encodes it. */
+  public CompletableFuture<MapPage<byte[]>> readEncodedMapPage(String keyType, String key, String mapName, String firstEntryKey, int limit) {
+    return readEntries(keyType, key, mapName, firstEntryKey, limit).thenApply(page -> decodePage(page, VersionedCodec::unpackValue)); }
 
   /** Reads a key's encoded value states, timers, inbox size and open invocation together. */
   public CompletableFuture<Response.KeyState> readKey(String keyType, String key) {
-    return readValues(keyType, key, ALL_VALUES);
+    return readValues(keyType, key, ALL_VALUES).thenApply(state -> StateValues.convertValues(state, VersionedCodec::unpackValue));
   }
 
   private CompletableFuture<Response.KeyState> readValues(
@@ -75,10 +79,10 @@ public final class StateReader {
   }
 
   private CompletableFuture<Response.MapEntries> readEntries(
-      KeyType<?> keyType, String key, MapState<?> map, String firstEntryKey, int limit) {
+      String keyType, String key, String mapName, String firstEntryKey, int limit) { Ranges.checkRange("limit", limit, 1, Integer.MAX_VALUE);
     return router.call(
         new Request.ReadMapEntries(
-            router.findPartition(key), keyType.name(), key, map.name(), firstEntryKey, limit),
+            router.findPartition(key), keyType, key, mapName, firstEntryKey, limit),
         Response.MapEntries.class);
   }
 
@@ -90,11 +94,11 @@ public final class StateReader {
         .map(value -> codec.decode(value.value()));
   }
 
-  private static <V> MapPage<V> decodePage(Response.MapEntries page, Codec<V> codec) {
+  private static <V> MapPage<V> decodePage(Response.MapEntries page, Function<byte[], V> decoder) {
     Map<String, V> entries = new LinkedHashMap<>();
     String lastEntryKey = "";
     for (Response.NamedValue entry : page.entries()) {
-      entries.put(entry.name(), codec.decode(entry.value()));
+      entries.put(entry.name(), decoder.apply(entry.value()));
       lastEntryKey = entry.name();
     }
     // No string sorts between a key and the same key followed by U+0000.

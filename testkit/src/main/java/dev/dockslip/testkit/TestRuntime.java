@@ -1,4 +1,6 @@
 package dev.dockslip.testkit;
+import dev.dockslip.protocol.message.StateValues;
+import dev.dockslip.api.codec.VersionedCodec;
 
 import dev.dockslip.api.Application;
 import dev.dockslip.api.ApplicationProvider;
@@ -110,8 +112,7 @@ public final class TestRuntime {
 
   /** Returns a value state, which is empty if the key has not set it. */
   public <T> Optional<T> getState(KeyType<?> keyType, String key, ValueState<T> state) {
-    return getKeyState(keyType, key).values().stream()
-        .filter(value -> value.name().equals(state.name()))
+    return readKey(keyType, key, state.name()).values().stream()
         .findFirst()
         .map(value -> state.codec().decode(value.value()));
   }
@@ -145,9 +146,9 @@ public final class TestRuntime {
 
   /** Returns whether the key is paused, its latest error, and what it waits for. */
   public Response.KeyState getKeyState(KeyType<?> keyType, String key) {
-    return cluster.runRequest(
-        new Request.ReadKey(PARTITION, keyType.name(), key, ""), Response.KeyState.class);
-  }
+    return StateValues.convertValues(readKey(keyType, key, ""), VersionedCodec::unpackValue); }
+
+ private Response.KeyState readKey(KeyType<?> keyType, String key, String valueName) { return cluster.runRequest(new Request.ReadKey(PARTITION, keyType.name(), key, valueName), Response.KeyState.class); }
 
   /** Returns the records of the key's invocations since it was last deleted, oldest first. */
   public List<JournalRecord> getJournal(KeyType<?> keyType, String key) {
@@ -159,7 +160,7 @@ public final class TestRuntime {
               new Request.ReadJournal(
                   PARTITION, keyType.name(), key, pageToken, PAGE_SIZE, /* forReplay= */ false),
               Response.JournalPage.class);
-      page.records().forEach(records::addFirst);
+      StateValues.convertValues(page, VersionedCodec::unpackValue).records().forEach(records::addFirst);
       pageToken = page.nextPageToken();
     } while (pageToken.length > 0);
     return List.copyOf(records);

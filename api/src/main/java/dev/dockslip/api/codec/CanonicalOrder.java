@@ -19,6 +19,10 @@ final class CanonicalOrder {
     return elements.stream().sorted(CanonicalOrder::compareValues).toList();
   }
 
+  static int compareKeys(Map.Entry<?, ?> left, Map.Entry<?, ?> right) {
+    return compareValues(left.getKey(), right.getKey());
+  }
+
   @SuppressWarnings({"unchecked", "ReferenceEquality"}) // The operands have the same class.
   static int compareValues(@Nullable Object left, @Nullable Object right) {
     if (left == right || left == null || right == null) {

@@ -18,7 +18,9 @@ import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationContext;
@@ -59,63 +61,89 @@ final class ClassAnalysis {
   private final SerializationContext writing;
   private final DeserializationContext reading;
   private final Usage usage;
-  private final TypeAnalysis types;
 
-  ClassAnalysis(ObjectMapper mapper, Usage usage, TypeAnalysis types) {
+  ClassAnalysis(ObjectMapper mapper, Usage usage) {
     writing = mapper._serializationContext();
     reading = mapper._deserializationContext();
     this.usage = usage;
-    this.types = types;
   }
 
-  /** Returns the proof for instances of {@code runtimeClass} where {@code declared} is expected. */
-  Proof analyzeClass(JavaType declared, Class<?> runtimeClass) {
+  /** Analyzes the instances of {@code runtimeClass} where {@code declared} is expected. */
+  Optional<ClassShape> findShape(JavaType declared, Class<?> runtimeClass) {
     try {
       JavaType type = writing.constructSpecializedType(declared, runtimeClass);
-      if (!hasPlainAnnotations(writing.introspectClassAnnotations(declared))
-          || !hasPlainAnnotations(writing.introspectClassAnnotations(type))
-          || !restoresClass(declared, runtimeClass)) {
-        return Proof.NO_VALUES;
-      }
-      if (runtimeClass.isEnum()) {
-        return types.getProof(type);
-      }
-      return Classes.hasOnlyOwnFields(runtimeClass)
+      return restoresClass(declared, runtimeClass)
+              && Classes.hasOnlyOwnFields(runtimeClass)
               && writing.findValueSerializer(type) instanceof BeanSerializerBase serializer
               && reading.findContextualValueDeserializer(type, null)
                   instanceof BeanDeserializer deserializer
           ? analyzeProperties(runtimeClass, serializer, deserializer)
-          : Proof.NO_VALUES;
+          : Optional.empty();
     } catch (JacksonException | IllegalArgumentException unsupportedClass) {
-      return Proof.NO_VALUES;
+      return Optional.empty();
     }
   }
 
-  private boolean restoresClass(JavaType declared, Class<?> runtimeClass) {
-    TypeSerializer typeWriter = writing.findTypeSerializer(declared);
-    TypeDeserializer typeReader = reading.findTypeDeserializer(declared);
-    if (typeWriter == null || typeReader == null) {
-      return typeWriter == null && typeReader == null && declared.hasRawClass(runtimeClass);
+  /** Returns whether an instance of {@code runtimeClass} decodes to that class. */
+  boolean restoresClass(JavaType declared, Class<?> runtimeClass) {
+    try {
+      return hasPlainAnnotations(writing.introspectClassAnnotations(declared))
+          && hasPlainAnnotations(writing.introspectClassAnnotations(runtimeClass))
+          && findTypeId(declared, runtimeClass)
+              .flatMap(id -> findClass(declared, id))
+              .equals(Optional.of(runtimeClass));
+    } catch (JacksonException | IllegalArgumentException unsupportedClass) {
+      return false;
     }
-    String id = typeWriter.getTypeIdResolver().idFromValueAndType(writing, null, runtimeClass);
-    JavaType restored = id == null ? null : typeReader.getTypeIdResolver().typeFromId(reading, id);
-    return restored != null && restored.hasRawClass(runtimeClass);
   }
 
-  private Proof analyzeProperties(
+  boolean isPolymorphic(JavaType declared) {
+    return writing.findTypeSerializer(declared) != null;
+  }
+
+  /** Returns null unless the JSON of {@code declared} starts with a property for its type id. */
+  @Nullable String findTypeProperty(JavaType declared) {
+    TypeSerializer types = writing.findTypeSerializer(declared);
+    return (types != null && types.getTypeInclusion() == JsonTypeInfo.As.PROPERTY)
+        ? types.getPropertyName()
+        : null;
+  }
+
+  /** The id is the empty string unless {@code declared} is polymorphic. */
+  Optional<String> findTypeId(JavaType declared, Class<?> runtimeClass) {
+    TypeSerializer types = writing.findTypeSerializer(declared);
+    return Optional.ofNullable(
+        types == null
+            ? ""
+            : types.getTypeIdResolver().idFromValueAndType(writing, null, runtimeClass));
+  }
+
+  /** The inverse of {@link #findTypeId}. */
+  Optional<Class<?>> findClass(JavaType declared, String id) {
+    TypeDeserializer types = reading.findTypeDeserializer(declared);
+    Optional<JavaType> type =
+        types == null
+            ? Optional.of(declared).filter(unused -> id.isEmpty())
+            : Optional.ofNullable(types.getTypeIdResolver().typeFromId(reading, id));
+    return type.map(JavaType::getRawClass);
+  }
+
+  private Optional<ClassShape> analyzeProperties(
       Class<?> type, BeanSerializerBase serializer, BeanDeserializer deserializer) {
     ValueInstantiator instantiator = deserializer.getValueInstantiator();
     if (instantiator.canCreateUsingDelegate()
         || deserializer.hasAnySetter()
         || (!type.isRecord() && instantiator.canCreateFromObjectWith())) {
-      return Proof.NO_VALUES;
+      return Optional.empty();
     }
-    Object blank = type.isRecord() ? null : instantiator.createUsingDefault(reading);
+    Supplier<Object> factory = () -> instantiator.createUsingDefault(reading);
+    Object blank = type.isRecord() ? null : factory.get();
     Set<Field> unwritten = new HashSet<>(Classes.getStoredFields(type));
-    List<ClassProof.FieldProof> fieldProofs = new ArrayList<>();
+    List<ClassShape.Property> properties = new ArrayList<>();
     for (PropertyWriter property : (Iterable<PropertyWriter>) serializer::properties) {
-      if (property.getClass() != BeanPropertyWriter.class) {
-        return Proof.NO_VALUES;
+      if (property.getClass() != BeanPropertyWriter.class
+          || isAlias(property.getName(), deserializer)) {
+        return Optional.empty();
       }
       SettableBeanProperty target =
           deserializer.findProperty(PropertyName.construct(property.getName()));
@@ -125,30 +153,26 @@ final class ClassAnalysis {
           && hasPlainAnnotations(property.getMember())
           && hasPlainAnnotations(target.getMember())) {
         unwritten.remove(field);
-        fieldProofs.add(createFieldProof(field, (BeanPropertyWriter) property, blank));
+        properties.add(describeProperty(field, (BeanPropertyWriter) property, blank));
       } else if (target != null || usage == Usage.STATE) {
         // Otherwise the property is derived, and reading ignores it.
-        return Proof.NO_VALUES;
-      }
-      if (isAlias(property.getName(), deserializer)) {
-        return Proof.NO_VALUES;
+        return Optional.empty();
       }
     }
-    return unwritten.isEmpty() ? new ClassProof(type, usage, fieldProofs) : Proof.NO_VALUES;
+    return unwritten.isEmpty()
+        ? Optional.of(new ClassShape(type, properties, factory))
+        : Optional.empty();
   }
 
   /** An omitted null fails if it is required, or decodes to the field's value in {@code blank}. */
-  private ClassProof.FieldProof createFieldProof(
+  private static ClassShape.Property describeProperty(
       Field field, BeanPropertyWriter property, @Nullable Object blank) {
-    Proof proof = types.getProof(property.getType());
-    boolean losesNull =
-        property.willSuppressNulls()
-            && !field.getType().isPrimitive()
-            && (property.isRequired()
-                || (blank != null && Classes.readField(field, blank) != null));
-    return new ClassProof.FieldProof(
-        field,
-        losesNull ? (value, traversal) -> value != null && proof.covers(value, traversal) : proof);
+    field.setAccessible(true);
+    boolean omitsNull = property.willSuppressNulls() && !field.getType().isPrimitive();
+    boolean needsNull =
+        property.isRequired() || (blank != null && Classes.readField(field, blank) != null);
+    return new ClassShape.Property(
+        property.getName(), field, property.getType(), omitsNull, omitsNull && needsNull);
   }
 
   /** Returns whether a property other than the one of that name reads {@code name}. */

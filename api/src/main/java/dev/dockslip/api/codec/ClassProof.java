@@ -1,22 +1,25 @@
 package dev.dockslip.api.codec;
 
 import java.lang.reflect.Field;
-import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What {@link ClassAnalysis} leaves to be checked for each instance of one class. */
 final class ClassProof implements Proof {
-  record FieldProof(Field field, Proof proof) {}
+  private record FieldProof(Field field, Proof proof) {}
 
   private final FieldProof[] fieldProofs;
   private final boolean hasIdentity;
   private final @Nullable Predicate<Object> constructorCheck;
 
   @SuppressWarnings("ReferenceEquality")
-  ClassProof(Class<?> type, Usage usage, List<FieldProof> fieldProofs) {
-    this.fieldProofs =
-        fieldProofs.stream().filter(field -> field.proof != ALL_VALUES).toArray(FieldProof[]::new);
+  ClassProof(ClassShape shape, Usage usage, TypeAnalysis types) {
+    Class<?> type = shape.type();
+    fieldProofs =
+        shape.properties().stream()
+            .map(property -> createFieldProof(property, types.getProof(property.type())))
+            .filter(field -> field.proof != ALL_VALUES)
+            .toArray(FieldProof[]::new);
     hasIdentity = usage == Usage.STATE && Classes.hasAssignableField(type);
     constructorCheck = type.isRecord() ? RecordConstructors.createIdempotenceCheck(type) : null;
   }
@@ -35,5 +38,13 @@ final class ClassProof implements Proof {
     }
     traversal.leaveValue(value);
     return constructorCheck == null || constructorCheck.test(value);
+  }
+
+  private static FieldProof createFieldProof(ClassShape.Property property, Proof proof) {
+    return new FieldProof(
+        property.field(),
+        property.losesNull()
+            ? (value, traversal) -> value != null && proof.covers(value, traversal)
+            : proof);
   }
 }

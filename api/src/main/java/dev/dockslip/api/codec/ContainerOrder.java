@@ -137,7 +137,7 @@ final class ContainerOrder extends ValueSerializerModifier {
       }
       Map<Object, Object> sorted = new LinkedHashMap<>();
       map.entrySet().stream()
-          .sorted((left, right) -> CanonicalOrder.compareValues(left.getKey(), right.getKey()))
+          .sorted(CanonicalOrder::compareKeys)
           .forEachOrdered(entry -> sorted.put(entry.getKey(), entry.getValue()));
       return sorted;
     }

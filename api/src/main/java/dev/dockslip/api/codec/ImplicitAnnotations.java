@@ -78,9 +78,11 @@ class ImplicitAnnotations extends PrimitiveInclusion {
       MapperConfig<?> config, Annotated annotated, JavaType declaredType) {
     JavaType type = super.refineDeserializationType(config, annotated, declaredType);
     return annotated instanceof AnnotatedClass
-        ? config
-            .getTypeFactory()
-            .constructSpecializedType(type, DecodedContainers.selectClass(type, usage))
+        ? config.getTypeFactory().constructSpecializedType(type, selectContainerClass(type))
         : type;
+  }
+
+  Class<?> selectContainerClass(JavaType type) {
+    return DecodedContainers.selectClass(type, usage);
   }
 }

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.dockslip.api.Codec;
 import java.util.Collection;
 import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.exc.StreamConstraintsException;
@@ -12,6 +14,7 @@ import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.ObjectWriter;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
+import tools.jackson.databind.util.TokenBuffer;
 
 /**
  * JSON through Jackson. A value decodes to an equivalent one, or {@link #encode} fails with the
@@ -30,6 +33,7 @@ public final class JsonCodec<T> implements Codec<T> {
   private final ObjectReader reader;
   private final ObjectWriter writer;
   private final Proof proof;
+  private volatile @Nullable PackedCodec<T> packedCodec;
 
   private JsonCodec(Class<T> type, Usage usage) {
     if (type == Void.class) {
@@ -95,9 +99,36 @@ public final class JsonCodec<T> implements Codec<T> {
 
   @Override
   public T decode(byte[] bytes) {
+    return readValue(() -> reader.readValue(bytes));
+  }
+
+  T decodeTokens(TokenBuffer tokens) {
+    return readValue(() -> reader.readValue(tokens));
+  }
+
+  /** Decodes state with the order of sets in which a handler may have made journaled calls. */
+  T decodeFormat1(byte[] bytes) {
+    return readValue(() -> Mappers.getFormat1StateMapper().readValue(bytes, type));
+  }
+
+  boolean isForState() {
+    return usage == Usage.STATE;
+  }
+
+  /** Created at first use, because it instantiates classes that may still be initializing now. */
+  PackedCodec<T> getPackedCodec() {
+    PackedCodec<T> codec = packedCodec;
+    if (codec == null) {
+      codec = new PackedCodec<>(type, this);
+      packedCodec = codec;
+    }
+    return codec;
+  }
+
+  private T readValue(Supplier<@Nullable T> reading) {
     T value;
     try {
-      value = reader.readValue(bytes);
+      value = reading.get();
     } catch (JacksonException exception) {
       // The location names no source, and the message has the path of the field without it.
       throw exception.clearLocation();

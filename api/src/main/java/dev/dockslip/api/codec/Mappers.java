@@ -8,6 +8,7 @@ import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.json.JsonFactoryBuilder;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JavaType;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.cfg.CoercionAction;
@@ -28,7 +29,7 @@ final class Mappers {
   private static final int BLACKBIRD_MIN_JAVA_VERSION = 25;
 
   /** State comes from its own handler, so it needs no defense against long numbers and names. */
-  private static final StreamReadConstraints STATE_CONSTRAINTS =
+  static final StreamReadConstraints STATE_CONSTRAINTS =
       StreamReadConstraints.builder()
           .maxNumberLength(Integer.MAX_VALUE)
           .maxNameLength(Integer.MAX_VALUE)
@@ -46,6 +47,11 @@ final class Mappers {
   /** Returns a mapper like {@link #getMapper} that disregards {@code @JsonInclude}. */
   static ObjectMapper getMapperWithoutOmissions(Usage usage) {
     return usage == Usage.STATE ? WithoutOmissions.STATE : WithoutOmissions.MESSAGE;
+  }
+
+  /** Returns the mapper for state, but with sets that are decoded as in a message. */
+  static ObjectMapper getFormat1StateMapper() {
+    return Format1State.MAPPER;
   }
 
   private static MapperBuilder<?, ?> createBuilder(Usage usage) {
@@ -88,6 +94,21 @@ final class Mappers {
       builder.addModule(new BlackbirdModule());
     }
     return builder;
+  }
+
+  private static final class Format1State extends ImplicitAnnotations {
+    private static final long serialVersionUID = 1;
+    static final ObjectMapper MAPPER =
+        createBuilder(Usage.STATE).annotationIntrospector(new Format1State()).build();
+
+    Format1State() {
+      super(Usage.STATE);
+    }
+
+    @Override
+    Class<?> selectContainerClass(JavaType type) {
+      return DecodedContainers.selectClass(type, Usage.MESSAGE);
+    }
   }
 
   private static final class WithoutOmissions extends ImplicitAnnotations {

@@ -8,17 +8,32 @@ import tools.jackson.core.StreamWriteConstraints;
 
 /** The position of a walk through one value, and the mutable objects that it has visited. */
 final class Traversal {
+  /** Keeps a packed value within Jackson's limit, with its embedded JSON and type wrappers. */
+  private static final int MAX_DEPTH = StreamWriteConstraints.DEFAULT_MAX_DEPTH / 4;
+
+  private boolean isPacking;
   private int depth;
   private int recordDepth;
   private int setDepth;
   private @Nullable Object firstVisited;
   private @Nullable Set<Object> laterVisited;
 
-  /** Returns false if {@code value} is nested deeper than Jackson writes, as in a cycle. */
+  /** Returns a traversal of a value that is about to be written by its {@link Layout}. */
+  static Traversal forPacking() {
+    Traversal traversal = new Traversal();
+    traversal.isPacking = true;
+    return traversal;
+  }
+
+  boolean isPacking() {
+    return isPacking;
+  }
+
+  /** Returns false if {@code value} is nested too deeply for a proof, as in a cycle. */
   boolean enterValue(Object value) {
     recordDepth += value instanceof Record ? 1 : 0;
     setDepth += value instanceof Set ? 1 : 0;
-    return ++depth < StreamWriteConstraints.DEFAULT_MAX_DEPTH;
+    return ++depth < MAX_DEPTH;
   }
 
   void leaveValue(Object value) {

@@ -52,19 +52,18 @@ final class TypeAnalysis {
     } else if (Classes.isOpaque(rawType)) {
       return Proof.NO_VALUES;
     }
-    return objectProofs.computeIfAbsent(type, this::createObjectProof);
+    return objectProofs.computeIfAbsent(type, ObjectProof::new);
   }
 
-  /** Analyzes each runtime class at its first value, which also ends the recursion of a type. */
-  private Proof createObjectProof(JavaType type) {
-    Map<Class<?>, Proof> proofs = new ConcurrentHashMap<>();
-    Function<Class<?>, Proof> analysis =
-        runtimeClass -> new ClassAnalysis(mapper, usage, this).analyzeClass(type, runtimeClass);
-    boolean coversNull = isPreserved(type, null);
-    return (value, traversal) ->
-        value == null
-            ? coversNull
-            : proofs.computeIfAbsent(value.getClass(), analysis).covers(value, traversal);
+  private Proof createClassProof(JavaType declared, Class<?> runtimeClass) {
+    ClassAnalysis analysis = new ClassAnalysis(mapper, usage);
+    if (runtimeClass.isEnum() && analysis.restoresClass(declared, runtimeClass)) {
+      return createEnumProof(mapper.constructType(runtimeClass));
+    }
+    return analysis
+        .findShape(declared, runtimeClass)
+        .<Proof>map(shape -> new ClassProof(shape, usage, this))
+        .orElse(Proof.NO_VALUES);
   }
 
   private Proof createEnumProof(JavaType type) {
@@ -133,7 +132,8 @@ final class TypeAnalysis {
     return (value instanceof List || value instanceof Map)
         ? coversContainer(
             value, ScalarProofs.getKeyProof(String.class), this::coversUntyped, traversal)
-        : ScalarProofs.isJsonScalar(value);
+        : ScalarProofs.isJsonScalar(value)
+            || (traversal.isPacking() && UntypedLayout.preservesNumber(value));
   }
 
   private boolean coversContainer(
@@ -164,6 +164,40 @@ final class TypeAnalysis {
           sample, mapper.readValue(mapper.writerFor(type).writeValueAsBytes(sample), type));
     } catch (JacksonException unsupportedSample) {
       return false;
+    }
+  }
+
+  /** Analyzes each runtime class at its first value, which also ends the recursion of a type. */
+  private final class ObjectProof implements Proof {
+    private record Entry(Class<?> runtimeClass, Proof proof) {}
+
+    private final JavaType declared;
+    private final boolean coversNull;
+    private final Map<Class<?>, Entry> entries = new ConcurrentHashMap<>();
+
+    /** Most types have one runtime class. An entry is immutable, so a race is harmless. */
+    private @Nullable Entry firstEntry;
+
+    ObjectProof(JavaType declared) {
+      this.declared = declared;
+      coversNull = isPreserved(declared, null);
+    }
+
+    @Override
+    public boolean covers(@Nullable Object value, Traversal traversal) {
+      return value == null ? coversNull : findEntry(value.getClass()).proof.covers(value, traversal);
+    }
+
+    private Entry findEntry(Class<?> runtimeClass) {
+      Entry first = firstEntry;
+      if (first != null && first.runtimeClass == runtimeClass) {
+        return first;
+      }
+      Entry entry = entries.computeIfAbsent(runtimeClass, type -> new Entry(type, createClassProof(declared, type)));
+      if (first == null) {
+        firstEntry = entry;
+      }
+      return entry;
     }
   }
 }

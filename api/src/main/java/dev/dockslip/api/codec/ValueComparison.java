@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.StreamWriteConstraints;
 import tools.jackson.databind.JavaType;
 
 /**
@@ -59,9 +60,10 @@ final class ValueComparison {
           "another field refers to the same mutable %s, which would be read back as two objects; store a copy or an id"
               .formatted(original.getClass().getTypeName()));
     }
-    if (!traversal.enterValue(original)) {
+    if (path.size() > StreamWriteConstraints.DEFAULT_MAX_DEPTH + 1) {
       throw createFailure("it is cyclic or nested too deeply");
     }
+    traversal.enterValue(original);
     compareContents(type, original, copy);
     traversal.leaveValue(original);
   }

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.Spliterator;
 import java.util.concurrent.BlockingQueue;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -63,7 +64,22 @@ class ExactnessPropertyTest {
       T value = type.cast(type.getMethod("create", Random.class).invoke(null, random));
       checkValue(Codec.json(type), value, isSupported, /* keepsOrder= */ false);
       checkValue(Codec.strictJson(type), value, isSupported, /* keepsOrder= */ true);
+      for (Codec<T> stored : createStoredCodecs(type, isSupported)) {
+        checkValue(stored, value, isSupported, /* keepsOrder= */ true);
+      }
     }
+  }
+
+  /** Returns the ways to read packed state: by its class, by a changed class, and as its JSON. */
+  private static <T> List<Codec<T>> createStoredCodecs(Class<T> type, boolean hasExactJson) {
+    JsonCodec<T> json = JsonCodec.forState(type);
+    VersionedCodec<T> codec = VersionedCodec.fromCodec(json);
+    Function<T, byte[]> encoder = value -> codec.encodeStored(value, Integer.MAX_VALUE);
+    return List.of(
+            Codec.of(encoder, bytes -> json.getPackedCodec().unpackFields(bytes, 1)),
+            Codec.of(encoder, bytes -> json.decodeTokens(PackedValue.parseBytes(bytes).tokens())),
+            Codec.of(encoder, bytes -> json.decode(VersionedCodec.unpackValue(bytes))))
+        .subList(0, hasExactJson ? 3 : 2);
   }
 
   private <T> void checkValue(Codec<T> codec, T value, boolean isSupported, boolean keepsOrder) {
@@ -74,7 +90,7 @@ class ExactnessPropertyTest {
       if (isSupported) {
         throw new AssertionError("refused " + describeValue(value, new ArrayList<>()), refusal);
       }
-      assertThat(refusal).message().containsPattern("^Type\\d+(\\.field\\d| .*Subclass)");
+      assertThat(refusal).message().containsPattern("^Type\\d+(\\.field\\d| .*(Subclass|field\\d))");
       refusalCount++;
       return;
     }

@@ -1,4 +1,6 @@
 package dev.dockslip.engine.invocation;
+import dev.dockslip.protocol.message.StateValues;
+import dev.dockslip.api.codec.VersionedCodec;
 
 import static java.util.Objects.requireNonNull;
 
@@ -34,7 +36,7 @@ final class StateViews {
     @Override
     public void set(T value) {
       guard.checkActive();
-      data.setValue(state.name(), Limits.checkPayload("state value", state.codec().encode(value)));
+      data.setValue(state.name(), encodeState("state value", state.codec(), value));
     }
 
     @Override
@@ -58,7 +60,7 @@ final class StateViews {
       data.putMapEntry(
           state.name(),
           entryKey,
-          Limits.checkPayload("map entry", state.valueCodec().encode(value)));
+          encodeState("map entry", state.valueCodec(), value));
       checkEffectSize.run();
     }
 
@@ -165,9 +167,12 @@ final class StateViews {
     }
   }
 
-  private static <T> T decodeState(String name, Codec<T> codec, byte[] bytes, RunGuard guard) {
+  private static <T> byte[] encodeState(String description, Codec<T> codec, T value) {
+ return Limits.checkPayload(description, VersionedCodec.fromCodec(codec).encodeStored(value, Limits.MAX_PAYLOAD_BYTES)); }
+
+ private static <T> T decodeState(String name, Codec<T> codec, byte[] bytes, RunGuard guard) {
     try {
-      return requireNonNull(codec.decode(bytes), "the codec returned null");
+      return requireNonNull(VersionedCodec.fromCodec(codec).decodeStored(bytes), "the codec returned null");
     } catch (RuntimeException exception) {
       throw guard.abortWithPause("state '" + name + "' cannot be decoded: " + exception, exception);
     }

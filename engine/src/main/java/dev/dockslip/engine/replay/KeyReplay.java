@@ -1,4 +1,6 @@
 package dev.dockslip.engine.replay;
+import dev.dockslip.protocol.message.StateValues;
+import dev.dockslip.api.codec.VersionedCodec;
 
 import dev.dockslip.api.Application;
 import dev.dockslip.engine.invocation.CallRequest;
@@ -104,7 +106,7 @@ public final class KeyReplay {
 
   private ReplayResult.@Nullable Difference compareRun(
       StoredRecord record, RunResult result, KeyData data) {
-    JournalRecord recorded = record.describe(keyId, previous);
+    JournalRecord recorded = describeRecord(record);
     String recordedOutcome = record.error().isEmpty() ? "returned" : "failed: " + record.error();
     return switch (result) {
       case RunResult.Suspended(CallRequest call, _) ->
@@ -128,11 +130,13 @@ public final class KeyReplay {
       case RunResult.Succeeded _ when !record.error().isEmpty() ->
           createDifference(recorded, Aspect.OUTCOME, recordedOutcome, "returned");
       case RunResult.Succeeded(Effects effects) ->
-          compareRecords(recorded, createRecord(record, data, effects).describe(keyId, previous));
+          compareRecords(recorded, describeRecord(createRecord(record, data, effects)));
     };
   }
 
-  private static StoredRecord createRecord(StoredRecord original, KeyData data, Effects effects) {
+  private JournalRecord describeRecord(StoredRecord record) { return StateValues.convertValues(record.describe(keyId, previous), VersionedCodec::unpackValue); }
+
+ private static StoredRecord createRecord(StoredRecord original, KeyData data, Effects effects) {
     return new StoredRecord(
         original.previousIndex(),
         original.invocation(),

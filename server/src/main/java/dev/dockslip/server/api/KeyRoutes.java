@@ -69,10 +69,9 @@ final class KeyRoutes {
     return context
         .getClient()
         .getStateReader()
-        .readMapPage(
-            new KeyType<>(context.getKeyType(request), Codec.bytes()),
+        .readEncodedMapPage(context.getKeyType(request),
             request.getParameter("key"),
-            new MapState<>(request.getParameter("map"), Codec.bytes()),
+            request.getParameter("map"),
             request.getParameter("first_entry_key", ""),
             getPageSize(request))
         .thenApply(

@@ -1,0 +1,91 @@
+package dev.dockslip.api.codec;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
+
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.ObjectMapper;
+
+/**
+ * Stores the values of a state's {@link JsonCodec} as {@link PackedValue}s. A value whose schema is
+ * that of today's classes is copied field by field. Any other is read as the JSON it stands for, so
+ * the rules for changed classes are Jackson's.
+ */
+final class PackedCodec<T> {
+  /** Bounds what a small value pays for following a large one. */
+  private static final int MAX_INITIAL_CAPACITY = 4096;
+
+  private final JsonCodec<T> json;
+  private final Proof proof;
+  private final Layout layout;
+  private final byte[] schema;
+
+  /** Only grows, so that threads rarely write it. Any value is correct. */
+  private int initialCapacity;
+
+  PackedCodec(Class<T> type, JsonCodec<T> json) {
+    this.json = json;
+    ObjectMapper mapper = Mappers.getMapper(Usage.STATE);
+    JavaType javaType = mapper.constructType(type);
+    TypeAnalysis types = new TypeAnalysis(mapper, Usage.STATE);
+    proof = types.getProof(javaType);
+    layout = new Layouts(mapper, types).createLayout(javaType, Set.of());
+    schema = layout.encodeSchema();
+  }
+
+  /** Embeds JSON if {@code value} has no layout, or if its fixed widths exceed {@code maxBytes}. */
+  byte[] encodeValue(T value, int version, int maxBytes) {
+    byte[] bytes = packFields(requireNonNull(value, "value"), version);
+    if (bytes != null && bytes.length <= maxBytes) {
+      return bytes;
+    }
+    PackedWriter writer = PackedValue.startValue(version, 0);
+    writer.writeKind(Kind.JSON);
+    writer.writeString(new String(json.encode(value), ISO_8859_1));
+    return writer.toByteArray();
+  }
+
+  /** Returns null if {@code bytes} have another form, version or schema, or cannot be decoded. */
+  @SuppressWarnings("unchecked") // The layout is that of T.
+  @Nullable T unpackFields(byte[] bytes, int version) {
+    PackedReader reader = new PackedReader(bytes);
+    try {
+      if (PackedValue.readVersion(reader) != version) {
+        return null;
+      }
+      T value;
+      if (reader.skipRaw(schema)) {
+        value = (T) layout.readValue(reader);
+      } else if (reader.readKind() == Kind.JSON) {
+        value = json.decode(requireNonNull(reader.readString()).getBytes(ISO_8859_1));
+      } else {
+        return null;
+      }
+      reader.checkEnd();
+      return value;
+    } catch (RuntimeException failure) {
+      // Reading the JSON either succeeds, or reports the failure with the path of its field.
+      return null;
+    }
+  }
+
+  private byte @Nullable [] packFields(T value, int version) {
+    if (!proof.covers(value, Traversal.forPacking())) {
+      return null;
+    }
+    PackedWriter writer = PackedValue.startValue(version, initialCapacity);
+    writer.writeRaw(schema);
+    try {
+      layout.writeValue(writer, value);
+    } catch (Layout.MismatchException mismatch) {
+      return null;
+    }
+    byte[] bytes = writer.toByteArray();
+    if (initialCapacity < Math.min(bytes.length, MAX_INITIAL_CAPACITY)) {
+      initialCapacity = Math.min(bytes.length, MAX_INITIAL_CAPACITY);
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,53 @@
+package dev.dockslip.api.codec;
+
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.util.TokenBuffer;
+
+/**
+ * The stored form of JSON state: a magic number, the state's version, a schema with every property
+ * name, and then the values. {@link Kind} has the grammar. It converts to JSON without the
+ * application's classes.
+ */
+record PackedValue(int version, TokenBuffer tokens) {
+  /** Starts no UTF-8 text. The last byte is the version of this format. */
+  private static final byte[] MAGIC = {(byte) 0xf8, 'P', 1};
+
+  /** Returns a writer that expects the schema. */
+  static PackedWriter startValue(int version, int capacity) {
+    PackedWriter writer = new PackedWriter(capacity);
+    writer.writeRaw(MAGIC);
+    writer.writeCount(version);
+    return writer;
+  }
+
+  /** Consumes what {@link #startValue} wrote, or returns 0. */
+  static int readVersion(PackedReader reader) {
+    return reader.skipRaw(MAGIC) ? reader.readCount() : 0;
+  }
+
+  /** Returns null unless all of {@code bytes} are one packed value. */
+  static @Nullable PackedValue parseBytes(byte[] bytes) {
+    PackedReader reader = new PackedReader(bytes);
+    try {
+      int version = readVersion(reader);
+      if (version < 1) {
+        return null;
+      }
+      TokenBuffer tokens = TokenBuffer.forGeneration();
+      PackedSchema.readSchema(reader, 0).copyValue(reader, tokens);
+      reader.checkEnd();
+      return new PackedValue(version, tokens);
+    } catch (RuntimeException malformed) {
+      // Data format 1 let a custom codec's bytes start with anything.
+      return null;
+    }
+  }
+
+  static boolean hasMagic(byte[] bytes) {
+    return new PackedReader(bytes).skipRaw(MAGIC);
+  }
+
+  byte[] toJson() {
+    return Mappers.getMapper(Usage.STATE).writeValueAsBytes(tokens);
+  }
+}

@@ -1,0 +1,120 @@
+package dev.dockslip.api.codec;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.api.Codec;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The codec of a state and of its earlier versions. Every state has one, so that even code without
+ * migrations recognizes a newer version. {@link #encode} returns the form that users see, and
+ * {@link #encodeStored} the one that nodes keep. {@link #decode} reads both.
+ */
+public final class VersionedCodec<T> implements Codec<T> {
+
+  private record Migration<P, T>(
+      VersionedCodec<P> previous, Function<? super P, ? extends T> step) {
+    T migrateValue(int storedVersion, Function<VersionedCodec<?>, ?> decoder) {
+      return requireNonNull(
+          step.apply(previous.decodeVersion(storedVersion, decoder)),
+          () -> "the migration from version " + previous.version + " returned null");
+    }
+  }
+
+  private final Codec<T> current;
+  private final int version;
+  private final @Nullable Migration<?, T> migration;
+
+  /** The same as {@link #current} if that is the default for state, whose values are packed. */
+  private final @Nullable JsonCodec<T> stateJson;
+
+  private VersionedCodec(Codec<T> current, @Nullable Migration<?, T> migration) {
+    this.current = current;
+    this.migration = migration;
+    version = migration == null ? 1 : migration.previous.version + 1;
+    stateJson = (current instanceof JsonCodec<T> json && json.isForState()) ? json : null;
+  }
+
+  /** Returns {@code codec} as version 1, unless it has versions already. */
+  public static <T> VersionedCodec<T> fromCodec(Codec<T> codec) {
+    return codec instanceof VersionedCodec<T> versioned
+        ? versioned
+        : new VersionedCodec<>(codec, null);
+  }
+
+  /** Converts what {@link #encodeStored} returned to what {@link #encode} would have returned. */
+  public static byte[] unpackValue(byte[] stored) {
+    PackedValue packed = PackedValue.parseBytes(stored);
+    return packed == null
+        ? stored
+        : new VersionEnvelope(packed.version(), packed.toJson()).toBytes();
+  }
+
+  /** Returns the codec of the next version. */
+  public <N> VersionedCodec<N> addVersion(Codec<N> next, Function<? super T, ? extends N> step) {
+    return new VersionedCodec<>(next, new Migration<T, N>(this, step));
+  }
+
+  @Override
+  public byte[] encode(T value) {
+    return new VersionEnvelope(version, current.encode(value)).toBytes();
+  }
+
+  /** Returns the stored form. It exceeds {@code maxBytes} only if the value's JSON nearly does. */
+  public byte[] encodeStored(T value, int maxBytes) {
+    return stateJson == null
+        ? encode(value)
+        : stateJson.getPackedCodec().encodeValue(value, version, maxBytes);
+  }
+
+  @Override
+  public T decode(byte[] bytes) {
+    return decodeBytes(bytes, /* isStored= */ false);
+  }
+
+  /** Like {@link #decode}, for a handler. What is stored as plain JSON is from data format 1. */
+  public T decodeStored(byte[] bytes) {
+    return decodeBytes(bytes, /* isStored= */ true);
+  }
+
+  private T decodeBytes(byte[] bytes, boolean isStored) {
+    T value = stateJson == null ? null : stateJson.getPackedCodec().unpackFields(bytes, version);
+    if (value != null) {
+      return value;
+    }
+    PackedValue packed = PackedValue.parseBytes(bytes);
+    if (packed != null) {
+      return decodeVersion(packed.version(), codec -> codec.decodePacked(bytes, packed));
+    }
+    VersionEnvelope envelope = VersionEnvelope.parseBytes(bytes);
+    return decodeVersion(
+        envelope.version(), codec -> codec.decodeContent(envelope.content(), isStored));
+  }
+
+  @SuppressWarnings("unchecked") // The decoder returns a value of the codec that it is given.
+  private T decodeVersion(int storedVersion, Function<VersionedCodec<?>, ?> decoder) {
+    if (storedVersion > version) {
+      throw new IllegalArgumentException(
+          "the value has version %d, but this code knows the versions up to %d"
+              .formatted(storedVersion, version));
+    }
+    return storedVersion == version
+        ? (T) decoder.apply(this)
+        : requireNonNull(migration).migrateValue(storedVersion, decoder);
+  }
+
+  private T decodePacked(byte[] bytes, PackedValue packed) {
+    if (stateJson == null) {
+      return current.decode(packed.toJson());
+    }
+    T value = stateJson.getPackedCodec().unpackFields(bytes, version);
+    return value == null ? stateJson.decodeTokens(packed.tokens()) : value;
+  }
+
+  private T decodeContent(byte[] content, boolean isStored) {
+    return (isStored && stateJson != null)
+        ? stateJson.decodeFormat1(content)
+        : current.decode(content);
+  }
+}
