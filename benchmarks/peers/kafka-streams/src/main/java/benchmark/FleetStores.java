@@ -2,7 +2,9 @@ package benchmark;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.dockslip.api.Codec;
 import dev.dockslip.api.ValueState;
+import dev.dockslip.api.codec.VersionedCodec;
 import dev.dockslip.benchmarks.fleet.application.FleetApplication;
 import dev.dockslip.benchmarks.fleet.application.FleetRules;
 import dev.dockslip.benchmarks.fleet.application.ShipmentState;
@@ -36,7 +38,7 @@ record FleetStores(KeyValueStore<byte[], byte[]> states, KeyValueStore<byte[], b
     }
 
     void writeState(String key, ShipmentState state) {
-        states.put(key.getBytes(UTF_8), FleetApplication.STATE.codec().encode(state));
+        states.put(key.getBytes(UTF_8), encodeState(FleetApplication.STATE.codec(), state));
     }
 
     <T> Optional<T> readValue(String key, ValueState<T> state) {
@@ -44,7 +46,7 @@ record FleetStores(KeyValueStore<byte[], byte[]> states, KeyValueStore<byte[], b
     }
 
     <T> void writeValue(String key, ValueState<T> state, T value) {
-        details.put(encodeDetailKey(key, state.name()), state.codec().encode(value));
+        details.put(encodeDetailKey(key, state.name()), encodeState(state.codec(), value));
     }
 
     StopProgress readStop(String key, String facilityId) {
@@ -52,7 +54,7 @@ record FleetStores(KeyValueStore<byte[], byte[]> states, KeyValueStore<byte[], b
     }
 
     void writeStop(String key, String facilityId, StopProgress progress) {
-        details.put(encodeDetailKey(key, facilityId), FleetApplication.STOPS.valueCodec().encode(progress));
+        details.put(encodeDetailKey(key, facilityId), encodeState(FleetApplication.STOPS.valueCodec(), progress));
     }
 
     void deleteShipment(String key) {
@@ -89,5 +91,10 @@ record FleetStores(KeyValueStore<byte[], byte[]> states, KeyValueStore<byte[], b
                     entry -> valuesByName.put(new String(entry.key, UTF_8).substring(key.length() + 1), entry.value));
         }
         return valuesByName;
+    }
+
+    /** Returns the packed form in which a Dockslip node stores {@code value}. */
+    private static <T> byte[] encodeState(Codec<T> codec, T value) {
+        return VersionedCodec.fromCodec(codec).encodeStored(value, Integer.MAX_VALUE);
     }
 }

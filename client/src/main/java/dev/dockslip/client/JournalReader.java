@@ -1,9 +1,9 @@
 package dev.dockslip.client;
-import dev.dockslip.protocol.message.StateValues;
-import dev.dockslip.api.codec.VersionedCodec;
 
+import dev.dockslip.api.codec.VersionedCodec;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.protocol.message.StateValues;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -28,8 +28,11 @@ public final class JournalReader {
   /** Reads the page that the {@code nextPageToken} of another one names. */
   public CompletableFuture<Response.JournalPage> readJournal(
       String keyType, String key, byte[] pageToken, int limit) {
-    return router.call(
-        createRequest(keyType, key, pageToken, limit, /* forReplay= */ false), Response.JournalPage.class).thenApply(page -> StateValues.convertValues(page, VersionedCodec::unpackValue));
+    return router
+        .call(
+            createRequest(keyType, key, pageToken, limit, /* forReplay= */ false),
+            Response.JournalPage.class)
+        .thenApply(page -> StateValues.convertValues(page, VersionedCodec::unpackValue));
   }
 
   /** Like {@link #readJournal}, in the form that the engine replays. */

@@ -1,21 +1,21 @@
 package dev.dockslip.client;
-import java.util.function.Function;
-import dev.dockslip.protocol.message.StateValues;
-import dev.dockslip.api.codec.VersionedCodec;
 
 import dev.dockslip.api.Codec;
 import dev.dockslip.api.KeyType;
 import dev.dockslip.api.MapState;
 import dev.dockslip.api.ValueState;
+import dev.dockslip.api.codec.VersionedCodec;
 import dev.dockslip.protocol.Limits;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.protocol.message.StateValues;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,15 +60,21 @@ public final class StateReader {
    */
   public <V> CompletableFuture<MapPage<V>> readMapPage(
       KeyType<?> keyType, String key, MapState<V> map, String firstEntryKey, int limit) {
-    return readEntries(keyType.name(), key, map.name(), firstEntryKey, limit).thenApply(page -> decodePage(page, map.valueCodec()::decode)); }
+    return readEntries(keyType.name(), key, map.name(), firstEntryKey, limit)
+        .thenApply(page -> decodePage(page, map.valueCodec()::decode));
+  }
 
   /** Like {@link #readMapPage}, with each value as the codec of its version encodes it. */
-  public CompletableFuture<MapPage<byte[]>> readEncodedMapPage(String keyType, String key, String mapName, String firstEntryKey, int limit) {
-    return readEntries(keyType, key, mapName, firstEntryKey, limit).thenApply(page -> decodePage(page, VersionedCodec::unpackValue)); }
+  public CompletableFuture<MapPage<byte[]>> readEncodedMapPage(
+      String keyType, String key, String mapName, String firstEntryKey, int limit) {
+    return readEntries(keyType, key, mapName, firstEntryKey, limit)
+        .thenApply(page -> decodePage(page, VersionedCodec::unpackValue));
+  }
 
   /** Reads a key's encoded value states, timers, inbox size and open invocation together. */
   public CompletableFuture<Response.KeyState> readKey(String keyType, String key) {
-    return readValues(keyType, key, ALL_VALUES).thenApply(state -> StateValues.convertValues(state, VersionedCodec::unpackValue));
+    return readValues(keyType, key, ALL_VALUES)
+        .thenApply(state -> StateValues.convertValues(state, VersionedCodec::unpackValue));
   }
 
   private CompletableFuture<Response.KeyState> readValues(
@@ -79,7 +85,8 @@ public final class StateReader {
   }
 
   private CompletableFuture<Response.MapEntries> readEntries(
-      String keyType, String key, String mapName, String firstEntryKey, int limit) { Ranges.checkRange("limit", limit, 1, Integer.MAX_VALUE);
+      String keyType, String key, String mapName, String firstEntryKey, int limit) {
+    Ranges.checkRange("limit", limit, 1, Integer.MAX_VALUE);
     return router.call(
         new Request.ReadMapEntries(
             router.findPartition(key), keyType, key, mapName, firstEntryKey, limit),

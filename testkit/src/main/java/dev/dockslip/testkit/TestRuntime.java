@@ -1,6 +1,4 @@
 package dev.dockslip.testkit;
-import dev.dockslip.protocol.message.StateValues;
-import dev.dockslip.api.codec.VersionedCodec;
 
 import dev.dockslip.api.Application;
 import dev.dockslip.api.ApplicationProvider;
@@ -11,11 +9,13 @@ import dev.dockslip.api.Output;
 import dev.dockslip.api.Service;
 import dev.dockslip.api.ServiceFunction;
 import dev.dockslip.api.ValueState;
+import dev.dockslip.api.codec.VersionedCodec;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.message.Emit;
 import dev.dockslip.protocol.message.JournalRecord;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.protocol.message.StateValues;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -146,9 +146,13 @@ public final class TestRuntime {
 
   /** Returns whether the key is paused, its latest error, and what it waits for. */
   public Response.KeyState getKeyState(KeyType<?> keyType, String key) {
-    return StateValues.convertValues(readKey(keyType, key, ""), VersionedCodec::unpackValue); }
+    return StateValues.convertValues(readKey(keyType, key, ""), VersionedCodec::unpackValue);
+  }
 
- private Response.KeyState readKey(KeyType<?> keyType, String key, String valueName) { return cluster.runRequest(new Request.ReadKey(PARTITION, keyType.name(), key, valueName), Response.KeyState.class); }
+  private Response.KeyState readKey(KeyType<?> keyType, String key, String valueName) {
+    return cluster.runRequest(
+        new Request.ReadKey(PARTITION, keyType.name(), key, valueName), Response.KeyState.class);
+  }
 
   /** Returns the records of the key's invocations since it was last deleted, oldest first. */
   public List<JournalRecord> getJournal(KeyType<?> keyType, String key) {
@@ -160,7 +164,9 @@ public final class TestRuntime {
               new Request.ReadJournal(
                   PARTITION, keyType.name(), key, pageToken, PAGE_SIZE, /* forReplay= */ false),
               Response.JournalPage.class);
-      StateValues.convertValues(page, VersionedCodec::unpackValue).records().forEach(records::addFirst);
+      StateValues.convertValues(page, VersionedCodec::unpackValue)
+          .records()
+          .forEach(records::addFirst);
       pageToken = page.nextPageToken();
     } while (pageToken.length > 0);
     return List.copyOf(records);

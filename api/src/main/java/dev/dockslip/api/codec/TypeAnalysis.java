@@ -8,7 +8,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JavaType;
@@ -185,7 +184,9 @@ final class TypeAnalysis {
 
     @Override
     public boolean covers(@Nullable Object value, Traversal traversal) {
-      return value == null ? coversNull : findEntry(value.getClass()).proof.covers(value, traversal);
+      return value == null
+          ? coversNull
+          : findEntry(value.getClass()).proof.covers(value, traversal);
     }
 
     private Entry findEntry(Class<?> runtimeClass) {
@@ -193,7 +194,9 @@ final class TypeAnalysis {
       if (first != null && first.runtimeClass == runtimeClass) {
         return first;
       }
-      Entry entry = entries.computeIfAbsent(runtimeClass, type -> new Entry(type, createClassProof(declared, type)));
+      Entry entry =
+          entries.computeIfAbsent(
+              runtimeClass, type -> new Entry(type, createClassProof(declared, type)));
       if (first == null) {
         firstEntry = entry;
       }

@@ -90,7 +90,9 @@ class ExactnessPropertyTest {
       if (isSupported) {
         throw new AssertionError("refused " + describeValue(value, new ArrayList<>()), refusal);
       }
-      assertThat(refusal).message().containsPattern("^Type\\d+(\\.field\\d| .*(Subclass|field\\d))");
+      assertThat(refusal)
+          .message()
+          .containsPattern("^Type\\d+(\\.field\\d| .*(Subclass|field\\d))");
       refusalCount++;
       return;
     }

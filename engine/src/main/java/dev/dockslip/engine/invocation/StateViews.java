@@ -1,6 +1,4 @@
 package dev.dockslip.engine.invocation;
-import dev.dockslip.protocol.message.StateValues;
-import dev.dockslip.api.codec.VersionedCodec;
 
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +8,7 @@ import dev.dockslip.api.StoredMap;
 import dev.dockslip.api.StoredValue;
 import dev.dockslip.api.Timers;
 import dev.dockslip.api.ValueState;
+import dev.dockslip.api.codec.VersionedCodec;
 import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.protocol.Limits;
 import dev.dockslip.protocol.message.Response;
@@ -57,10 +56,7 @@ final class StateViews {
     @Override
     public void put(String entryKey, V value) {
       checkEntryKey(entryKey);
-      data.putMapEntry(
-          state.name(),
-          entryKey,
-          encodeState("map entry", state.valueCodec(), value));
+      data.putMapEntry(state.name(), entryKey, encodeState("map entry", state.valueCodec(), value));
       checkEffectSize.run();
     }
 
@@ -168,11 +164,14 @@ final class StateViews {
   }
 
   private static <T> byte[] encodeState(String description, Codec<T> codec, T value) {
- return Limits.checkPayload(description, VersionedCodec.fromCodec(codec).encodeStored(value, Limits.MAX_PAYLOAD_BYTES)); }
+    return Limits.checkPayload(
+        description, VersionedCodec.fromCodec(codec).encodeStored(value, Limits.MAX_PAYLOAD_BYTES));
+  }
 
- private static <T> T decodeState(String name, Codec<T> codec, byte[] bytes, RunGuard guard) {
+  private static <T> T decodeState(String name, Codec<T> codec, byte[] bytes, RunGuard guard) {
     try {
-      return requireNonNull(VersionedCodec.fromCodec(codec).decodeStored(bytes), "the codec returned null");
+      return requireNonNull(
+          VersionedCodec.fromCodec(codec).decodeStored(bytes), "the codec returned null");
     } catch (RuntimeException exception) {
       throw guard.abortWithPause("state '" + name + "' cannot be decoded: " + exception, exception);
     }

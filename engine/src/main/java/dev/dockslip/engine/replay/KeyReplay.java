@@ -1,8 +1,7 @@
 package dev.dockslip.engine.replay;
-import dev.dockslip.protocol.message.StateValues;
-import dev.dockslip.api.codec.VersionedCodec;
 
 import dev.dockslip.api.Application;
+import dev.dockslip.api.codec.VersionedCodec;
 import dev.dockslip.engine.invocation.CallRequest;
 import dev.dockslip.engine.invocation.Effects;
 import dev.dockslip.engine.invocation.InvocationContext;
@@ -16,6 +15,7 @@ import dev.dockslip.engine.leader.StoredRecord;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.message.JournalRecord;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.protocol.message.StateValues;
 import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;
@@ -134,9 +134,11 @@ public final class KeyReplay {
     };
   }
 
-  private JournalRecord describeRecord(StoredRecord record) { return StateValues.convertValues(record.describe(keyId, previous), VersionedCodec::unpackValue); }
+  private JournalRecord describeRecord(StoredRecord record) {
+    return StateValues.convertValues(record.describe(keyId, previous), VersionedCodec::unpackValue);
+  }
 
- private static StoredRecord createRecord(StoredRecord original, KeyData data, Effects effects) {
+  private static StoredRecord createRecord(StoredRecord original, KeyData data, Effects effects) {
     return new StoredRecord(
         original.previousIndex(),
         original.invocation(),

@@ -1,8 +1,5 @@
 package dev.dockslip.server.api;
 
-import dev.dockslip.api.Codec;
-import dev.dockslip.api.KeyType;
-import dev.dockslip.api.MapState;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.server.http.ApiRequest;
 import dev.dockslip.server.http.ApiResponse;
@@ -69,7 +66,8 @@ final class KeyRoutes {
     return context
         .getClient()
         .getStateReader()
-        .readEncodedMapPage(context.getKeyType(request),
+        .readEncodedMapPage(
+            context.getKeyType(request),
             request.getParameter("key"),
             request.getParameter("map"),
             request.getParameter("first_entry_key", ""),

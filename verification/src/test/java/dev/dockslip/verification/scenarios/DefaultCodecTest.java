@@ -1,11 +1,11 @@
 package dev.dockslip.verification.scenarios;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.dockslip.api.MapState;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.dockslip.api.Codec;
+import dev.dockslip.api.MapState;
 import dev.dockslip.api.Service;
 import dev.dockslip.api.ValueState;
 import java.time.DayOfWeek;
@@ -82,25 +82,31 @@ class DefaultCodecTest extends SimulatedScenario {
 
   @Test
   void clientSeesPackedStateAsJson() {
-    MapState<Paid> payments = MapState.of("payments", Integer.class).migrateTo(Paid.class, Paid::new);
-    eventHandler = (context, _) -> {
-      context.state(ValueState.of("paid", Paid.class)).set(new Paid(5));
-      context.state(payments).put("a", new Paid(6));
-    };
+    MapState<Paid> payments =
+        MapState.of("payments", Integer.class).migrateTo(Paid.class, Paid::new);
+    eventHandler =
+        (context, _) -> {
+          context.state(ValueState.of("paid", Paid.class)).set(new Paid(5));
+          context.state(payments).put("a", new Paid(6));
+        };
     startCluster();
     processEvent("key", "event");
     String valueJson = "{\"cents\":5}";
     String entryJson = "{\"$version\":2,\"value\":{\"cents\":6}}";
 
-    var page = awaitResult(client.getStateReader().readEncodedMapPage("item", "key", "payments", "", 1));
+    var page =
+        awaitResult(client.getStateReader().readEncodedMapPage("item", "key", "payments", "", 1));
     var journal = awaitResult(client.getJournalReader().readJournal("item", "key", 1));
 
     assertThat(readKey("key").values().getFirst().value()).asString(UTF_8).isEqualTo(valueJson);
     assertThat(page.entries().get("a")).asString(UTF_8).isEqualTo(entryJson);
-    assertThat(journal.records().getFirst().stateChanges()).map(change -> new String(change.value(), UTF_8)).containsExactlyInAnyOrder(valueJson, entryJson);
+    assertThat(journal.records().getFirst().stateChanges())
+        .map(change -> new String(change.value(), UTF_8))
+        .containsExactlyInAnyOrder(valueJson, entryJson);
   }
 
-  @Test void httpRequestNeedNotBeDecodable() {
+  @Test
+  void httpRequestNeedNotBeDecodable() {
     eventHandler =
         (context, event) ->
             context.call("hold", Service.of(PAYMENTS.name(), Masked.class), new Masked(event));
