@@ -10,6 +10,7 @@ import java.net.URL;
 import java.net.URLClassLoader;
 import java.net.URLConnection;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.CodeSigner;
 import java.security.CodeSource;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.spi.SLF4JServiceProvider;
 
 /**
@@ -76,6 +78,21 @@ public final class ApplicationClassLoader extends URLClassLoader {
     } catch (IOException | URISyntaxException | IllegalArgumentException exception) {
       throw new ClassNotFoundException(name + " in " + resource, exception);
     }
+  }
+
+  /**
+   * Hides the server's native libraries, which {@code bin/dockslip} puts on the search path. An
+   * application's own RocksDB or Netty then unpacks the binary of its version.
+   */
+  @Override
+  protected @Nullable String findLibrary(String name) {
+    String serverDirectory = System.getenv("DOCKSLIP_NATIVE_DIRECTORY");
+    if (serverDirectory != null
+        && Files.exists(Path.of(serverDirectory, System.mapLibraryName(name)))) {
+      throw new UnsatisfiedLinkError(
+          "the library " + name + " on java.library.path is the server's");
+    }
+    return null;
   }
 
   /** Gives the class the code source and package that {@link URLClassLoader} would. */
