@@ -25,7 +25,9 @@ class DocumentationTest {
   private static final String SCAFFOLD =
       """
       import dev.dockslip.api.*;
+      import dev.dockslip.api.ResponseClassifier.Verdict;
       import dev.dockslip.client.*;
+      import java.net.URI;
       import java.nio.file.*;
       import java.time.*;
       import java.util.*;
@@ -52,6 +54,13 @@ class DocumentationTest {
         }
         KeyType<Ping> SHIPMENTS;
         Output<Shipment> SHIPMENT_UPDATES;
+        Output<String> DISPATCH;
+        Service<String, String> PAYMENTS, TEXTS;
+        Application.Builder builder;
+        Context context;
+        ServicePolicy policy;
+        String text;
+        URI uri;
         DockslipClient client;
         Database database;
         Feed feed;
@@ -62,7 +71,14 @@ class DocumentationTest {
       """;
 
   @ParameterizedTest
-  @ValueSource(strings = {"README.md", "docs/clients.md", "docs/handlers.md", "docs/security.md"})
+  @ValueSource(
+      strings = {
+        "README.md",
+        "docs/calls.md",
+        "docs/clients.md",
+        "docs/handlers.md",
+        "docs/security.md"
+      })
   void examplesCompile(String page, @TempDir Path directory) throws IOException {
     for (String example : readJavaBlocks(page)) {
       String member =

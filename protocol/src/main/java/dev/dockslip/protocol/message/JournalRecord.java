@@ -56,7 +56,10 @@ public record JournalRecord(
   /** A timer that fired. */
   public record Timer(String name, long dueTimeMillis, byte[] payload) implements Trigger {}
 
-  /** The result of an asynchronous call. {@code refusalStatus} is 0 for a response. */
+  /**
+   * The result of an asynchronous call. {@code refusalStatus} is 0 for a response, and -1 for an
+   * unknown outcome.
+   */
   public record CallResult(String name, String callId, int refusalStatus, byte[] payload)
       implements Trigger {}
 
@@ -98,7 +101,7 @@ public record JournalRecord(
   /**
    * A call to a service.
    *
-   * @param refusalStatus the status of a refusal, or 0
+   * @param refusalStatus the status of a refusal, -1 for an unknown outcome, or else 0
    * @param result the response or the body of the refusal. Null for an asynchronous call, or one
    *     whose wait timed out, whose result triggers a later record
    */
