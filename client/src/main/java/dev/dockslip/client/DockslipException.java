@@ -15,7 +15,7 @@ public final class DockslipException extends RuntimeException {
     CLOSED,
     /** The calling thread was interrupted while it waited. Its interrupt status is set. */
     INTERRUPTED,
-    /** The client has too many unanswered requests. */
+    /** The client has too many unanswered requests, or the cluster has refused input. */
     OVERLOADED,
     /** A later instance of the producer or consumer has taken over. */
     FENCED,

@@ -50,7 +50,8 @@ final class InputBatch {
     return unrefusedAttemptCount > 0;
   }
 
-  Request.Produce startAttempt(int partition, ProducerIdentity identity, long settledPosition) {
+  Request.Produce startAttempt(
+      int partition, ProducerIdentity identity, long settledPosition, boolean allowsRefusedInputs) {
     inFlight = true;
     unrefusedAttemptCount++;
     List<Input> wireInputs = new ArrayList<>(inputs.size());
@@ -63,6 +64,7 @@ final class InputBatch {
         identity.epoch(),
         previousPosition,
         settledPosition,
+        allowsRefusedInputs,
         wireInputs);
   }
 

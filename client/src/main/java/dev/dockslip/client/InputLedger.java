@@ -1,5 +1,6 @@
 package dev.dockslip.client;
 
+import dev.dockslip.protocol.message.Input;
 import dev.dockslip.protocol.message.InputResult;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -7,6 +8,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ final class InputLedger {
 
   private final boolean awaitsProcessing;
   private final LongConsumer releaseBytes;
+  private final Consumer<Outcome> refusalListener;
 
   /** Queries first, then the other batches in position order. */
   private final ArrayDeque<InputBatch> batches = new ArrayDeque<>();
@@ -36,9 +39,13 @@ final class InputLedger {
   /** The cost of {@link #acceptedInputs}. */
   private long acceptedBytes;
 
-  InputLedger(ProducerSettings.Acknowledgement acknowledgement, LongConsumer releaseBytes) {
+  InputLedger(
+      ProducerSettings.Acknowledgement acknowledgement,
+      LongConsumer releaseBytes,
+      Consumer<Outcome> refusalListener) {
     awaitsProcessing = acknowledgement == ProducerSettings.Acknowledgement.PROCESSED;
     this.releaseBytes = releaseBytes;
+    this.refusalListener = refusalListener;
   }
 
   /** Continues from the partition's {@code lastPosition}. The ledger must be empty. */
@@ -108,7 +115,11 @@ final class InputLedger {
       Outcome outcome = Outcome.PROCESSED;
       if (resultIndex < sortedResults.size()
           && sortedResults.get(resultIndex).position() == input.getPosition()) {
-        outcome = Outcome.fromResult(sortedResults.get(resultIndex++));
+        InputResult result = sortedResults.get(resultIndex++);
+        outcome =
+            result.status() == InputResult.Status.REFUSED
+                ? reportRefusal(input.getInput())
+                : Outcome.fromResult(result);
       }
       releasedBytes +=
           batch.isQuery()
@@ -177,6 +188,16 @@ final class InputLedger {
     }
     batches.clear();
     completeAborted(queuedInputs, notApplied);
+  }
+
+  private Outcome reportRefusal(Input input) {
+    Outcome outcome =
+        new Outcome(
+            Outcome.Status.NOT_APPLIED,
+            null,
+            "the inbox of key " + input.keyType() + "/" + input.key() + " is full");
+    refusalListener.accept(outcome);
+    return outcome;
   }
 
   /** Returns the bytes that {@code input} no longer needs. */

@@ -19,7 +19,7 @@ public record Outcome(Status status, byte @Nullable [] reply, @Nullable String e
 
   /** What is known of an input. */
   public enum Status {
-    /** No attempt reached a partition's log, and none can. Submitting it again is safe. */
+    /** No attempt was applied, and none can be. Submitting it again is safe. */
     NOT_APPLIED,
     /** An attempt was not answered. Only a named producer can repeat it without a duplicate. */
     UNKNOWN,
@@ -54,6 +54,7 @@ public record Outcome(Status status, byte @Nullable [] reply, @Nullable String e
       case PROCESSED -> PROCESSED;
       case REPLIED -> new Outcome(Status.PROCESSED, result.detail(), null);
       case FAILED -> new Outcome(Status.FAILED, null, new String(result.detail(), UTF_8));
+      case REFUSED -> new Outcome(Status.NOT_APPLIED, null, "the key's inbox is full");
     };
   }
 }

@@ -79,7 +79,8 @@ final class PartitionSender implements Route.Observer {
     ledger =
         new InputLedger(
             session.getSettings().acknowledgement(),
-            byteCount -> buffer.releaseBytes(queue, byteCount));
+            byteCount -> buffer.releaseBytes(queue, byteCount),
+            session::recordRefusal);
     backoff = Backoff.createForOverload(loop.getRandom());
     lastQueryTimeNanos = loop.getNanoTime();
     Long lastPosition = session.getIdentity().lastPositions().get(route.getPartition());
@@ -246,7 +247,10 @@ final class PartitionSender implements Route.Observer {
     boolean previousAccepted = batch.getPreviousPosition() <= ledger.getAcceptedPosition();
     Request.Produce request =
         batch.startAttempt(
-            route.getPartition(), session.getIdentity(), session.getSettledPosition());
+            route.getPartition(),
+            session.getIdentity(),
+            session.getSettledPosition(),
+            session.allowsRefusedInputs());
     route.send(request, response -> handleResponse(batch, request, previousAccepted, response));
   }
 

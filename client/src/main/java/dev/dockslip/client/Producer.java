@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  * event loop. If an input is not accepted within the delivery timeout, or the producer is fenced,
  * the producer fails as a whole, so that no input overtakes an earlier one: pending inputs complete
  * with what is known of them, and further calls throw {@link DockslipException}.
+ *
+ * <p>An input for a key with a full inbox completes as not applied, the next flush or close reports
+ * it, and the producer continues. A named producer with source positions waits for that inbox
+ * instead.
  */
 public final class Producer implements AutoCloseable {
   private final Router router;
@@ -95,7 +99,7 @@ public final class Producer implements AutoCloseable {
 
   /**
    * Completes once every input submitted so far is durable and has its outcome. Fails if the
-   * producer does.
+   * producer does, or if a full inbox has refused an input since the previous flush.
    */
   public CompletableFuture<Void> flushAsync() {
     long position = buffer.getLastPosition();

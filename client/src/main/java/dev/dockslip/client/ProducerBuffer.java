@@ -49,6 +49,7 @@ final class ProducerBuffer {
   private long usedBytes;
   private long lastPosition;
   private @Nullable DockslipException refusal;
+  private volatile boolean hasSourcePositions;
 
   ProducerBuffer(
       ClientLoop loop, ProducerSettings settings, ProducerIdentity identity, int partitionCount) {
@@ -158,6 +159,11 @@ final class ProducerBuffer {
     }
   }
 
+  /** Returns whether the caller has assigned a position to any input. */
+  boolean hasSourcePositions() {
+    return hasSourcePositions;
+  }
+
   /** Makes later inputs take positions above {@code position}. */
   void skipPositions(long position) {
     lock.lock();
@@ -205,6 +211,9 @@ final class ProducerBuffer {
     if (submission.position() <= lastPosition) {
       throw new IllegalArgumentException(
           "position " + submission.position() + " must exceed the previous one, " + lastPosition);
+    }
+    if (!hasSourcePositions) {
+      hasSourcePositions = true;
     }
     return submission.position();
   }

@@ -39,6 +39,11 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
   private boolean closing;
   private @Nullable DockslipException failure;
 
+  /** The inputs that full inboxes have refused since a flush last reported any. */
+  private long refusedCount;
+
+  private @Nullable String firstRefusalError;
+
   ProducerSession(
       Router router, ProducerSettings settings, ProducerIdentity identity, ProducerBuffer buffer) {
     this.router = router;
@@ -83,6 +88,18 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
     return settledPosition;
   }
 
+  /** A resume position covers every earlier event of its source, so none may be left out. */
+  boolean allowsRefusedInputs() {
+    return identity.anonymous() || !buffer.hasSourcePositions();
+  }
+
+  void recordRefusal(Outcome outcome) {
+    if (refusedCount++ == 0) {
+      firstRefusalError = outcome.error();
+      LOGGER.warn("Inputs of producer '{}' are not applied: {}", identity.name(), outcome.error());
+    }
+  }
+
   void awaitSettled(long position, CompletableFuture<Void> result) {
     if (failure != null) {
       result.completeExceptionally(failure);
@@ -102,7 +119,16 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
     if (!closing) {
       closing = true;
       CompletableFuture<Void> flushed = new CompletableFuture<>();
-      var unused = flushed.thenRun(this::recordResumePosition);
+      var unused =
+          flushed.whenComplete(
+              (result, flushFailure) -> {
+                if (failure == null) {
+                  recordResumePosition(
+                      flushFailure == null
+                          ? () -> termination.complete(null)
+                          : () -> termination.completeExceptionally(flushFailure));
+                }
+              });
       awaitSettled(buffer.getLastPosition(), flushed);
     }
   }
@@ -181,15 +207,29 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
     }
     settledPosition = Math.max(settledPosition, position);
     while (!flushes.isEmpty() && flushes.element().position() <= settledPosition) {
-      flushes.remove().result().complete(null);
+      completeFlush(flushes.remove().result());
     }
   }
 
+  /** Reports refused inputs once, so that a caller that ignores outcomes loses none unnoticed. */
+  private void completeFlush(CompletableFuture<Void> result) {
+    if (refusedCount == 0) {
+      result.complete(null);
+      return;
+    }
+    String message =
+        "%d inputs of producer '%s' were not applied, the first because %s"
+            .formatted(refusedCount, identity.name(), firstRefusalError);
+    refusedCount = 0;
+    result.completeExceptionally(
+        new DockslipException(DockslipException.Reason.OVERLOADED, message));
+  }
+
   /** Reports the final settled position. If that fails, the next instance merely resends more. */
-  private void recordResumePosition() {
+  private void recordResumePosition(Runnable terminate) {
     detachFromRouter();
     if (identity.anonymous() || settledPosition == storedPosition) {
-      termination.complete(null);
+      terminate.run();
       return;
     }
     Consumer<DockslipException> onFailure =
@@ -199,9 +239,9 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
               identity.name(),
               settledPosition,
               cause.getMessage());
-          termination.complete(null);
+          terminate.run();
         };
-    sendSettledPosition(router.getRequestTimeout(), () -> termination.complete(null), onFailure);
+    sendSettledPosition(router.getRequestTimeout(), terminate, onFailure);
   }
 
   private void sendSettledPosition(

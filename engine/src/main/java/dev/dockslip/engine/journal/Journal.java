@@ -1,5 +1,7 @@
 package dev.dockslip.engine.journal;
 
+import dev.dockslip.engine.limit.EngineLimits;
+import dev.dockslip.engine.limit.MemoryAccount;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.storage.state.RowCache;
 import dev.dockslip.storage.state.RowReader;
@@ -16,29 +18,36 @@ import org.jspecify.annotations.Nullable;
  * A leader's view of its partition. Each write changes the rows at once, speculatively, and joins
  * the open log entry. Whatever must not happen before those writes are on a majority of disks is
  * passed to {@link #afterCommit}; that is the only way in which effects leave a leader.
+ *
+ * <p>Writes come in steps of bounded size, and no step starts while {@link #isEntryFull}. A step
+ * that leaves a write until the entry is sealed must {@link #reserveBytes} for it. An entry thus
+ * exceeds {@link EngineLimits#fullEntryBytes} by one step at most.
  */
 public final class Journal implements RowReader, RowWriter {
-  private static final int MAX_ENTRY_BYTES = 512 << 10;
-  private static final int MAX_UNCOMMITTED_BYTES = 16 << 20;
+
   private static final int MIN_DEFERRED_COMPRESSION_BYTES = 128 << 10;
-  private static final int MAX_UNCOMMITTED_ENTRY_COUNT = 64;
 
   private record UncommittedEntry(int byteCount, List<Runnable> effects) {}
 
   private final RowCache rows;
+  private final EngineLimits limits;
+  private final MemoryAccount uncommittedMemory;
   private final PartitionHeader header;
   private final EntryFormat format = new EntryFormat();
   private final EntryFormat eventLoopFormat = new EntryFormat();
   private final ByteWriter operations = new ByteWriter(1024);
   private final ArrayDeque<UncommittedEntry> uncommittedEntries = new ArrayDeque<>();
   private List<Runnable> effects = new ArrayList<>();
-  private long uncommittedBytes;
+  private long reservedBytes;
   private long committedIndex;
   private boolean isHeaderDirty;
 
   /** Continues after the entry at {@code appliedIndex}, which {@code rows} reflect. */
-  public Journal(RowCache rows, long appliedIndex) {
+  public Journal(
+      RowCache rows, long appliedIndex, EngineLimits limits, MemoryAccount uncommittedMemory) {
     this.rows = rows;
+    this.limits = limits;
+    this.uncommittedMemory = uncommittedMemory;
     header = PartitionHeader.load(rows);
     committedIndex = appliedIndex;
   }
@@ -117,16 +126,22 @@ public final class Journal implements RowReader, RowWriter {
 
   /** Adds a new row that counts toward the backlog quota. */
   public void putBacklog(byte[] key, ByteWriter value) {
-    header.backlogBytes += key.length + value.getSize();
+    countBacklog(key, key.length + value.getSize());
     insert(key, value.toByteArray());
   }
 
   /** Deletes a row that {@link #putBacklog} added, and returns its value. */
   public byte[] removeBacklog(byte[] key) {
     byte[] value = getExisting(key);
-    header.backlogBytes -= key.length + value.length;
+    countBacklog(key, -(key.length + value.length));
     delete(key);
     return value;
+  }
+
+  /** Changes how much the table of {@code rowKey} counts toward the backlog quota. */
+  public void countBacklog(byte[] rowKey, long byteCount) {
+    header.backlogBytes += byteCount;
+    header.backlogParts.addBytes(rowKey, byteCount);
   }
 
   /** Starts an invocation's record. It encloses the writes up to {@link #endRecord}. */
@@ -159,9 +174,14 @@ public final class Journal implements RowReader, RowWriter {
     return committedIndex + uncommittedEntries.size() + 1;
   }
 
-  /** Returns whether the open entry is so large that it should be proposed before it grows. */
+  /** Counts a write that will join the open entry later. A negative count cancels a reservation. */
+  public void reserveBytes(long byteCount) {
+    reservedBytes += byteCount;
+  }
+
+  /** Returns whether the open entry must be proposed before another step starts. */
   public boolean isEntryFull() {
-    return operations.getSize() >= MAX_ENTRY_BYTES;
+    return operations.getSize() + reservedBytes >= limits.fullEntryBytes();
   }
 
   public boolean hasOpenEntry() {
@@ -170,8 +190,8 @@ public final class Journal implements RowReader, RowWriter {
 
   /** Returns whether so much is uncommitted that no new invocation should start. */
   public boolean isCongested() {
-    return uncommittedBytes >= MAX_UNCOMMITTED_BYTES
-        || uncommittedEntries.size() >= MAX_UNCOMMITTED_ENTRY_COUNT;
+    return uncommittedMemory.isExhausted()
+        || uncommittedEntries.size() >= limits.maxUncommittedEntryCount();
   }
 
   /**
@@ -182,7 +202,13 @@ public final class Journal implements RowReader, RowWriter {
   public Supplier<byte[]> sealEntry() {
     header.save(this);
     isHeaderDirty = false;
+    reservedBytes = 0;
     int length = operations.getSize();
+    if (length > limits.maxEntryBytes()) {
+      throw new IllegalStateException(
+          "a log entry has %d bytes; maxEntryBytes is %d"
+              .formatted(length, limits.maxEntryBytes()));
+    }
     Supplier<byte[]> command;
     if (length < MIN_DEFERRED_COMPRESSION_BYTES) {
       byte[] encoded = format.encode(operations.getBuffer(), length);
@@ -193,7 +219,7 @@ public final class Journal implements RowReader, RowWriter {
     }
     operations.clear();
     uncommittedEntries.add(new UncommittedEntry(length, effects));
-    uncommittedBytes += length;
+    uncommittedMemory.addBytes(length);
     effects = new ArrayList<>();
     return command;
   }
@@ -201,7 +227,7 @@ public final class Journal implements RowReader, RowWriter {
   /** Releases the effects of the oldest sealed entry, which has committed at {@code index}. */
   public void onEntryCommitted(long index) {
     UncommittedEntry entry = uncommittedEntries.remove();
-    uncommittedBytes -= entry.byteCount();
+    uncommittedMemory.releaseBytes(entry.byteCount());
     committedIndex = index;
     entry.effects().forEach(Runnable::run);
   }

@@ -35,6 +35,9 @@ public final class PartitionHeader {
   /** The bytes that count toward the backlog quota. */
   public long backlogBytes;
 
+  /** Their distribution over the tables. */
+  public final BacklogParts backlogParts = new BacklogParts();
+
   public long pausedKeyCount;
 
   /** No timer hint is earlier than this, so a scan skips the tombstones of fired hints. */
@@ -112,6 +115,7 @@ public final class PartitionHeader {
       header.recoveryId = reader.readVarintAsInt();
       header.areCallsSuspended = reader.readBoolean();
       header.skippedInvocationIdCount = reader.hasRemaining() ? reader.readVarint() : 0;
+      header.backlogParts.readFrom(reader);
     }
     return header;
   }
@@ -136,6 +140,7 @@ public final class PartitionHeader {
             .writeVarint(recoveryId)
             .writeBoolean(areCallsSuspended)
             .writeVarint(skippedInvocationIdCount)
+            .writeRaw(backlogParts.encode())
             .toByteArray());
   }
 }

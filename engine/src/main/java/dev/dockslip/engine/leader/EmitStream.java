@@ -1,9 +1,11 @@
 package dev.dockslip.engine.leader;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.Table;
+import dev.dockslip.engine.limit.EngineLimits;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.message.Emit;
@@ -13,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The emits of one output, or the messages to one partition, numbered from 1 without gaps. They are
@@ -25,16 +27,26 @@ final class EmitStream {
   /** Bounds the search for the block that holds a sequence. */
   private static final int MAX_BLOCK_EMIT_COUNT = 1024;
 
-  private static final int MAX_BLOCK_BYTES = 256 << 10;
-  private static final int MAX_TRIMMED_BLOCKS_PER_ENTRY = 256;
+  /** An upper bound on the encoding of a row or a cursor, apart from names and emits. */
+  private static final int ROW_OVERHEAD_BYTES = 64;
 
   /** A subscriber's cursor, and the epoch of the consumer that may move it. */
   record Cursor(long epoch, long sequence) {}
 
+  /** The owner of a stream, which schedules its writes. */
+  interface Listener {
+    /** Must have {@link #flush} called before the open log entry is sealed. */
+    void onChanged(EmitStream stream);
+
+    /** Must have {@link #trimBlocks} called until it returns false. */
+    void onCursorReleased(EmitStream stream);
+  }
+
   private final String name;
   private final Journal journal;
-  private final Consumer<EmitStream> changeListener;
-  private final ByteWriter openBlock = new ByteWriter();
+  private final EngineLimits limits;
+  private final Listener listener;
+
   private final Map<String, Cursor> cursors = new TreeMap<>();
 
   private final StreamHistory history = new StreamHistory();
@@ -42,7 +54,13 @@ final class EmitStream {
 
   private Runnable commitListener = () -> {};
 
+  /** Null between blocks, because a node has an outbox for each pair of partitions. */
+  private @Nullable ByteWriter openBlock;
+
   private int openEmitCount;
+
+  private int streamRowBytes;
+  private boolean isChanged;
   private long lastSequence;
   private long committedSequence;
   private long lastEpoch;
@@ -54,21 +72,23 @@ final class EmitStream {
    * Loads a stream.
    *
    * @param ownHistoryId the {@link StreamHistory} id of the emits that this instance appends
-   * @param changeListener must have the stream flushed with the open log entry
    */
   EmitStream(
       String name,
       long ownHistoryId,
       List<String> declaredSubscribers,
       Journal journal,
-      Consumer<EmitStream> changeListener) {
+      EngineLimits limits,
+      Listener listener) {
     this.name = name;
     this.ownHistoryId = ownHistoryId;
     this.journal = journal;
-    this.changeListener = changeListener;
+    this.limits = limits;
+    this.listener = listener;
     byte[] value = journal.get(createStreamKey());
     if (value != null) {
       ByteReader reader = new ByteReader(value);
+      streamRowBytes = value.length;
       lastSequence = reader.readVarint();
       trimmedSequence = reader.readVarint();
       lastEpoch = reader.readVarint();
@@ -124,6 +144,10 @@ final class EmitStream {
     commitListener = listener;
   }
 
+  long getLastSequence() {
+    return lastSequence;
+  }
+
   long getCommittedSequence() {
     return committedSequence;
   }
@@ -136,16 +160,22 @@ final class EmitStream {
     return Collections.unmodifiableMap(cursors);
   }
 
-  void append(Emit emit) {
-    if (openEmitCount == 0) {
+  /** Appends {@code emit}, and returns its stored size. */
+  int append(Emit emit) {
+    if (openBlock == null) {
+      openBlock = new ByteWriter();
       history.assignId(lastSequence + 1, ownHistoryId);
-      changeListener.accept(this);
+      markChanged();
     }
+    int previousBytes = openBlock.getSize();
     emit.writeTo(openBlock);
+    int byteCount = openBlock.getSize() - previousBytes;
+    journal.reserveBytes(byteCount);
     lastSequence++;
-    if (++openEmitCount == MAX_BLOCK_EMIT_COUNT || openBlock.getSize() >= MAX_BLOCK_BYTES) {
-      closeBlock();
+    if (++openEmitCount == MAX_BLOCK_EMIT_COUNT || openBlock.getSize() >= limits.maxBlockBytes()) {
+      closeBlock(openBlock);
     }
+    return byteCount;
   }
 
   /** Gives {@code subscriber} a new epoch. A new subscriber starts with the oldest kept emit. */
@@ -154,7 +184,8 @@ final class EmitStream {
     Cursor cursor =
         new Cursor(++lastEpoch, previous == null ? trimmedSequence : previous.sequence());
     cursors.put(subscriber, cursor);
-    changeListener.accept(this);
+    journal.reserveBytes(subscriber.getBytes(UTF_8).length + ROW_OVERHEAD_BYTES);
+    markChanged();
     return cursor;
   }
 
@@ -162,19 +193,20 @@ final class EmitStream {
     Cursor cursor = requireNonNull(cursors.get(subscriber));
     if (sequence > cursor.sequence()) {
       cursors.put(subscriber, new Cursor(cursor.epoch(), sequence));
-      changeListener.accept(this);
+      markChanged();
+      listener.onCursorReleased(this);
     }
   }
 
   /** Deletes a page of the emits up to {@code sequence}, and returns whether some remain. */
   boolean discardEmits(long sequence) {
-    changeListener.accept(this);
-    return trimBlocks(Math.min(sequence, committedSequence));
+    return trimBlocksUpTo(Math.min(sequence, committedSequence));
   }
 
   void removeCursor(String subscriber) {
     cursors.remove(subscriber);
-    changeListener.accept(this);
+    markChanged();
+    listener.onCursorReleased(this);
   }
 
   /**
@@ -202,14 +234,11 @@ final class EmitStream {
     return emits.toByteArray();
   }
 
-  /** Writes the open block and the cursors, and deletes acknowledged blocks. */
+  /** Writes the open block and the cursors. */
   void flush() {
-    if (openEmitCount > 0) {
-      closeBlock();
-    }
-    // Without subscribers, everything is kept.
-    if (trimBlocks(cursors.values().stream().mapToLong(Cursor::sequence).min().orElse(0))) {
-      journal.afterCommit(() -> changeListener.accept(this));
+    isChanged = false;
+    if (openBlock != null) {
+      closeBlock(openBlock);
     }
     history.trimBefore(trimmedSequence);
     ByteWriter value =
@@ -225,6 +254,7 @@ final class EmitStream {
                 .writeVarint(cursor.epoch())
                 .writeVarint(cursor.sequence()));
     journal.put(createStreamKey(), value);
+    streamRowBytes = value.getSize();
     long flushedSequence = lastSequence;
     journal.afterCommit(
         () -> {
@@ -233,18 +263,35 @@ final class EmitStream {
         });
   }
 
+  /** Reserves the stream's row and the key of a block in the open entry. */
+  private void markChanged() {
+    if (!isChanged) {
+      isChanged = true;
+      journal.reserveBytes(streamRowBytes + 2L * (name.length() + ROW_OVERHEAD_BYTES));
+      listener.onChanged(this);
+    }
+  }
+
   /** A block's row is its emits followed by their count, keyed by its first sequence. */
-  private void closeBlock() {
+  private void closeBlock(ByteWriter block) {
+    journal.reserveBytes(-block.getSize());
     journal.putBacklog(
-        createBlockKey(lastSequence - openEmitCount + 1), openBlock.writeInt(openEmitCount));
-    openBlock.clear();
+        createBlockKey(lastSequence - openEmitCount + 1), block.writeInt(openEmitCount));
+    openBlock = null;
     openEmitCount = 0;
   }
 
-  /** Returns whether acknowledged blocks remain. */
-  private boolean trimBlocks(long acknowledgedSequence) {
+  /**
+   * Deletes a page of acknowledged blocks, and returns whether more may remain. Without
+   * subscribers, everything is kept.
+   */
+  boolean trimBlocks() {
+    return trimBlocksUpTo(cursors.values().stream().mapToLong(Cursor::sequence).min().orElse(0));
+  }
+
+  private boolean trimBlocksUpTo(long acknowledgedSequence) {
     for (int count = 0; trimmedSequence < acknowledgedSequence; count++) {
-      if (count == MAX_TRIMMED_BLOCKS_PER_ENTRY) {
+      if (count == limits.pageRowCount()) {
         return true;
       }
       byte[] key = createBlockKey(trimmedSequence + 1);
@@ -254,6 +301,7 @@ final class EmitStream {
       }
       journal.removeBacklog(key);
       trimmedSequence = blockEnd;
+      markChanged();
     }
     return false;
   }

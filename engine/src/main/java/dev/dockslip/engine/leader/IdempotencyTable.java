@@ -9,6 +9,8 @@ import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.PartitionHeader;
 import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.engine.journal.Table;
+import dev.dockslip.engine.limit.MemoryAccount;
+import dev.dockslip.engine.limit.MemoryUse;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.message.ErrorCode;
@@ -40,7 +42,10 @@ final class IdempotencyTable implements InputOutcomes {
 
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
   private static final long MAX_WAIT_MILLIS = 60_000;
-  private static final int MAX_WAITER_COUNT = 65_536;
+
+  /** The approximate heap size of a waiter with its key. */
+  private static final int WAITER_BYTES = 320;
+
   private static final InputResult.Status[] STATUSES = InputResult.Status.values();
 
   private record Waiter(Caller caller, long deadlineNanos) {}
@@ -49,15 +54,18 @@ final class IdempotencyTable implements InputOutcomes {
 
   private final LeaderContext context;
   private final Journal journal;
+  private final InboxQuota inboxQuota;
   private final Map<WaitKey, List<Waiter>> waiters = new LinkedHashMap<>();
-  private int waiterCount;
+  private final MemoryAccount waiterMemory;
 
   /** The sender of the event being admitted. */
   private @Nullable Waiter submitter;
 
-  IdempotencyTable(LeaderContext context) {
+  IdempotencyTable(LeaderContext context, InboxQuota inboxQuota) {
     this.context = context;
+    this.inboxQuota = inboxQuota;
     this.journal = context.journal();
+    waiterMemory = context.host().openAccount(MemoryUse.WAITING_SENDERS);
   }
 
   static boolean isIdempotent(Trigger.Event event) {
@@ -81,6 +89,7 @@ final class IdempotencyTable implements InputOutcomes {
       return null;
     }
     checkPredecessor(key, request.previousIdempotencyKey());
+    inboxQuota.checkNotFull(key);
     initializeFirstDay();
     submitter = waiter;
     return new Trigger.Event(producerId, 0, request.payload(), request.traceContext());
@@ -104,7 +113,7 @@ final class IdempotencyTable implements InputOutcomes {
     journal.delete(createKey(WAITING_DAY, keyId, event.producerId()));
     List<Waiter> finished = waiters.remove(new WaitKey(keyId, event.producerId()));
     if (finished != null) {
-      waiterCount -= finished.size();
+      waiterMemory.releaseBytes((long) finished.size() * WAITER_BYTES);
       finished.forEach(waiter -> context.respondAfterCommit(waiter.caller(), response));
     }
   }
@@ -132,7 +141,9 @@ final class IdempotencyTable implements InputOutcomes {
               return list.isEmpty();
             });
     PartitionHeader header = journal.getHeader();
-    while (header.firstIdempotencyDay != 0 && header.firstIdempotencyDay < getToday() - 1) {
+    while (header.firstIdempotencyDay != 0
+        && header.firstIdempotencyDay < getToday() - 1
+        && !journal.isEntryFull()) {
       journal.deletePrefix(
           Table.IDEMPOTENCY_KEY.startKey().writeLong(header.firstIdempotencyDay++).toByteArray());
     }
@@ -168,9 +179,9 @@ final class IdempotencyTable implements InputOutcomes {
   }
 
   private void addWaiter(WaitKey waitKey, Waiter waiter) {
-    if (waiterCount < MAX_WAITER_COUNT && waiter.deadlineNanos() != context.clock().getNanoTime()) {
+    if (!waiterMemory.isExhausted() && waiter.deadlineNanos() != context.clock().getNanoTime()) {
       waiters.computeIfAbsent(waitKey, _ -> new ArrayList<>(1)).add(waiter);
-      waiterCount++;
+      waiterMemory.addBytes(WAITER_BYTES);
     } else {
       answerAccepted(waiter);
     }
@@ -179,7 +190,7 @@ final class IdempotencyTable implements InputOutcomes {
   private boolean endWaitIfDue(Waiter waiter, long nowNanos) {
     boolean isDue = nowNanos - waiter.deadlineNanos() >= 0;
     if (isDue) {
-      waiterCount--;
+      waiterMemory.releaseBytes(WAITER_BYTES);
       answerAccepted(waiter);
     }
     return isDue;

@@ -4,7 +4,6 @@ import dev.dockslip.engine.invocation.Trigger;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.protocol.Limits;
-import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Input;
 import dev.dockslip.protocol.message.InputResult;
 import dev.dockslip.protocol.message.Request;
@@ -19,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * advances in the same log entry that holds the input, so a position alone identifies duplicates.
  */
 final class InputAdmission {
-  private static final long MAX_UNSENT_RESPONSE_BYTES = 96 << 20;
 
   /** Input, or an {@code OpenProducer}, which must not overtake the batches it fences. */
   private record QueuedRequest(
@@ -30,7 +28,8 @@ final class InputAdmission {
   private final IdempotencyTable idempotencyKeys;
   private final KeyStore keys;
   private final InvocationStarter starter;
-  private final Streams streams;
+  private final InboxQuota inboxQuota;
+  private final PartitionQuota partitionQuota;
   private final ArrayDeque<QueuedRequest> queue = new ArrayDeque<>();
   private long queuedBytes;
 
@@ -50,13 +49,15 @@ final class InputAdmission {
       IdempotencyTable idempotencyKeys,
       KeyStore keys,
       InvocationStarter starter,
-      Streams streams) {
+      InboxQuota inboxQuota,
+      PartitionQuota partitionQuota) {
     this.context = context;
     this.producers = producers;
     this.idempotencyKeys = idempotencyKeys;
     this.keys = keys;
     this.starter = starter;
-    this.streams = streams;
+    this.inboxQuota = inboxQuota;
+    this.partitionQuota = partitionQuota;
   }
 
   void enqueueRequest(Caller caller, Request request, long arrivalNanos, int byteCount) {
@@ -73,7 +74,7 @@ final class InputAdmission {
   /** Returns why new input would be refused now, or an empty string. */
   String describeRefusal() {
     try {
-      checkQuota();
+      partitionQuota.checkCapacity();
       return "";
     } catch (RequestException refusal) {
       return refusal.toFailure().message();
@@ -110,11 +111,14 @@ final class InputAdmission {
       return null;
     }
     producer.lastPosition = input.position();
-    Execution run =
-        starter.startEvent(
-            keyId,
-            new Trigger.Event(producer.id, input.position(), input.payload(), input.traceContext()),
-            head.arrivalTime());
+    KeyRow row = keys.load(keyId);
+    Trigger.Event event =
+        new Trigger.Event(producer.id, input.position(), input.payload(), input.traceContext());
+    if (inboxQuota.isFull(row) && ((Request.Produce) head.request()).allowsRefusedInputs()) {
+      producers.reportRefused(event);
+      return null;
+    }
+    Execution run = starter.startEvent(row, event, head.arrivalTime());
     if (run != null && decodedEvents != null) {
       run.decodedEvent = decodedEvents.takeEvent(inputIndex - 1);
     }
@@ -158,7 +162,7 @@ final class InputAdmission {
             }
             Limits.checkPayload("event", submission.payload());
           });
-      checkQuota();
+      partitionQuota.checkCapacity();
       row = keys.load(new KeyId(submission.keyType(), submission.key()));
       event = idempotencyKeys.admitEvent(request.caller(), row, submission);
     } catch (RequestException exception) {
@@ -174,7 +178,8 @@ final class InputAdmission {
       if (head.request() instanceof Request.Produce batch) {
         if (!head.caller().session().isPeer()) {
           RequestException.validate(() -> checkInputs(batch));
-          checkQuota();
+          partitionQuota.checkCapacity();
+          checkInboxes(batch, head.caller().session());
         }
         producer = producers.beginBatch(batch, head.caller().session());
         inputs = batch.inputs();
@@ -200,7 +205,7 @@ final class InputAdmission {
           new InputResult(
               producer.lastPosition, InputResult.Status.ACCEPTED, RowWriter.EMPTY_VALUE));
     }
-    producers.markChanged(producer);
+    producers.endBatch(producer);
     recordLatencyAfterCommit(queue.element());
     finishRequest(new Response.Produced(producer.takeBatchResults()));
     producer = null;
@@ -243,26 +248,17 @@ final class InputAdmission {
     }
   }
 
-  /** Only external input is refused, so partitions that message each other cannot deadlock. */
-  private void checkQuota() {
-    context.checkUnsentResponses(MAX_UNSENT_RESPONSE_BYTES);
-    long backlogBytes = context.journal().getHeader().backlogBytes;
-    if (backlogBytes >= context.settings().maxBacklogBytes()) {
-      throw new RequestException(
-          ErrorCode.OVERLOADED,
-          "partition %d holds %d bytes of emits, messages, inboxes, calls and dead letters, and its quota is %d; %s"
-              .formatted(
-                  context.partition(),
-                  backlogBytes,
-                  context.settings().maxBacklogBytes(),
-                  streams.describeLargestLag()));
+  /** Refuses a batch that must be accepted whole, if one of its new inputs has a full inbox. */
+  private void checkInboxes(Request.Produce batch, Session session) {
+    if (batch.allowsRefusedInputs() || !inboxQuota.mayHaveFullInbox()) {
+      return;
     }
-    List<Integer> lowDiskNodeIds = context.host().getLowDiskNodeIds();
-    if (!lowDiskNodeIds.isEmpty()) {
-      throw new RequestException(
-          ErrorCode.OVERLOADED,
-          "partition %d is low on disk space on nodes %s; %s"
-              .formatted(context.partition(), lowDiskNodeIds, streams.describeLargestLag()));
-    }
+    long lastPosition =
+        producers.getProducer(Producer.createId(batch.producer(), session)).lastPosition;
+    batch.inputs().stream()
+        .filter(input -> input.position() > lastPosition)
+        .map(input -> new KeyId(input.keyType(), input.key()))
+        .distinct()
+        .forEach(keyId -> inboxQuota.checkNotFull(keys.load(keyId)));
   }
 }

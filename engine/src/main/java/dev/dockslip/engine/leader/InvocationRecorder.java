@@ -43,6 +43,7 @@ final class InvocationRecorder {
   private final Quarantine quarantine;
   private final Function<Trigger.Event, InputOutcomes> outcomes;
   private final Streams streams;
+  private final MessageSender messageSender;
   private final CallQueues calls;
   private final DeadLetters deadLetters;
   private final RecentRecordIndex recentRecords;
@@ -56,6 +57,7 @@ final class InvocationRecorder {
       Quarantine quarantine,
       Function<Trigger.Event, InputOutcomes> outcomes,
       Streams streams,
+      MessageSender messageSender,
       CallQueues calls,
       DeadLetters deadLetters,
       RecentRecordIndex recentRecords) {
@@ -66,6 +68,7 @@ final class InvocationRecorder {
     this.quarantine = quarantine;
     this.outcomes = outcomes;
     this.streams = streams;
+    this.messageSender = messageSender;
     this.calls = calls;
     this.deadLetters = deadLetters;
     this.recentRecords = recentRecords;
@@ -168,17 +171,7 @@ final class InvocationRecorder {
               new Emit(
                   run.getKeyType(), run.getKey(), invocation.id(), emit.payload(), traceContext));
     }
-    for (Effects.KeyMessage message : effects.messages) {
-      streams
-          .getOutbox(context.placement().findPartition(message.key()).id())
-          .append(
-              new Emit(
-                  message.keyType(),
-                  message.key(),
-                  invocation.id(),
-                  message.payload(),
-                  traceContext));
-    }
+    messageSender.sendMessages(row, invocation, effects.messages);
     for (CallRequest request : effects.asyncCalls) {
       calls.add(
           row.id,

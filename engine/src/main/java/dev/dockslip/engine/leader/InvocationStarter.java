@@ -37,12 +37,8 @@ final class InvocationStarter {
   }
 
   /** Starts a new event, or puts it into the inbox if anything has to run before it. */
-  @Nullable Execution startEvent(KeyId keyId, Trigger.Event event, long arrivalTime) {
-    return startEvent(keys.load(keyId), event, arrivalTime);
-  }
-
   @Nullable Execution startEvent(KeyRow row, Trigger.Event event, long arrivalTime) {
-    if (!row.isBusy() && arrivalTime < row.data.getFirstDueTime()) {
+    if (!keys.mustWait(row) && arrivalTime < row.data.getFirstDueTime()) {
       return startInvocation(row, event, Execution.Source.BATCH);
     }
     keys.appendToInbox(row, new KeyStore.InboxItem(arrivalTime, Invocation.createUnstarted(event)));
@@ -78,7 +74,7 @@ final class InvocationStarter {
     TimerIndex.Hint hint = cursor.getHint();
     KeyRow row = keys.load(hint.keyId());
     if (row.hintTime == hint.time()) {
-      if (!row.isBusy()
+      if (!keys.mustWait(row)
           && row.data.getFirstDueTime() <= timers.getHorizon()
           && cursor.countFiring() <= MAX_FIRINGS_PER_HINT) {
         return startInvocation(row, row.data.getFirstTimer(), Execution.Source.TIMER);

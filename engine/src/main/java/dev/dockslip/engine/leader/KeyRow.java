@@ -52,6 +52,13 @@ final class KeyRow {
   long inboxHead;
 
   long inboxTail;
+
+  /** The size of the inbox's rows. It omits those of format 1. */
+  long inboxBytes;
+
+  /** The part of {@link #inboxBytes} that arrived at a full inbox. See {@link InboxQuota}. */
+  long excessInboxBytes;
+
   boolean hasOpenInvocation;
   boolean isWaitingForCall;
 
@@ -86,6 +93,10 @@ final class KeyRow {
       error = reader.readString();
       data = new KeyData(id, rows, reader);
       firstRecordIndex = reader.hasRemaining() ? reader.readVarint() : 0;
+      if (reader.hasRemaining()) {
+        inboxBytes = reader.readVarint();
+        excessInboxBytes = reader.readVarint();
+      }
     }
     markUnchanged();
   }
@@ -115,7 +126,8 @@ final class KeyRow {
         .writeVarint(expiredCallCount)
         .writeString(error);
     data.writeTo(writer);
-    return writer.writeVarint(firstRecordIndex);
+    writer.writeVarint(firstRecordIndex);
+    return inboxBytes == 0 ? writer : writer.writeVarint(inboxBytes).writeVarint(excessInboxBytes);
   }
 
   /** Returns why the key is paused or its last run failed, or an empty string. */

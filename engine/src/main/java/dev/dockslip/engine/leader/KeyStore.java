@@ -19,16 +19,18 @@ final class KeyStore {
   private final RowReader synchronizedRows;
   private final TimerIndex timers;
   private final RunQueue runQueue;
+  private final InboxQuota inboxQuota;
   private final ByteWriter scratch = new ByteWriter();
 
   /** The row of the latest save, until a load takes it. Nothing else writes a key's main row. */
   private @Nullable KeyRow lastSavedRow;
 
-  KeyStore(LeaderContext context, TimerIndex timers, RunQueue runQueue) {
+  KeyStore(LeaderContext context, TimerIndex timers, RunQueue runQueue, InboxQuota inboxQuota) {
     journal = context.journal();
     synchronizedRows = context.host().getSynchronizedRows();
     this.timers = timers;
     this.runQueue = runQueue;
+    this.inboxQuota = inboxQuota;
   }
 
   /** Returns a private copy of the key's stored row. */
@@ -63,10 +65,16 @@ final class KeyStore {
     }
   }
 
+  /** Returns whether a new input or a due timer of the key has to wait. */
+  boolean mustWait(KeyRow row) {
+    return row.isBusy() || runQueue.isHeld(row.id);
+  }
+
   void appendToInbox(KeyRow row, InboxItem item) {
-    journal.putBacklog(
-        createInboxKey(row, row.inboxTail++),
-        item.invocation().writeTo(scratch.clear().writeVarint(item.arrivalTime())));
+    byte[] key = createInboxKey(row, row.inboxTail++);
+    ByteWriter value = item.invocation().writeTo(scratch.clear().writeVarint(item.arrivalTime()));
+    journal.insert(key, value.toByteArray());
+    inboxQuota.countAddedItem(row, key.length + value.getSize());
   }
 
   InboxItem getInboxHead(KeyRow row) {
@@ -75,7 +83,9 @@ final class KeyStore {
   }
 
   void removeInboxHead(KeyRow row) {
-    journal.removeBacklog(createInboxKey(row, row.inboxHead++));
+    byte[] key = createInboxKey(row, row.inboxHead++);
+    inboxQuota.countRemovedItem(row, key.length + journal.getExisting(key).length);
+    journal.delete(key);
     if (row.getInboxSize() == 0) {
       row.inboxHead = 0;
       row.inboxTail = 0;

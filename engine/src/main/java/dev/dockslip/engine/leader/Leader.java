@@ -27,15 +27,13 @@ import org.jspecify.annotations.Nullable;
  * <p>Runs see the uncommitted results of earlier ones, which is what lets a hot key batch.
  */
 public final class Leader {
-  private static final int MAX_STEPS_PER_ROUND = 2048;
 
   private static final long MAX_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-  private static final int MAX_DETACHED_RUN_COUNT = 1024;
+
   private static final int CLEAN_BYTES_PER_RECORD_INDEX_BYTE = 32;
   private static final long BUSY_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long IDLE_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final long PRODUCER_EXPIRY_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final LeaderContext context;
   private final Journal journal;
@@ -53,10 +51,10 @@ public final class Leader {
   private final Subscriptions subscriptions;
   private final RequestRouter router;
   private final WorkShares shares;
+  private final WorkShares housekeeping;
   private int roundStepCount;
   private long lastTickNanos;
   private long nextSampleNanos;
-  private long lastProducerExpiryNanos;
 
   /** Takes over a partition whose committed log {@code journal} fully reflects. */
   public Leader(
@@ -75,12 +73,13 @@ public final class Leader {
     }
     context = new LeaderContext(partition, placement, settings, invocations, host, journal, clock);
     timers = new TimerIndex(journal);
-    runQueue = new RunQueue(journal);
+    runQueue = new RunQueue(context);
     quarantine = new Quarantine(journal, runQueue, clock);
     producers = new ProducerTable(context);
-    idempotencyKeys = new IdempotencyTable(context);
+    InboxQuota inboxQuota = new InboxQuota(context);
+    idempotencyKeys = new IdempotencyTable(context, inboxQuota);
     streams = new Streams(context);
-    KeyStore keys = new KeyStore(context, timers, runQueue);
+    KeyStore keys = new KeyStore(context, timers, runQueue, inboxQuota);
     calls = Calls.resume(context, keys);
     DeadLetters deadLetters = new DeadLetters(journal, streams);
     InvocationStarter starter = new InvocationStarter(context, keys, timers, this::getOutcomes);
@@ -94,10 +93,19 @@ public final class Leader {
             quarantine,
             this::getOutcomes,
             streams,
+            new MessageSender(context, streams, runQueue, inboxQuota),
             calls.queues(),
             deadLetters,
             recentRecords);
-    admission = new InputAdmission(context, producers, idempotencyKeys, keys, starter, streams);
+    admission =
+        new InputAdmission(
+            context,
+            producers,
+            idempotencyKeys,
+            keys,
+            starter,
+            inboxQuota,
+            new PartitionQuota(context, inboxQuota, streams));
     subscriptions = new Subscriptions(context, streams);
     router =
         new RequestRouter(
@@ -115,6 +123,15 @@ public final class Leader {
             this::getStatus);
     TimerIndex.Cursor current = timers.getCurrentCursor();
     overdueTimers = new OverdueTimers(context, timers, starter);
+    ProducerExpiry producerExpiry = new ProducerExpiry(context, producers);
+    housekeeping =
+        new WorkShares(
+            List.of(
+                WorkShares.Share.ofHousekeeping(streams::needsTrimming, streams::trimStreams),
+                WorkShares.Share.ofHousekeeping(
+                    producers::hasSettledResults, producers::deleteSettledResults),
+                WorkShares.Share.ofHousekeeping(
+                    producerExpiry::isDue, producerExpiry::scanNextPage)));
     // Waiting inputs get more steps than new ones, so that a hot key's inbox drains under any load.
     shares =
         new WorkShares(
@@ -127,6 +144,7 @@ public final class Leader {
                 new WorkShares.Share(64, current::hasHint, () -> starter.startTimer(current)),
                 new WorkShares.Share(
                     64, calls.timeouts()::hasDueTimeout, calls.timeouts()::handleNextTimeout),
+                new WorkShares.Share(2, housekeeping::selectShare, housekeeping::runStep),
                 new WorkShares.Share(256, overdueTimers::needsCounting, overdueTimers::preloadNext),
                 new WorkShares.Share(32, overdueTimers::canFire, overdueTimers::fireNext),
                 new WorkShares.Share(
@@ -134,7 +152,7 @@ public final class Leader {
                     () -> !admission.hasWork() && overdueTimers.canPreload(),
                     overdueTimers::preloadNext)));
     lastTickNanos = clock.getNanoTime();
-    lastProducerExpiryNanos = lastTickNanos;
+
     nextSampleNanos = lastTickNanos;
   }
 
@@ -168,7 +186,7 @@ public final class Leader {
   public @Nullable Execution startNextRun() {
     while (!isRoundFull() && hasWork()) {
       roundStepCount++;
-      Execution run = shares.runStep();
+      Execution run = getActiveShares().runStep();
       if (run != null) {
         quarantine.prepareRun(run);
         return run;
@@ -201,9 +219,7 @@ public final class Leader {
 
   /** Returns whether another round could start a run at once. */
   public boolean hasWork() {
-    return !journal.isCongested()
-        && runQueue.getDetachedRuns().size() < MAX_DETACHED_RUN_COUNT
-        && shares.selectShare();
+    return !journal.isCongested() && getActiveShares().selectShare();
   }
 
   /** Returns whether the open entry is so large that it should be proposed before it grows. */
@@ -256,8 +272,12 @@ public final class Leader {
     return IdempotencyTable.isIdempotent(event) ? idempotencyKeys : producers;
   }
 
+  private WorkShares getActiveShares() {
+    return runQueue.canDetachRun() ? shares : housekeeping;
+  }
+
   private boolean isRoundFull() {
-    return roundStepCount >= MAX_STEPS_PER_ROUND
+    return roundStepCount >= context.limits().maxRoundStepCount()
         || isEntryFull()
         || (roundStepCount > 0
             && context.host().getNanoTime() - clock.getNanoTime() >= MAX_ROUND_NANOS);
@@ -283,10 +303,6 @@ public final class Leader {
                   getQueuedInputBytes(),
                   journal.getHeader().pausedKeyCount,
                   getStatus()));
-    }
-    if (nowNanos - lastProducerExpiryNanos >= PRODUCER_EXPIRY_INTERVAL_NANOS) {
-      lastProducerExpiryNanos = nowNanos;
-      producers.expireProducers();
     }
   }
 

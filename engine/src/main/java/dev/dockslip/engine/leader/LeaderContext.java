@@ -4,6 +4,8 @@ import dev.dockslip.api.Application;
 import dev.dockslip.engine.NodeSettings;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.engine.journal.Journal;
+import dev.dockslip.engine.limit.EngineLimits;
+import dev.dockslip.engine.limit.MemoryAccount;
 import dev.dockslip.protocol.Limits;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.ErrorCode;
@@ -20,6 +22,10 @@ record LeaderContext(
     LeaderClock clock) {
   Application application() {
     return invocations.application();
+  }
+
+  EngineLimits limits() {
+    return settings.limits();
   }
 
   /** Throws {@link IllegalArgumentException} unless the key is valid and in this partition. */
@@ -42,14 +48,17 @@ record LeaderContext(
     journal.afterCommit(host.prepareResponse(caller, response));
   }
 
-  /** Refuses a request, whose answer may be far larger than itself, above {@code maxBytes}. */
-  void checkUnsentResponses(long maxBytes) {
-    long unsentBytes = host.getUnsentResponseBytes();
-    if (unsentBytes >= maxBytes) {
+  /**
+   * Refuses a request, whose answer may be far larger than itself, while too many are unsent. Reads
+   * are refused earlier than input, so that readers cannot keep producers out.
+   */
+  void checkUnsentResponses(boolean isRead) {
+    MemoryAccount memory = host.getResponseMemory();
+    if (isRead ? memory.isHalfExhausted() : memory.isExhausted()) {
       throw new RequestException(
           ErrorCode.OVERLOADED,
-          "partition %d holds %d bytes of unsent responses; the limit is %d"
-              .formatted(partition, unsentBytes, maxBytes));
+          "partition %d has reached its limit with %d bytes of unsent responses"
+              .formatted(partition, memory.getUsedBytes()));
     }
   }
 }

@@ -2,6 +2,8 @@ package dev.dockslip.engine.leader;
 
 import dev.dockslip.engine.call.CallOwner;
 import dev.dockslip.engine.call.PendingCall;
+import dev.dockslip.engine.limit.MemoryAccount;
+import dev.dockslip.engine.limit.MemoryUse;
 import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.spi.OptionalTask;
 import dev.dockslip.protocol.Placement;
@@ -24,8 +26,11 @@ public interface LeaderHost extends CallOwner {
   /** Encodes {@code response}, and returns the action that sends it. */
   Runnable prepareResponse(Caller caller, Response response);
 
-  /** Returns the size of the prepared responses that have not reached their connections. */
-  long getUnsentResponseBytes();
+  /** Returns the account of the responses and messages that have not reached their connections. */
+  MemoryAccount getResponseMemory();
+
+  /** Opens an account with the node's budget for {@code use}. It is closed when the term ends. */
+  MemoryAccount openAccount(MemoryUse use);
 
   /** Starts to read committed entries that {@code scan} is going to need. It is only a hint. */
   default void prefetchLog(LogScan scan) {}

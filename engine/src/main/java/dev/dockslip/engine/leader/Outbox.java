@@ -2,6 +2,7 @@ package dev.dockslip.engine.leader;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.message.Emit;
 import dev.dockslip.protocol.message.ErrorCode;
@@ -25,24 +26,40 @@ final class Outbox {
   static final String SUBSCRIBER = "target";
 
   static final int PARTITION_BITS = 16;
-  private static final int MAX_BATCH_BYTES = 256 << 10;
+
   private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** The samples from which a key's undelivered bytes are estimated at their limit. */
+  private static final int SAMPLES_PER_LIMIT = 16;
+
+  /** A key's messages in one outbox take at most this fraction of the backlog quota. */
+  private static final int QUOTA_DIVISOR = 8;
 
   private final LeaderContext context;
   private final long id;
   private final int targetPartition;
   private final EmitStream stream;
+  private final long maxBytesPerSender;
+  private final SenderSamples senders;
   private int targetNodeId;
   private boolean isWaiting;
   private long retryNanos;
   private boolean isTargetUnresponsive;
+
+  /** Whether the target has been unreachable since it last acknowledged messages. */
+  private boolean isStalled;
 
   Outbox(LeaderContext context, long id, EmitStream stream) {
     this.context = context;
     this.id = id;
     this.targetPartition = (int) id & ((1 << PARTITION_BITS) - 1);
     this.stream = stream;
+    maxBytesPerSender =
+        Math.min(
+            context.limits().maxUndeliveredBytesPerKey(),
+            Math.ceilDiv(context.settings().maxBacklogBytes(), QUOTA_DIVISOR));
+    senders = new SenderSamples(maxBytesPerSender / SAMPLES_PER_LIMIT);
     targetNodeId = getTargetReplicas().getFirst();
     stream.setCommitListener(this::sendMessages);
   }
@@ -52,8 +69,24 @@ final class Outbox {
     return recoveryId << PARTITION_BITS | partition;
   }
 
-  void append(Emit message) {
-    stream.append(message);
+  /**
+   * Appends {@code message}, and returns the sender's undelivered bytes as a multiple of their
+   * limit, rounded down. That is 0 while the target is unreachable, which is not the sender's
+   * doing.
+   */
+  long appendMessage(KeyId sender, Emit message) {
+    int byteCount = stream.append(message);
+    senders.addMessage(stream.getLastSequence(), sender, byteCount);
+    return isStalled ? 0 : senders.estimateBytes(sender) / maxBytesPerSender;
+  }
+
+  long countUndeliveredMessages() {
+    return stream.getLastSequence() - stream.getTrimmedSequence();
+  }
+
+  String describeBacklog() {
+    return "%d messages wait for partition %d"
+        .formatted(countUndeliveredMessages(), targetPartition);
   }
 
   /** Returns whether a batch is unanswered or about to be retried. */
@@ -67,8 +100,15 @@ final class Outbox {
     if (isWaiting || acknowledgedSequence == stream.getCommittedSequence()) {
       return;
     }
+    isWaiting = true;
+    if (context.host().getResponseMemory().isExhausted()) {
+      isTargetUnresponsive = false;
+      retryNanos = context.host().getNanoTime() + RETRY_DELAY_NANOS;
+      return;
+    }
     List<Input> inputs = new ArrayList<>();
-    ByteReader reader = new ByteReader(stream.readEmits(acknowledgedSequence, MAX_BATCH_BYTES));
+    ByteReader reader =
+        new ByteReader(stream.readEmits(acknowledgedSequence, context.limits().maxBlockBytes()));
     while (reader.hasRemaining()) {
       Emit message = Emit.readFrom(reader);
       inputs.add(
@@ -91,7 +131,6 @@ final class Outbox {
         .host()
         .sendToNode(
             targetNodeId, new Frame(new OutboxRoute(context.partition(), id).toRequestId(), batch));
-    isWaiting = true;
     isTargetUnresponsive = true;
     retryNanos = context.host().getNanoTime() + RESPONSE_TIMEOUT_NANOS;
   }
@@ -103,6 +142,8 @@ final class Outbox {
           Math.min(produced.results().getFirst().position(), stream.getCommittedSequence());
       if (sequence > requireNonNull(stream.getCursors().get(SUBSCRIBER)).sequence()) {
         stream.advanceCursor(SUBSCRIBER, sequence);
+        senders.removeMessagesUpTo(sequence);
+        isStalled = false;
         targetNodeId = nodeId;
         isWaiting = false;
         sendMessages();
@@ -121,6 +162,7 @@ final class Outbox {
   void retryIfDue(long nowNanos) {
     if (isWaiting && nowNanos - retryNanos >= 0) {
       if (isTargetUnresponsive) {
+        isStalled = true;
         List<Integer> replicas = getTargetReplicas();
         targetNodeId = replicas.get((replicas.indexOf(targetNodeId) + 1) % replicas.size());
       }

@@ -14,10 +14,8 @@ final class Producer {
   private static final String CLIENT_PREFIX = "c";
   private static final String OUTBOX_PREFIX = "o";
 
-  /** The replies and errors in one frame. */
-  private static final int MAX_DETAIL_BYTES = 8 << 20;
-
   final String id;
+  private final int maxDetailBytes;
   long epoch;
   long instanceId;
   boolean isEphemeral;
@@ -30,6 +28,9 @@ final class Producer {
 
   /** The highest position that has had an {@link Table#INPUT_RESULT} row. */
   long lastResultPosition;
+
+  /** The final outcomes up to here are deleted. It follows {@link #settledPosition} in pages. */
+  long deletedPosition;
 
   /** Where outcomes of accepted inputs are sent. Not stored. */
   @Nullable Session session;
@@ -45,8 +46,9 @@ final class Producer {
   private long lateDetailBytes;
 
   /** Decodes {@code value}, or creates a producer with epoch 0 if it is null. */
-  Producer(String id, byte @Nullable [] value) {
+  Producer(String id, byte @Nullable [] value, int maxDetailBytes) {
     this.id = id;
+    this.maxDetailBytes = maxDetailBytes;
     if (value != null) {
       ByteReader reader = new ByteReader(value);
       epoch = reader.readVarint();
@@ -56,6 +58,7 @@ final class Producer {
       lastPosition = reader.readVarint();
       settledPosition = reader.readVarint();
       lastResultPosition = reader.readVarint();
+      deletedPosition = reader.hasRemaining() ? reader.readVarint() : settledPosition;
     }
   }
 
@@ -81,9 +84,14 @@ final class Producer {
     return id.substring(CLIENT_PREFIX.length());
   }
 
+  /** Returns whether outcomes that the producer no longer needs may still be stored. */
+  boolean hasSettledResults() {
+    return deletedPosition < Math.min(settledPosition, lastResultPosition);
+  }
+
   /** Adds to the batch's answer. Once that is full, outcomes are reported as if they came later. */
   void addBatchResult(InputResult result) {
-    if (batchDetailBytes < MAX_DETAIL_BYTES || result.detail().length == 0) {
+    if (batchDetailBytes < maxDetailBytes || result.detail().length == 0) {
       batchResults.add(result);
       batchDetailBytes += result.detail().length;
     } else {
@@ -95,7 +103,7 @@ final class Producer {
 
   /** Adds to the next notification. An outcome that does not fit stays stored, to be asked for. */
   void addLateResult(InputResult result) {
-    if (session != null && lateDetailBytes < MAX_DETAIL_BYTES) {
+    if (session != null && lateDetailBytes < maxDetailBytes) {
       lateResults.add(result);
       lateDetailBytes += result.detail().length;
     }
@@ -124,6 +132,7 @@ final class Producer {
         .writeVarint(lastPosition)
         .writeVarint(settledPosition)
         .writeVarint(lastResultPosition)
+        .writeVarint(deletedPosition)
         .toByteArray();
   }
 }

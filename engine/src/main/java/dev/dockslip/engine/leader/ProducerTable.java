@@ -1,5 +1,6 @@
 package dev.dockslip.engine.leader;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.engine.invocation.Trigger;
@@ -7,8 +8,8 @@ import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.engine.journal.Table;
-import dev.dockslip.protocol.ByteReader;
-import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.engine.limit.MemoryAccount;
+import dev.dockslip.engine.limit.MemoryUse;
 import dev.dockslip.protocol.Limits;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Frame;
@@ -16,44 +17,59 @@ import dev.dockslip.protocol.message.InputResult;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The deduplication state of a partition: one position per producer, and the outcome of each input
  * that its producer may still ask about. An input without an outcome row was simply processed.
  */
 final class ProducerTable implements InputOutcomes {
-  private static final int MAX_CACHED_COUNT = 65_536;
-  private static final int EXPIRY_PAGE_SIZE = 1024;
+  /** The approximate heap size of a cached producer. */
+  private static final int CACHED_PRODUCER_BYTES = 320;
+
+  /** An upper bound on the encoding of a producer's row, apart from its id. */
+  private static final int ROW_OVERHEAD_BYTES = 80;
+
   private static final long EPHEMERAL_LIFETIME_MILLIS = Duration.ofDays(1).toMillis();
-  private static final InputResult.Status[] STATUSES = InputResult.Status.values();
 
   private final LeaderContext context;
   private final Journal journal;
+  private final InputResultRows results;
+  private final MemoryAccount cacheMemory;
   private final LinkedHashMap<String, Producer> cache =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
   private final Set<Producer> changedProducers = new LinkedHashSet<>();
-  private byte[] expiryCursor = Table.PRODUCER.getPrefix();
+
+  /** The ids of the producers whose settled outcomes await deletion. */
+  private final LinkedHashSet<String> settledProducerIds = new LinkedHashSet<>();
+
+  /** The producer of the batch in progress, which is neither evicted nor expired. */
+  private @Nullable Producer batchProducer;
 
   ProducerTable(LeaderContext context) {
     this.context = context;
     this.journal = context.journal();
+    results = new InputResultRows(journal);
+    cacheMemory = context.host().openAccount(MemoryUse.CACHED_PRODUCERS);
   }
 
   Producer getProducer(String id) {
-    return cache.computeIfAbsent(id, _ -> new Producer(id, journal.get(createProducerKey(id))));
+    return cache.computeIfAbsent(id, _ -> decodeProducer(id, journal.get(createProducerKey(id))));
+  }
+
+  Producer decodeProducer(String id, byte @Nullable [] value) {
+    return new Producer(id, value, context.limits().maxDetailBytes());
   }
 
   /** Has {@code producer} written with the open log entry. */
   void markChanged(Producer producer) {
     producer.lastRequestTime = context.clock().getTime();
-    cache.put(producer.id, producer);
-    changedProducers.add(producer);
+    scheduleWrite(producer);
   }
 
   Response.ProducerOpened openProducer(Request.OpenProducer request, Session session) {
@@ -100,21 +116,23 @@ final class ProducerTable implements InputOutcomes {
     if (session.isOpen()) {
       producer.session = session;
     }
-    settleResults(producer, batch.settledPosition());
+    producer.settledPosition = Math.max(producer.settledPosition, batch.settledPosition());
+    scheduleResultDeletion(producer);
     markChanged(producer);
+    batchProducer = producer;
     return producer;
+  }
+
+  void endBatch(Producer producer) {
+    markChanged(producer);
+    batchProducer = null;
   }
 
   /** Adds the current outcome of an input that was sent again to the batch's results. */
   void reportDuplicate(Producer producer, long position) {
-    byte[] value =
-        position > producer.lastResultPosition
-            ? null
-            : journal.get(createResultKey(producer.id, position));
-    if (value != null) {
-      ByteReader reader = new ByteReader(value);
-      producer.addBatchResult(
-          new InputResult(position, reader.readEnum(STATUSES), reader.readBytes()));
+    InputResult result = results.findResult(producer, position);
+    if (result != null) {
+      producer.addBatchResult(result);
     }
   }
 
@@ -123,6 +141,14 @@ final class ProducerTable implements InputOutcomes {
     reportInBatch(
         event,
         new InputResult(event.position(), InputResult.Status.ACCEPTED, RowWriter.EMPTY_VALUE));
+  }
+
+  /** Consumes the position of the input being admitted, without applying it. */
+  void reportRefused(Trigger.Event event) {
+    context.host().getMetrics().countRefusal(ErrorCode.OVERLOADED);
+    reportInBatch(
+        event,
+        new InputResult(event.position(), InputResult.Status.REFUSED, RowWriter.EMPTY_VALUE));
   }
 
   @Override
@@ -135,13 +161,13 @@ final class ProducerTable implements InputOutcomes {
       if (result.status() == InputResult.Status.PROCESSED
           || event.position() <= producer.settledPosition
           || producer.epoch == 0) {
-        journal.delete(createResultKey(producer.id, event.position()));
+        results.deleteResult(producer, event.position());
       } else {
-        journal.put(createResultKey(producer.id, result.position()), encodeResult(result));
+        results.replaceResult(producer, result);
       }
       if (producer.session != null && event.position() > producer.settledPosition) {
         producer.addLateResult(result);
-        changedProducers.add(producer);
+        scheduleWrite(producer);
       }
     }
   }
@@ -158,33 +184,60 @@ final class ProducerTable implements InputOutcomes {
       }
     }
     changedProducers.clear();
-    while (cache.size() > MAX_CACHED_COUNT) {
-      cache.pollFirstEntry();
+    evictProducers();
+  }
+
+  boolean hasSettledResults() {
+    return !settledProducerIds.isEmpty();
+  }
+
+  /** Deletes one page of the outcomes that one producer no longer needs. */
+  void deleteSettledResults() {
+    Producer producer = getProducer(settledProducerIds.removeFirst());
+    results.deleteSettledResults(producer, context.limits().pageRowCount());
+    scheduleWrite(producer);
+    scheduleResultDeletion(producer);
+  }
+
+  /**
+   * Deletes an expired ephemeral producer, and returns true. For any other, resumes the deletion of
+   * outcomes that an earlier leader left unfinished.
+   */
+  boolean deleteIfExpired(Producer stored) {
+    Producer producer = cache.getOrDefault(stored.id, stored);
+    if (!producer.isEphemeral
+        || producer.lastRequestTime >= context.clock().getTime() - EPHEMERAL_LIFETIME_MILLIS
+        || producer.equals(batchProducer)) {
+      scheduleResultDeletion(producer);
+      return false;
+    }
+    cache.remove(producer.id);
+    changedProducers.remove(producer);
+    settledProducerIds.remove(producer.id);
+    journal.delete(createProducerKey(producer.id));
+    results.deleteAllResults(producer);
+    return true;
+  }
+
+  private void scheduleWrite(Producer producer) {
+    if (changedProducers.add(producer)) {
+      journal.reserveBytes(producer.id.getBytes(UTF_8).length + ROW_OVERHEAD_BYTES);
     }
   }
 
-  /** Deletes the expired ephemeral producers of the next page of the table. */
-  void expireProducers() {
-    List<Producer> page = new ArrayList<>();
-    journal.scan(
-        Table.PRODUCER.getPrefix(),
-        expiryCursor,
-        (key, value) -> {
-          page.add(new Producer(Table.readFields(key).readString(), value));
-          return page.size() < EXPIRY_PAGE_SIZE;
-        });
-    expiryCursor =
-        page.size() < EXPIRY_PAGE_SIZE
-            ? Table.PRODUCER.getPrefix()
-            : createProducerKey(page.getLast().id);
-    for (Producer stored : page) {
-      Producer producer = cache.getOrDefault(stored.id, stored);
-      if (producer.isEphemeral
-          && producer.lastRequestTime < context.clock().getTime() - EPHEMERAL_LIFETIME_MILLIS) {
-        cache.remove(producer.id);
-        changedProducers.remove(producer);
-        journal.delete(createProducerKey(producer.id));
-        journal.deletePrefix(startResultKey(producer.id).toByteArray());
+  private void scheduleResultDeletion(Producer producer) {
+    if (producer.hasSettledResults()) {
+      settledProducerIds.add(producer.id);
+    }
+  }
+
+  private void evictProducers() {
+    cacheMemory.setUsedBytes((long) cache.size() * CACHED_PRODUCER_BYTES);
+    Iterator<Producer> oldestFirst = cache.values().iterator();
+    while (cacheMemory.isExhausted() && oldestFirst.hasNext()) {
+      if (!oldestFirst.next().equals(batchProducer)) {
+        oldestFirst.remove();
+        cacheMemory.releaseBytes(CACHED_PRODUCER_BYTES);
       }
     }
   }
@@ -194,35 +247,8 @@ final class ProducerTable implements InputOutcomes {
       Producer producer = getProducer(event.producerId());
 
       producer.addBatchResult(result);
-      producer.lastResultPosition = result.position();
-      journal.insert(createResultKey(producer.id, result.position()), encodeResult(result));
+      results.insertResult(producer, result);
     }
-  }
-
-  private static byte[] encodeResult(InputResult result) {
-    return new ByteWriter().writeEnum(result.status()).writeBytes(result.detail()).toByteArray();
-  }
-
-  /** Deletes final outcomes up to {@code position}. Those of waiting inputs go when they finish. */
-  private void settleResults(Producer producer, long position) {
-    if (position > producer.settledPosition
-        && producer.lastResultPosition > producer.settledPosition) {
-      byte[] lastKey = createResultKey(producer.id, position);
-      List<byte[]> settledKeys = new ArrayList<>();
-      journal.scan(
-          startResultKey(producer.id).toByteArray(),
-          createResultKey(producer.id, producer.settledPosition + 1),
-          (key, value) -> {
-            boolean isSettled = Arrays.compareUnsigned(key, lastKey) <= 0;
-            if (isSettled
-                && new ByteReader(value).readEnum(STATUSES) != InputResult.Status.ACCEPTED) {
-              settledKeys.add(key);
-            }
-            return isSettled;
-          });
-      settledKeys.forEach(journal::delete);
-    }
-    producer.settledPosition = Math.max(producer.settledPosition, position);
   }
 
   private static RequestException createFencedException(Producer producer, long epoch) {
@@ -239,15 +265,7 @@ final class ProducerTable implements InputOutcomes {
             .formatted(producer.getName(), context.partition()));
   }
 
-  private static byte[] createProducerKey(String id) {
+  static byte[] createProducerKey(String id) {
     return Table.PRODUCER.startKey().writeString(id).toByteArray();
-  }
-
-  private static ByteWriter startResultKey(String id) {
-    return Table.INPUT_RESULT.startKey().writeString(id);
-  }
-
-  private static byte[] createResultKey(String id, long position) {
-    return startResultKey(id).writeLong(position).toByteArray();
   }
 }

@@ -7,8 +7,6 @@ import java.util.function.Supplier;
 
 /** Passes each request to the part of the leader that serves it. */
 final class RequestRouter {
-  /** Lower than the limit for input, so that readers cannot keep producers out. */
-  private static final long MAX_UNSENT_RESPONSE_BYTES = 32 << 20;
 
   /** Bounds the memory of prefetched records while commits stall. */
   private static final int MAX_PREFETCHED_SCAN_COUNT = 8;
@@ -48,7 +46,7 @@ final class RequestRouter {
   void routeRequest(Caller caller, Request.ToPartition request, long arrivalNanos, int byteCount) {
     try {
       if (isBulkRead(request)) {
-        context.checkUnsentResponses(MAX_UNSENT_RESPONSE_BYTES);
+        context.checkUnsentResponses(/* isRead= */ true);
       }
       switch (request) {
         case Request.Produce _, Request.SubmitEvent _, Request.OpenProducer _ ->

@@ -2,6 +2,9 @@ package dev.dockslip.engine.leader;
 
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.Table;
+import dev.dockslip.engine.limit.EngineLimits;
+import dev.dockslip.engine.limit.MemoryAccount;
+import dev.dockslip.engine.limit.MemoryUse;
 import dev.dockslip.storage.state.RowReader;
 import java.util.Collection;
 import java.util.HashMap;
@@ -14,49 +17,82 @@ import org.jspecify.annotations.Nullable;
 /**
  * The keys that have an open invocation or inbox item to run, served in turn. A key is held back
  * while it has a detached run or is in backoff.
+ *
+ * <p>{@link Table#RUNNABLE_KEY} lists them all. While they exceed the queue's memory, it is filled
+ * from that table, in cyclic scans of one page at a time.
  */
 final class RunQueue {
+  /** The approximate heap size of a queued key. */
+  private static final int QUEUED_KEY_BYTES = 192;
+
+  /** The approximate size of a blocked thread's stack and of a run, apart from its input. */
+  private static final int RUN_OVERHEAD_BYTES = 8 << 10;
+
   private record Backoff(KeyId keyId, long endNanos) {}
 
+  private final RowReader rows;
+  private final EngineLimits limits;
+  private final MemoryAccount keyMemory;
+  private final MemoryAccount runMemory;
   private final LinkedHashSet<KeyId> keys = new LinkedHashSet<>();
   private final Map<KeyId, Execution> detachedRuns = new LinkedHashMap<>();
   private final Map<KeyId, Backoff> backoffs = new HashMap<>();
   private final PriorityQueue<Backoff> backoffsByEnd =
       new PriorityQueue<>((first, second) -> Long.signum(first.endNanos() - second.endNanos()));
 
-  /** Starts with the keys that earlier leaders left runnable. */
-  RunQueue(RowReader rows) {
-    byte[] prefix = Table.RUNNABLE_KEY.getPrefix();
-    rows.scan(
-        prefix,
-        prefix,
-        (key, _) -> {
-          keys.add(KeyId.readFrom(Table.readFields(key)));
-          return true;
-        });
+  /** Where the scan in progress continues, or null. */
+  private byte @Nullable [] scanKey;
+
+  /** Whether another scan is needed, at first for the keys that earlier leaders left runnable. */
+  private boolean hasUnqueuedKeys = true;
+
+  RunQueue(LeaderContext context) {
+    rows = context.journal();
+    limits = context.limits();
+    keyMemory = context.host().openAccount(MemoryUse.RUNNABLE_KEYS);
+    runMemory = context.host().openAccount(MemoryUse.DETACHED_RUNS);
   }
 
+  /** Queues a key. It must not overtake those that wait for a scan, so it may join them instead. */
   void add(KeyId keyId) {
-    if (!detachedRuns.containsKey(keyId) && !backoffs.containsKey(keyId)) {
+    if (isHeld(keyId) || keys.contains(keyId)) {
+      return;
+    }
+    hasUnqueuedKeys |= scanKey != null || isFull();
+    if (!hasUnqueuedKeys) {
       keys.add(keyId);
     }
   }
 
   boolean isEmpty() {
+    while (keys.isEmpty() && (scanKey != null || hasUnqueuedKeys)) {
+      scanNextPage();
+    }
     return keys.isEmpty();
   }
 
   KeyId removeFirst() {
+    keyMemory.setUsedBytes((keys.size() - 1L) * QUEUED_KEY_BYTES);
     return keys.removeFirst();
   }
 
+  /** Returns whether a run may start, given that any run may have to be detached. */
+  boolean canDetachRun() {
+    return detachedRuns.size() < limits.maxDetachedRunCount() && !runMemory.isExhausted();
+  }
+
   void addDetachedRun(Execution run) {
+    runMemory.addBytes(estimateBytes(run));
     detachedRuns.put(run.keyId, run);
     keys.remove(run.keyId);
   }
 
   @Nullable Execution removeDetachedRun(KeyId keyId) {
-    return detachedRuns.remove(keyId);
+    Execution run = detachedRuns.remove(keyId);
+    if (run != null) {
+      runMemory.releaseBytes(estimateBytes(run));
+    }
+    return run;
   }
 
   Collection<Execution> getDetachedRuns() {
@@ -74,6 +110,10 @@ final class RunQueue {
     backoffs.remove(keyId);
   }
 
+  boolean isHeld(KeyId keyId) {
+    return detachedRuns.containsKey(keyId) || backoffs.containsKey(keyId);
+  }
+
   boolean hasHeldKeys() {
     return !backoffsByEnd.isEmpty() || !detachedRuns.isEmpty();
   }
@@ -85,5 +125,38 @@ final class RunQueue {
         add(backoff.keyId());
       }
     }
+  }
+
+  private boolean isFull() {
+    keyMemory.setUsedBytes((long) keys.size() * QUEUED_KEY_BYTES);
+    return keyMemory.isExhausted();
+  }
+
+  private void scanNextPage() {
+    byte[] prefix = Table.RUNNABLE_KEY.getPrefix();
+    byte[] startKey = scanKey;
+    if (startKey == null) {
+      startKey = prefix;
+      hasUnqueuedKeys = false;
+    }
+    scanKey = null;
+    rows.scan(
+        prefix,
+        startKey,
+        (key, _) -> {
+          if (isFull()) {
+            scanKey = key;
+            return false;
+          }
+          KeyId keyId = KeyId.readFrom(Table.readFields(key));
+          if (!isHeld(keyId)) {
+            keys.add(keyId);
+          }
+          return true;
+        });
+  }
+
+  private static int estimateBytes(Execution run) {
+    return RUN_OVERHEAD_BYTES + run.invocation.trigger().payload().length;
   }
 }

@@ -12,18 +12,18 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 
 /** The outputs and outboxes of a partition. */
-final class Streams {
+final class Streams implements EmitStream.Listener {
   /** Starts the names of outboxes, and is not allowed in the name of an output. */
   private static final String OUTBOX_PREFIX = ">";
 
   private final LeaderContext context;
   private final Map<String, EmitStream> outputs = new LinkedHashMap<>();
   private final Map<Long, Outbox> outboxes = new LinkedHashMap<>();
-  private final Set<EmitStream> changedStreams = new LinkedHashSet<>();
+  private final List<EmitStream> changedStreams = new ArrayList<>();
+  private final LinkedHashSet<EmitStream> untrimmedStreams = new LinkedHashSet<>();
 
   /** Loads all streams, and resumes the delivery of messages that earlier leaders committed. */
   Streams(LeaderContext context) {
@@ -48,8 +48,14 @@ final class Streams {
   }
 
   private EmitStream loadOutput(String name, List<String> subscriptions) {
-    return new EmitStream(
-        name, createHistoryId(name), subscriptions, context.journal(), changedStreams::add);
+    return loadStream(name, createHistoryId(name), subscriptions);
+  }
+
+  private EmitStream loadStream(String name, long historyId, List<String> subscribers) {
+    EmitStream stream =
+        new EmitStream(name, historyId, subscribers, context.journal(), context.limits(), this);
+    untrimmedStreams.add(stream); // An earlier leader may have stopped between two pages.
+    return stream;
   }
 
   /**
@@ -96,12 +102,7 @@ final class Streams {
             new Outbox(
                 context,
                 id,
-                new EmitStream(
-                    OUTBOX_PREFIX + id,
-                    StreamHistory.NO_ID,
-                    List.of(Outbox.SUBSCRIBER),
-                    context.journal(),
-                    changedStreams::add)));
+                loadStream(OUTBOX_PREFIX + id, StreamHistory.NO_ID, List.of(Outbox.SUBSCRIBER))));
   }
 
   Collection<Outbox> getOutboxes() {
@@ -137,6 +138,13 @@ final class Streams {
   String describeLargestLag() {
     Response.SubscriptionLag lag =
         Collections.max(listLags(), Comparator.comparingLong(Response.SubscriptionLag::emitCount));
+    Outbox outbox =
+        outboxes.values().stream()
+            .max(Comparator.comparingLong(Outbox::countUndeliveredMessages))
+            .orElse(null);
+    if (outbox != null && outbox.countUndeliveredMessages() > lag.emitCount()) {
+      return outbox.describeBacklog();
+    }
     if (lag.emitCount() == 0) {
       return "no subscription lags";
     }
@@ -145,6 +153,32 @@ final class Streams {
             .formatted(lag.output(), lag.emitCount())
         : "subscription '%s' of output '%s' lags by %d emits"
             .formatted(lag.subscription(), lag.output(), lag.emitCount());
+  }
+
+  @Override
+  public void onChanged(EmitStream stream) {
+    changedStreams.add(stream);
+  }
+
+  @Override
+  public void onCursorReleased(EmitStream stream) {
+    untrimmedStreams.add(stream);
+  }
+
+  boolean needsTrimming() {
+    return !untrimmedStreams.isEmpty();
+  }
+
+  /** Trims a page of each stream in turn, since one record can add a block to all of them. */
+  void trimStreams() {
+    for (int count = untrimmedStreams.size();
+        count > 0 && !context.journal().isEntryFull();
+        count--) {
+      EmitStream stream = untrimmedStreams.removeFirst();
+      if (stream.trimBlocks()) {
+        untrimmedStreams.add(stream);
+      }
+    }
   }
 
   /** Writes the changed streams into the open log entry. */

@@ -14,6 +14,10 @@ import java.util.concurrent.TimeUnit;
 /** Serves consumers: claims, long-polling fetches and peeks, and acknowledgements. */
 final class Subscriptions {
   private static final int MAX_SUBSCRIPTIONS_PER_OUTPUT = 256;
+
+  /** Bounds the cursors that one record rewrites, if it emits to every output. */
+  private static final int MAX_SUBSCRIPTION_COUNT = 4096;
+
   private static final int MAX_FETCH_BYTES = 4 << 20;
   private static final int MAX_PEEK_BYTES = 256 << 10;
   private static final int MAX_WAITING_PEEK_COUNT = 64;
@@ -40,15 +44,8 @@ final class Subscriptions {
   Response.Claimed claimSubscription(Request.Claim request) {
     RequestException.validate(() -> Limits.checkKey("subscription name", request.subscription()));
     EmitStream output = streams.getOutput(request.output());
-    if (output.getCursors().size() >= MAX_SUBSCRIPTIONS_PER_OUTPUT
-        && !output.getCursors().containsKey(request.subscription())) {
-      throw new RequestException(
-          ErrorCode.INVALID_REQUEST,
-          "output '"
-              + request.output()
-              + "' has reached the limit of "
-              + MAX_SUBSCRIPTIONS_PER_OUTPUT
-              + " subscriptions");
+    if (!output.getCursors().containsKey(request.subscription())) {
+      checkSubscriptionLimits(request.output());
     }
     endWaitingFetch(request);
     EmitStream.Cursor cursor = output.claimCursor(request.subscription());
@@ -133,6 +130,21 @@ final class Subscriptions {
   void answerWaitingFetches() {
     waitingFetches.values().removeIf(this::answerIfReady);
     waitingPeeks.removeIf(this::answerIfReady);
+  }
+
+  private void checkSubscriptionLimits(String output) {
+    if (streams.getOutput(output).getCursors().size() >= MAX_SUBSCRIPTIONS_PER_OUTPUT) {
+      throw new RequestException(
+          ErrorCode.INVALID_REQUEST,
+          "output '%s' has reached the limit of %d subscriptions"
+              .formatted(output, MAX_SUBSCRIPTIONS_PER_OUTPUT));
+    }
+    if (streams.listLags().size() >= MAX_SUBSCRIPTION_COUNT) {
+      throw new RequestException(
+          ErrorCode.INVALID_REQUEST,
+          "all outputs together have reached the limit of %d subscriptions"
+              .formatted(MAX_SUBSCRIPTION_COUNT));
+    }
   }
 
   /** Emits are read only once committed, so the answer needs no further commit. */

@@ -8,7 +8,18 @@ import org.jspecify.annotations.Nullable;
 /** Serves several sources of work in turn, each for a number of steps, so that none starves. */
 final class WorkShares {
   /** {@code step} does one unit of work, and returns the handler run that it needs, if any. */
-  record Share(int stepCount, BooleanSupplier hasWork, Supplier<@Nullable Execution> step) {}
+  record Share(int stepCount, BooleanSupplier hasWork, Supplier<@Nullable Execution> step) {
+    /** Returns a share that does one page of housekeeping per turn. */
+    static Share ofHousekeeping(BooleanSupplier hasWork, Runnable page) {
+      return new Share(
+          1,
+          hasWork,
+          () -> {
+            page.run();
+            return null;
+          });
+    }
+  }
 
   private final List<Share> shares;
   private int shareIndex;

@@ -8,6 +8,9 @@ import dev.dockslip.engine.leader.Caller;
 import dev.dockslip.engine.leader.Leader;
 import dev.dockslip.engine.leader.LeaderHost;
 import dev.dockslip.engine.leader.LogScan;
+import dev.dockslip.engine.leader.ReadResponses;
+import dev.dockslip.engine.limit.MemoryAccount;
+import dev.dockslip.engine.limit.MemoryUse;
 import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.replication.ClockBounds;
 import dev.dockslip.engine.spi.OptionalTask;
@@ -18,10 +21,10 @@ import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.raft.Terms;
 import dev.dockslip.storage.state.RowReader;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /** Connects the {@link Leader} of one term to its partition, and cuts it off when the term ends. */
@@ -30,7 +33,8 @@ final class Leadership implements LeaderHost {
   private final PartitionEngine engine;
   private final Partition partition;
   private final NodeServices services;
-  private final AtomicLong unsentResponseBytes = new AtomicLong();
+  private final List<MemoryAccount> accounts = new ArrayList<>();
+  private final MemoryAccount responseMemory;
   private final SynchronizedRows synchronizedRows;
   private final Leader leader;
   private final CallDrain callDrain;
@@ -46,7 +50,13 @@ final class Leadership implements LeaderHost {
     this.partition = partition;
     this.services = services;
     services.leaderCount().incrementAndGet();
-    Journal journal = new Journal(engine.getRows().getCache(), engine.getRows().getAppliedIndex());
+    responseMemory = openAccount(MemoryUse.UNSENT_RESPONSES);
+    Journal journal =
+        new Journal(
+            engine.getRows().getCache(),
+            engine.getRows().getAppliedIndex(),
+            services.settings().limits(),
+            openAccount(MemoryUse.UNCOMMITTED_ENTRIES));
     callDrain =
         new CallDrain(
             () -> services.callScheduler().getRemainingAttemptNanos(this),
@@ -98,6 +108,7 @@ final class Leadership implements LeaderHost {
     partition.callDrain = null;
     services.leaderCount().decrementAndGet();
     leader.close();
+    accounts.forEach(MemoryAccount::close);
     synchronizedRows.close();
   }
 
@@ -113,18 +124,27 @@ final class Leadership implements LeaderHost {
       services.metrics().countRefusal(failure.code());
     }
     byte[] frame = caller.encodeResponse(response);
-    unsentResponseBytes.addAndGet(frame.length);
+    if (responseMemory.isExhausted() && ReadResponses.containsType(response.getClass())) {
+      return prepareResponse(caller, ReadResponses.createRefusal(frame.length));
+    }
+    responseMemory.addBytes(frame.length);
     return () ->
         engine.runOnLoop(
             () -> {
-              unsentResponseBytes.addAndGet(-frame.length);
+              responseMemory.releaseBytes(frame.length);
               caller.session().sendFrame(frame);
             });
   }
 
   @Override
-  public long getUnsentResponseBytes() {
-    return unsentResponseBytes.get();
+  public MemoryAccount getResponseMemory() {
+    return responseMemory;
+  }
+
+  @Override
+  public MemoryAccount openAccount(MemoryUse use) {
+    accounts.add(services.memoryBudgets().openAccount(use));
+    return accounts.getLast();
   }
 
   @Override
@@ -140,7 +160,12 @@ final class Leadership implements LeaderHost {
   @Override
   public void sendToNode(int nodeId, Frame frame) {
     byte[] bytes = FrameCodec.encode(frame);
-    engine.runOnLoop(() -> services.peerSender().accept(nodeId, bytes));
+    responseMemory.addBytes(bytes.length);
+    engine.runOnLoop(
+        () -> {
+          responseMemory.releaseBytes(bytes.length);
+          services.peerSender().accept(nodeId, bytes);
+        });
   }
 
   @Override

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * the event loop are collected and handed over in batches, in order.
  */
 final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener {
-  private static final int MAX_TASKS_PER_ROUND = 4096;
+
   private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
 
   /** The threads of handlers that wait for this monitor or hold it, to read rows. */
@@ -258,7 +258,8 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   private void beginRound() {
     isInRound = true;
     long startNanos = eventLoop.getNanoTime();
-    for (int taskCount = 0; taskCount < MAX_TASKS_PER_ROUND; taskCount++) {
+    int maxTaskCount = services.settings().limits().maxRoundStepCount();
+    for (int taskCount = 0; taskCount < maxTaskCount; taskCount++) {
       Runnable task = mailbox.poll();
       if (task == null) {
         handledNanos = startNanos;

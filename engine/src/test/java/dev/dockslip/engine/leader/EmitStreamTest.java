@@ -3,6 +3,7 @@ package dev.dockslip.engine.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.engine.journal.Journal;
+import dev.dockslip.engine.limit.EngineLimits;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.message.Emit;
 import dev.dockslip.storage.state.InMemoryStateStore;
@@ -15,14 +16,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class EmitStreamTest {
+class EmitStreamTest implements EmitStream.Listener {
   private final RowCache rows = new RowCache(new InMemoryStateStore().openPartition(0));
-  private Journal journal = new Journal(rows, 0);
+  private Journal journal = LeaderFixture.createJournal(rows, 0);
 
   /** Indexed by sequence. */
   private final List<Long> expectedHistoryIds = new ArrayList<>(List.of(StreamHistory.NO_ID));
 
   private boolean isChanged;
+  private boolean needsTrimming;
   private long index;
   private long historyId;
   private long emitCount;
@@ -52,7 +54,7 @@ class EmitStreamTest {
       }
       commitChanges(stream);
       if (random.nextInt(10) == 0) {
-        journal = new Journal(rows, index);
+        journal = LeaderFixture.createJournal(rows, index);
         stream = loadStream("fast", "slow");
       }
     }
@@ -106,13 +108,23 @@ class EmitStreamTest {
     stream.advanceCursor("only", 600);
     commitChanges(stream);
 
-    assertThat(index).isEqualTo(603);
+    assertThat(index).isEqualTo(602);
     assertThat(stream.getTrimmedSequence()).isEqualTo(600);
+  }
+
+  @Override
+  public void onChanged(EmitStream stream) {
+    isChanged = true;
+  }
+
+  @Override
+  public void onCursorReleased(EmitStream stream) {
+    needsTrimming = true;
   }
 
   private EmitStream loadStream(String... subscribers) {
     return new EmitStream(
-        "output", ++historyId, List.of(subscribers), journal, _ -> isChanged = true);
+        "output", ++historyId, List.of(subscribers), journal, EngineLimits.DEFAULT, this);
   }
 
   /** Each emit carries its expected sequence as its invocation id. */
@@ -124,7 +136,8 @@ class EmitStreamTest {
   }
 
   private void commitChanges(EmitStream stream) {
-    while (isChanged) {
+    while (isChanged || needsTrimming) {
+      needsTrimming = needsTrimming && stream.trimBlocks();
       isChanged = false;
       stream.flush();
       journal.sealEntry();

@@ -8,6 +8,10 @@ import dev.dockslip.engine.NodeSettings;
 import dev.dockslip.engine.call.PendingCall;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.engine.journal.Journal;
+import dev.dockslip.engine.limit.EngineLimits;
+import dev.dockslip.engine.limit.MemoryAccount;
+import dev.dockslip.engine.limit.MemoryBudgets;
+import dev.dockslip.engine.limit.MemoryUse;
 import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.replication.ClockBounds;
 import dev.dockslip.engine.spi.OptionalTask;
@@ -32,10 +36,19 @@ final class LeaderFixture {
   final EngineMetrics metrics = new EngineMetrics();
   long nowNanos;
   long leaderlessNanos;
+  int partitionCount = 1;
 
-  private final Journal journal =
-      new Journal(new RowCache(new InMemoryStateStore().openPartition(0)), 0);
+  final Journal journal = createJournal(new RowCache(new InMemoryStateStore().openPartition(0)), 0);
   private int committedCount;
+
+  static Journal createJournal(RowCache rows, long appliedIndex) {
+    return new Journal(
+        rows, appliedIndex, EngineLimits.DEFAULT, createAccount(MemoryUse.UNCOMMITTED_ENTRIES));
+  }
+
+  private static MemoryAccount createAccount(MemoryUse use) {
+    return new MemoryBudgets(NodeSettings.DEFAULT.maxBufferBytes()).openAccount(use);
+  }
 
   void submitEvent(Leader leader, String key, String idempotencyKey, byte[] event) {
     leader.handleRequest(
@@ -43,6 +56,26 @@ final class LeaderFixture {
         new Request.SubmitEvent(0, "item", key, idempotencyKey, event, 0),
         nowNanos,
         event.length);
+  }
+
+  void handleRequest(Leader leader, Request.ToPartition request) {
+    leader.handleRequest(new Caller(new ClosedSession(), 1), request, nowNanos, 1);
+  }
+
+  /** Runs one round, and commits its entry. */
+  void runRound(Leader leader) {
+    leader.beginRound(nowNanos);
+    for (Execution run; (run = leader.startNextRun()) != null; ) {
+      run.execute();
+      leader.completeRun(run);
+    }
+    finishRound(leader);
+  }
+
+  void runUntilIdle(Leader leader) {
+    do {
+      runRound(leader);
+    } while (leader.hasWork());
   }
 
   void requestJournal(Leader leader, String key) {
@@ -64,8 +97,13 @@ final class LeaderFixture {
     }
   }
 
+  Placement createPlacement() {
+    return Placement.createUniform(
+        new UUID(1, 1), List.of(new Placement.Member(1, "node:1", "node:2")), partitionCount, 1);
+  }
+
   Leader createLeader(KeyedHandler<byte[]> handler) {
-    Placement placement = new Host().getPlacement();
+    Placement placement = createPlacement();
     Application application =
         Application.builder().addKeyType(new KeyType<>("item", Codec.bytes()), handler).build();
     Host host = new Host();
@@ -97,8 +135,7 @@ final class LeaderFixture {
   private final class Host implements LeaderHost, InvocationEnvironment.PreviewSink {
     @Override
     public Placement getPlacement() {
-      return Placement.createUniform(
-          new UUID(1, 1), List.of(new Placement.Member(1, "node:1", "node:2")), 1, 1);
+      return createPlacement();
     }
 
     @Override
@@ -126,8 +163,13 @@ final class LeaderFixture {
     }
 
     @Override
-    public long getUnsentResponseBytes() {
-      return 0;
+    public MemoryAccount getResponseMemory() {
+      return createAccount(MemoryUse.UNSENT_RESPONSES);
+    }
+
+    @Override
+    public MemoryAccount openAccount(MemoryUse use) {
+      return createAccount(use);
     }
 
     @Override

@@ -14,6 +14,8 @@ public record InputResult(long position, Status status, byte[] detail) {
     /** Processed, with a reply. */
     REPLIED,
     /** Consumed by a failure record. */
-    FAILED
+    FAILED,
+    /** Not applied, because its key's inbox was full. Its position is consumed. */
+    REFUSED
   }
 }

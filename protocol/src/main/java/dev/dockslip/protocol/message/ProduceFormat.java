@@ -44,6 +44,7 @@ final class ProduceFormat {
         .writeVarint(produce.epoch())
         .writeVarint(produce.previousPosition())
         .writeVarint(produce.settledPosition())
+        .writeBoolean(produce.allowsRefusedInputs())
         .writeVarint(produce.inputs().size());
     List<String> keyTypes = new ArrayList<>();
     long position = produce.previousPosition();
@@ -68,9 +69,10 @@ final class ProduceFormat {
     long epoch = reader.readVarint();
     long previousPosition = reader.readVarint();
     long settledPosition = reader.readVarint();
+    boolean allowsRefusedInputs = reader.readBoolean();
     List<Input> inputs = reader.readList(new InputReader(previousPosition)::readInput);
     return new Request.Produce(
-        partition, producer, epoch, previousPosition, settledPosition, inputs);
+        partition, producer, epoch, previousPosition, settledPosition, allowsRefusedInputs, inputs);
   }
 
   /** The decoding state that the inputs of one batch share. */

@@ -77,6 +77,8 @@ public sealed interface Request extends Message {
    *     {@code inputs}; the batch is refused unless that one has been accepted
    * @param settledPosition every input of this producer up to here, on all partitions, has been
    *     accepted, and the producer needs no further outcome for it
+   * @param allowsRefusedInputs whether the inputs of a key with a full inbox are refused one by
+   *     one, instead of the whole batch
    */
   record Produce(
       int partition,
@@ -84,8 +86,20 @@ public sealed interface Request extends Message {
       long epoch,
       long previousPosition,
       long settledPosition,
+      boolean allowsRefusedInputs,
       List<Input> inputs)
-      implements ToPartition {}
+      implements ToPartition {
+    /** Creates a batch that is accepted or refused as a whole. */
+    public Produce(
+        int partition,
+        String producer,
+        long epoch,
+        long previousPosition,
+        long settledPosition,
+        List<Input> inputs) {
+      this(partition, producer, epoch, previousPosition, settledPosition, false, inputs);
+    }
+  }
 
   /**
    * Submits one event without a producer. The same {@code idempotencyKey} for the same key within

@@ -150,32 +150,32 @@ class BackpressureTest extends SimulatedScenario {
   }
 
   @Test
-  void inboxOfAPausedKeyGrowsUpToTheQuotaWithoutDelayingOtherKeys() {
+  void inboxesOfManyKeysGrowUpToTheQuotaAndThenDelayInput() {
     limitBacklog(QUOTA_BYTES);
+    services.responder = _ -> RecordingServices.UNAVAILABLE;
+    eventHandler =
+        (context, event) -> {
+          if (event.equals("hold")) {
+            context.call("hold", PAYMENTS, event);
+          } else {
+            context.emit(LOG, event);
+          }
+        };
     startCluster();
-    awaitResult(client.getAdmin().pauseKey("item", "hub"));
-    List<String> events = createNames("x".repeat(1_000), 70);
-
-    events
-        .subList(0, 50)
-        .forEach(
-            event -> {
-              var _ = submitEvent("hub", event);
-            });
+    List<String> keys = createNames("key", 70);
+    String event = "x".repeat(1_000);
+    var _ = keys.stream().map(key -> submitEvent(key, "hold")).toList();
     processEvent("other", "event");
-    events
-        .subList(50, 70)
-        .forEach(
-            event -> {
-              var _ = submitEvent("hub", event);
-            });
-    pollUntil("the inbox holds all events", () -> readKey("hub").inboxSize() == events.size());
+    var outcomes = keys.stream().map(key -> submitEvent(key, event)).toList();
 
+    pollUntil("the inboxes hold all events", () -> readKey(keys.getLast()).inboxSize() == 1);
     connectToLeader()
-        .assertRefused(SINGLE_EVENT, ErrorCode.OVERLOADED, "its quota is " + QUOTA_BYTES);
+        .assertRefused(SINGLE_EVENT, ErrorCode.OVERLOADED, "largest part is inboxes: key item/key");
     failOver();
-    awaitResult(client.getAdmin().retryKey("item", "hub"));
-    assertEmits("hub", events);
+    services.responder = RecordingServices::answerWithIndex;
+
+    awaitProcessed(outcomes);
+    assertEmitsOfEach(keys, event);
     assertThat(readPartitionStatus().backlogBytes()).isZero();
   }
 

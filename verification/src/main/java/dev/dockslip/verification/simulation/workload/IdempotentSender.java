@@ -118,6 +118,7 @@ final class IdempotentSender {
       event.recordOutcome(
           switch (submitted.status()) {
             case ACCEPTED -> SubmittedEvent.Outcome.ACCEPTED;
+            case REFUSED -> SubmittedEvent.Outcome.NOT_APPLIED;
             case PROCESSED, REPLIED -> SubmittedEvent.Outcome.PROCESSED;
             case FAILED -> SubmittedEvent.Outcome.FAILED;
           },

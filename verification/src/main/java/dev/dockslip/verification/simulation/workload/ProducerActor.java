@@ -189,7 +189,18 @@ final class ProducerActor {
           outcome.decodeReply(Codec.json(String.class)).map(Payloads::computeDigest).orElse(null),
           context.getNowNanos());
       simulator.trace(name, () -> submission + ": " + outcome);
-      if (outcome.isDurable()) {
+      boolean isRefused =
+          mode != Mode.SOURCE_POSITIONS
+              && ("the inbox of key "
+                      + submission.getKey().keyType()
+                      + "/"
+                      + submission.getKey().key()
+                      + " is full")
+                  .equals(outcome.error());
+      if (isRefused) {
+        simulator.incrementCounter("event.refused_by_inbox");
+      }
+      if (outcome.isDurable() || isRefused) {
         pendingCount--;
         submitEvents();
       } else {

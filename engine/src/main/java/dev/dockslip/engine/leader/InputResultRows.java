@@ -1,0 +1,90 @@
+package dev.dockslip.engine.leader;
+
+import dev.dockslip.engine.journal.Journal;
+import dev.dockslip.engine.journal.Table;
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.message.InputResult;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of {@link Table#INPUT_RESULT}. */
+final class InputResultRows {
+  private static final InputResult.Status[] STATUSES = InputResult.Status.values();
+
+  private record StoredResult(long position, InputResult.Status status) {}
+
+  private final Journal journal;
+
+  InputResultRows(Journal journal) {
+    this.journal = journal;
+  }
+
+  @Nullable InputResult findResult(Producer producer, long position) {
+    byte[] value =
+        position > producer.lastResultPosition ? null : journal.get(createKey(producer, position));
+    if (value == null) {
+      return null;
+    }
+    ByteReader reader = new ByteReader(value);
+    return new InputResult(position, reader.readEnum(STATUSES), reader.readBytes());
+  }
+
+  /** Stores the first outcome of the producer's latest input. */
+  void insertResult(Producer producer, InputResult result) {
+    producer.lastResultPosition = result.position();
+    journal.insert(createKey(producer, result.position()), encodeResult(result));
+  }
+
+  void replaceResult(Producer producer, InputResult result) {
+    journal.put(createKey(producer, result.position()), encodeResult(result));
+  }
+
+  void deleteResult(Producer producer, long position) {
+    journal.delete(createKey(producer, position));
+  }
+
+  void deleteAllResults(Producer producer) {
+    journal.deletePrefix(startKey(producer).toByteArray());
+  }
+
+  /**
+   * Deletes the final outcomes among the producer's next {@code maxRowCount} settled ones. Those of
+   * waiting inputs are deleted when they finish.
+   */
+  void deleteSettledResults(Producer producer, int maxRowCount) {
+    byte[] prefix = startKey(producer).toByteArray();
+    List<StoredResult> page = new ArrayList<>();
+    journal.scan(
+        prefix,
+        createKey(producer, producer.deletedPosition + 1),
+        (key, value) -> {
+          long position = new ByteReader(key, prefix.length, Long.BYTES).readLong();
+          if (position > producer.settledPosition) {
+            return false;
+          }
+          page.add(new StoredResult(position, new ByteReader(value).readEnum(STATUSES)));
+          return page.size() < maxRowCount;
+        });
+    for (StoredResult result : page) {
+      if (result.status() != InputResult.Status.ACCEPTED) {
+        deleteResult(producer, result.position());
+      }
+    }
+    producer.deletedPosition =
+        page.size() < maxRowCount ? producer.settledPosition : page.getLast().position();
+  }
+
+  private static byte[] encodeResult(InputResult result) {
+    return new ByteWriter().writeEnum(result.status()).writeBytes(result.detail()).toByteArray();
+  }
+
+  private static ByteWriter startKey(Producer producer) {
+    return Table.INPUT_RESULT.startKey().writeString(producer.id);
+  }
+
+  private static byte[] createKey(Producer producer, long position) {
+    return startKey(producer).writeLong(position).toByteArray();
+  }
+}

@@ -1,0 +1,63 @@
+package dev.dockslip.engine.leader;
+
+import dev.dockslip.engine.journal.BacklogParts;
+import dev.dockslip.engine.journal.Table;
+import dev.dockslip.protocol.message.ErrorCode;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Decides whether a partition takes external input, and names what fills it. Messages are never
+ * refused here, so partitions that message each other cannot deadlock.
+ */
+final class PartitionQuota {
+  private final LeaderContext context;
+  private final InboxQuota inboxQuota;
+  private final Streams streams;
+
+  PartitionQuota(LeaderContext context, InboxQuota inboxQuota, Streams streams) {
+    this.context = context;
+    this.inboxQuota = inboxQuota;
+    this.streams = streams;
+  }
+
+  void checkCapacity() {
+    context.checkUnsentResponses(/* isRead= */ false);
+    long backlogBytes = context.journal().getHeader().backlogBytes;
+    if (backlogBytes >= context.settings().maxBacklogBytes()) {
+      throw createRefusal(
+          "holds a backlog of %d bytes, and its quota is %d"
+              .formatted(backlogBytes, context.settings().maxBacklogBytes()));
+    }
+    List<Integer> lowDiskNodeIds = context.host().getLowDiskNodeIds();
+    if (!lowDiskNodeIds.isEmpty()) {
+      throw createRefusal("is low on disk space on nodes " + lowDiskNodeIds);
+    }
+  }
+
+  private RequestException createRefusal(String condition) {
+    return new RequestException(
+        ErrorCode.OVERLOADED,
+        "partition %d %s; %s".formatted(context.partition(), condition, describeLargestPart()));
+  }
+
+  private String describeLargestPart() {
+    BacklogParts parts = context.journal().getHeader().backlogParts;
+    Table table =
+        Collections.max(List.of(Table.values()), Comparator.comparingLong(parts::getBytes));
+    if (parts.getBytes(table) == 0) {
+      return streams.describeLargestLag();
+    }
+    String description =
+        switch (table) {
+          case INBOX -> "inboxes: " + inboxQuota.describeLargestInbox();
+          case STREAM_BLOCK -> "emits and messages: " + streams.describeLargestLag();
+          case DEAD_LETTER -> "dead letters";
+          case OPEN_INVOCATION -> "the invocations of keys that are paused or wait for a call";
+          default -> "open calls";
+        };
+    return "with %d bytes, the backlog's largest part is %s"
+        .formatted(parts.getBytes(table), description);
+  }
+}
