@@ -50,7 +50,7 @@ final class Candidates {
       case "avro" -> {
         AvroMapper mapper = new AvroMapper();
         var schema = mapper.schemaFor(type);
-        yield combine(mapper.writerFor(type).with(schema), mapper.readerFor(type).with(schema));
+        yield toCodec(mapper.writerFor(type).with(schema), mapper.readerFor(type).with(schema));
       }
       case "fory" -> createFory(type, !name.endsWith("-positional"));
       case "kryo" -> createKryo(type, !name.endsWith("-positional"));
@@ -75,10 +75,10 @@ final class Candidates {
           });
     }
     ObjectMapper mapper = builder.build();
-    return combine(mapper.writerFor(type), mapper.readerFor(type));
+    return toCodec(mapper.writerFor(type), mapper.readerFor(type));
   }
 
-  private static <T> Codec<T> combine(ObjectWriter writer, ObjectReader reader) {
+  static <T> Codec<T> toCodec(ObjectWriter writer, ObjectReader reader) {
     return Codec.of(writer::writeValueAsBytes, reader::readValue);
   }
 

@@ -28,18 +28,20 @@ public final class CodecBenchmark {
   public record Invoice(
       UUID id, BigDecimal amount, Instant issuedAt, DayOfWeek payday, Map<String, Long> charges) {}
 
-  private record Shape<T>(String name, Codec<T> codec, List<T> values, List<byte[]> encoded) {
+  record Shape<T>(String name, Codec<T> codec, List<T> values, List<byte[]> encoded) {
     static <T> Shape<T> create(String candidate, Class<T> type, Supplier<T> generator) {
-      Codec<T> codec = Candidates.createCodec(candidate, type);
+      return create(type.getSimpleName(), Candidates.createCodec(candidate, type), generator);
+    }
+
+    static <T> Shape<T> create(String name, Codec<T> codec, Supplier<T> generator) {
       List<T> values = Stream.generate(generator).limit(VALUE_COUNT).toList();
       for (T value : values) {
         JsonMapper json = JsonMapper.shared();
         if (!json.valueToTree(codec.decode(codec.encode(value))).equals(json.valueToTree(value))) {
-          throw new AssertionError(candidate + " changed " + value);
+          throw new AssertionError(name + " changed " + value);
         }
       }
-      return new Shape<>(
-          type.getSimpleName(), codec, values, values.stream().map(codec::encode).toList());
+      return new Shape<>(name, codec, values, values.stream().map(codec::encode).toList());
     }
 
     long measureNanos(boolean encodes) {
@@ -60,7 +62,8 @@ public final class CodecBenchmark {
 
   public static void main(String[] arguments) {
     String candidate = arguments[0];
-    List<Shape<?>> shapes = createShapes(candidate);
+    List<Shape<?>> shapes =
+        candidate.equals("json-options") ? JsonOptions.createShapes() : createShapes(candidate);
     long[][] samples = new long[2 * shapes.size()][MEASURED_ROUNDS];
     for (int round = -WARM_UP_ROUNDS; round < MEASURED_ROUNDS; round++) {
       for (int index = 0; index < samples.length; index++) {
@@ -97,10 +100,14 @@ public final class CodecBenchmark {
         Shape.create(candidate, Invoice.class, CodecBenchmark::drawInvoice),
         // A node also decodes events and encodes emits, as JSON, through the same library code.
         Shape.create(json, FleetEvent.class, CodecBenchmark::drawPing),
-        Shape.create(json, FleetUpdate.class, () -> drawState().createEventUpdate(null)));
+        Shape.create(json, FleetUpdate.class, CodecBenchmark::drawUpdate));
   }
 
-  private static FleetEvent drawPing() {
+  static FleetUpdate drawUpdate() {
+    return drawState().createEventUpdate(null);
+  }
+
+  static FleetEvent drawPing() {
     return VALUES.drawPing(
         Long.toHexString(RANDOM.nextLong()),
         VALUES.drawId("SHP-"),

@@ -1,5 +1,7 @@
 package dev.dockslip.api.codec;
 
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import java.lang.reflect.Modifier;
 import java.util.Map;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.cfg.MapperConfig;
@@ -19,15 +21,24 @@ import tools.jackson.databind.introspect.POJOPropertyBuilder;
 final class FieldIntrospector extends BasicClassIntrospector {
   private static final long serialVersionUID = 1;
 
-  FieldIntrospector() {}
+  private final boolean omitsBackingFields;
 
-  private FieldIntrospector(MapperConfig<?> config) {
+  /**
+   * With {@code omitsBackingFields}, a class that has getters without a field of their name does
+   * not write its private fields without a getter, which presumably hold the same data.
+   */
+  FieldIntrospector(boolean omitsBackingFields) {
+    this.omitsBackingFields = omitsBackingFields;
+  }
+
+  private FieldIntrospector(MapperConfig<?> config, boolean omitsBackingFields) {
     super(config);
+    this.omitsBackingFields = omitsBackingFields;
   }
 
   @Override
   public BasicClassIntrospector forOperation(MapperConfig<?> config) {
-    return new FieldIntrospector(config);
+    return new FieldIntrospector(config, omitsBackingFields);
   }
 
   @Override
@@ -37,6 +48,14 @@ final class FieldIntrospector extends BasicClassIntrospector {
       // Jackson's last step, after it has linked, renamed and annotated the members.
       @Override
       protected void _sortProperties(Map<String, POJOPropertyBuilder> properties) {
+        if (isWriting
+            && omitsBackingFields
+            && !members.hasAnnotation(JsonAutoDetect.class)
+            && (_anyGetters != null
+                || properties.values().stream()
+                    .anyMatch(property -> property.hasGetter() && !property.hasField()))) {
+          properties.values().removeIf(FieldIntrospector::isPrivateField);
+        }
         properties.replaceAll((name, property) -> new FieldProperty(property));
         properties.forEach(
             (name, property) -> {
@@ -48,6 +67,13 @@ final class FieldIntrospector extends BasicClassIntrospector {
         super._sortProperties(properties);
       }
     };
+  }
+
+  private static boolean isPrivateField(POJOPropertyBuilder property) {
+    return property.hasField()
+        && !property.hasGetter()
+        && !property.isExplicitlyIncluded()
+        && Modifier.isPrivate(property.getField().getModifiers());
   }
 
   private static final class FieldProperty extends POJOPropertyBuilder {

@@ -3,6 +3,7 @@ package dev.dockslip.api.codec;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.api.Codec;
+import java.lang.reflect.Modifier;
 import java.util.Collection;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -174,7 +175,8 @@ public final class JsonCodec<T> implements Codec<T> {
   private static Class<?> findReplyType(Class<?> type) {
     if (Collection.class.isAssignableFrom(type)
         || Map.class.isAssignableFrom(type)
-        || type.isAnonymousClass()) {
+        || type.isAnonymousClass()
+        || (Classes.isOpaque(type) && !Modifier.isPublic(type.getModifiers()))) {
       return Object.class;
     }
     return type.isEnum()

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JavaType;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.ObjectWriter;
@@ -50,6 +51,8 @@ final class Layouts {
       return type.isPrimitive() ? fixedWidth : new ScalarLayouts.OrNull(fixedWidth);
     } else if (type.isJavaLangObject()) {
       return UntypedLayout.INSTANCE;
+    } else if (type.isTypeOrSubTypeOf(JsonNode.class)) {
+      return new TreeLayout(rawType);
     } else if (rawType.isEnum()) {
       return findEnumLayout(rawType, constant -> mapper.valueToTree(constant).stringValue(null));
     } else if (!Classes.isOpaque(rawType) && !type.isContainerType()) {

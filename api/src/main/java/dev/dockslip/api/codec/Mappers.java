@@ -44,7 +44,9 @@ final class Mappers {
     return usage == Usage.STATE ? STATE : MESSAGE;
   }
 
-  /** Returns a mapper like {@link #getMapper} that disregards {@code @JsonInclude}. */
+  /**
+   * Returns a mapper like {@link #getMapper} that writes all fields, despite {@code @JsonInclude}.
+   */
   static ObjectMapper getMapperWithoutOmissions(Usage usage) {
     return usage == Usage.STATE ? WithoutOmissions.STATE : WithoutOmissions.MESSAGE;
   }
@@ -70,7 +72,7 @@ final class Mappers {
   private static MapperBuilder<?, ?> configureMapper(MapperBuilder<?, ?> builder, Usage usage) {
     boolean isState = usage == Usage.STATE;
     builder
-        .classIntrospector(new FieldIntrospector())
+        .classIntrospector(new FieldIntrospector(/* omitsBackingFields= */ !isState))
         .annotationIntrospector(new ImplicitAnnotations(usage))
         .changeDefaultVisibility(checker -> checker.withFieldVisibility(Visibility.ANY))
         .enable(MapperFeature.ALLOW_FINAL_FIELDS_AS_MUTATORS)
@@ -121,7 +123,10 @@ final class Mappers {
     }
 
     private static ObjectMapper createMapper(Usage usage) {
-      return createBuilder(usage).annotationIntrospector(new WithoutOmissions(usage)).build();
+      return createBuilder(usage)
+          .classIntrospector(new FieldIntrospector(/* omitsBackingFields= */ false))
+          .annotationIntrospector(new WithoutOmissions(usage))
+          .build();
     }
 
     /** Omits only a null that would decode to an empty {@code Optional} or a {@code NullNode}. */

@@ -91,9 +91,10 @@ final class ScalarProofs {
         : Proof.NO_VALUES;
   }
 
-  /** Returns whether {@code value} has the class that its JSON decodes to without a type. */
-  static boolean isJsonScalar(@Nullable Object value) {
+  /** Returns whether {@code value} has the class that it decodes to without a declared type. */
+  static boolean coversUntypedScalar(@Nullable Object value, Traversal traversal) {
     return value == null
+        || (traversal.isPacking() && UntypedLayout.preservesNumber(value))
         || value instanceof String
         || value instanceof Boolean
         || value instanceof Integer
@@ -109,7 +110,7 @@ final class ScalarProofs {
     Proof childProof = ScalarProofs::coversTree;
     return switch (node.getNodeType()) {
       case NULL, BOOLEAN, STRING -> true;
-      case NUMBER -> isJsonScalar(node.numberValue());
+      case NUMBER -> coversUntypedScalar(node.numberValue(), traversal);
       case ARRAY, OBJECT ->
           node.propertyNames().stream().allMatch(ScalarProofs::isReadableName)
               && childProof.coversAll(node, traversal);

@@ -131,8 +131,7 @@ final class TypeAnalysis {
     return (value instanceof List || value instanceof Map)
         ? coversContainer(
             value, ScalarProofs.getKeyProof(String.class), this::coversUntyped, traversal)
-        : ScalarProofs.isJsonScalar(value)
-            || (traversal.isPacking() && UntypedLayout.preservesNumber(value));
+        : ScalarProofs.coversUntypedScalar(value, traversal);
   }
 
   private boolean coversContainer(

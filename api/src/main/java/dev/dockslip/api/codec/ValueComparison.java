@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.StreamWriteConstraints;
 import tools.jackson.databind.JavaType;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Defines exactness: compares a value with its decoded copy, field by field, because {@code equals}
@@ -72,6 +73,9 @@ final class ValueComparison {
     if (original instanceof byte[] bytes && Arrays.equals(bytes, (byte[]) copy)) {
       return;
     }
+    if (original instanceof JsonNode tree) {
+      compareChildren(tree, (JsonNode) copy);
+    }
     List<?> elements = Containers.listElements(original);
     if (elements != null) {
       compareBehavior(original, copy);
@@ -81,14 +85,29 @@ final class ValueComparison {
     }
     if (original.getClass() == copy.getClass()) {
       for (Field field : Classes.getStoredFields(original.getClass())) {
-        path.addLast("." + field.getName());
-        compareValues(
+        compareChild(
+            "." + field.getName(),
             Classes.resolveFieldType(type, field),
             Classes.readField(field, original),
             Classes.readField(field, copy));
-        path.removeLast();
       }
     }
+  }
+
+  private void compareChildren(JsonNode tree, JsonNode copy) {
+    for (String name : tree.propertyNames()) {
+      compareChild("." + name, UNTYPED, tree.get(name), copy.get(name));
+    }
+    for (int index = 0; tree.isArray() && index < tree.size(); index++) {
+      compareChild("[" + index + "]", UNTYPED, tree.get(index), copy.get(index));
+    }
+  }
+
+  private void compareChild(
+      String step, JavaType type, @Nullable Object original, @Nullable Object copy) {
+    path.addLast(step);
+    compareValues(type, original, copy);
+    path.removeLast();
   }
 
   private void compareBehavior(Object original, Object copy) {
@@ -118,15 +137,16 @@ final class ValueComparison {
       if (container instanceof Map) {
         Map.Entry<?, ?> entry = (Map.Entry<?, ?>) expected.get(index);
         Map.Entry<?, ?> copiedEntry = (Map.Entry<?, ?>) actual.get(index);
-        path.addLast("[" + entry.getKey() + "]");
-        compareValues(
-            requireNonNullElse(type.getKeyType(), UNTYPED), entry.getKey(), copiedEntry.getKey());
-        compareValues(contentType, entry.getValue(), copiedEntry.getValue());
+        String step = "[" + entry.getKey() + "]";
+        compareChild(
+            step,
+            requireNonNullElse(type.getKeyType(), UNTYPED),
+            entry.getKey(),
+            copiedEntry.getKey());
+        compareChild(step, contentType, entry.getValue(), copiedEntry.getValue());
       } else {
-        path.addLast("[" + index + "]");
-        compareValues(contentType, expected.get(index), actual.get(index));
+        compareChild("[" + index + "]", contentType, expected.get(index), actual.get(index));
       }
-      path.removeLast();
     }
   }
 

@@ -297,6 +297,29 @@ class ExactValuesTest {
     assertRefused(Route.class, new Route(List.of(), stop), "Route.current.next.next", "nest");
   }
 
+  static final class Price {
+    private int rawCents;
+
+    public int getCents() {
+      return Math.max(0, rawCents);
+    }
+
+    public void setCents(int cents) {
+      rawCents = Math.max(cents, rawCents);
+    }
+  }
+
+  @Test
+  void fieldBehindAGetterIsSentOnlyIfTheGetterLosesData() {
+    Codec<Price> codec = Codec.json(Price.class);
+    Price price = new Price();
+    price.rawCents = 5;
+
+    assertThat(codec.encode(price)).asString(UTF_8).isEqualTo("{\"cents\":5}");
+    price.rawCents = -5;
+    assertThat(copyValue(codec, price).rawCents).isEqualTo(-5);
+  }
+
   record Scans(Sparse first, Sparse last) {}
 
   @Test

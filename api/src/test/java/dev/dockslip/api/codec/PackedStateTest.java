@@ -30,6 +30,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
 
 /** The stored form of state: its bytes, its JSON, and reading it with changed classes. */
 class PackedStateTest {
@@ -206,6 +207,23 @@ class PackedStateTest {
     assertThat(copy.names()).isInstanceOf(TreeSet.class);
     assertThat(createCodec(MoreAttributes.class).decodeStored(storeValue(value)).all())
         .isEqualTo(value.all());
+  }
+
+  @Test
+  void treeKeepsTheClassesOfItsNumbersWhereJsonWouldNot() {
+    JsonNode tree =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("count", 5L)
+            .put("price", new BigDecimal("1.50"))
+            .putNull("note");
+    VersionedCodec<JsonNode> codec = createCodec(JsonNode.class);
+
+    assertThat(codec.decodeStored(codec.encodeStored(tree, Integer.MAX_VALUE)))
+        .isEqualTo(tree)
+        .hasToString(tree.toString());
+    assertThatThrownBy(() -> codec.encode(tree))
+        .hasMessageContainingAll("JsonNode.count", "LongNode");
   }
 
   @Test
