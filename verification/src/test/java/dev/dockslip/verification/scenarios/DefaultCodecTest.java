@@ -10,6 +10,7 @@ import dev.dockslip.api.Service;
 import dev.dockslip.api.ValueState;
 import java.time.DayOfWeek;
 import java.time.ZonedDateTime;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -148,7 +149,8 @@ class DefaultCodecTest extends SimulatedScenario {
 
   private static Hold createHold(String secondName, List<Integer> stops) {
     return new Hold(
-        Set.of(new Item(DayOfWeek.MONDAY, "a"), new Item(DayOfWeek.FRIDAY, secondName)),
+        new LinkedHashSet<>(
+            List.of(new Item(DayOfWeek.MONDAY, "a"), new Item(DayOfWeek.FRIDAY, secondName))),
         stops,
         new Paid(5),
         ZonedDateTime.parse("2030-01-01T10:00-06:00[America/Chicago]"));
