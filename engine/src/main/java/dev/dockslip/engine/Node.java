@@ -93,6 +93,7 @@ public final class Node {
                 environment.random(),
                 environment.logStore(),
                 environment.stateStore(),
+                memoryBudgets,
                 environment.backgroundExecutor(),
                 environment.fatalErrorHandler()),
             new ReplicationListener());

@@ -205,7 +205,7 @@ final class CallQueues {
   private final class CallQueue {
     private final boolean isBacklog;
     private final byte[] prefix;
-    private final CallWindow window = new CallWindow();
+    private final CallWindow window = new CallWindow(context);
     private long submittedSequence;
 
     /** Whether committed calls wait beyond the window. */

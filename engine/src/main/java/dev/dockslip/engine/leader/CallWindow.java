@@ -1,5 +1,7 @@
 package dev.dockslip.engine.leader;
 
+import dev.dockslip.engine.limit.MemoryAccount;
+import dev.dockslip.engine.limit.MemoryUse;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -8,25 +10,30 @@ import java.util.Set;
  * of their own, so that they do not keep the queue's other calls out.
  */
 final class CallWindow {
-  private static final int MAX_CALL_COUNT = 2048;
-  private static final int MAX_BYTES = 8 << 20;
 
   /** What a call occupies beyond its request. */
-  private static final int CALL_OVERHEAD_BYTES = 512;
+  private static final long CALL_OVERHEAD_BYTES = 512;
 
   private final Set<Long> failingSequences = new HashSet<>();
+  private final int maxCallCount;
+  private final MemoryAccount callMemory;
+  private final MemoryAccount failingCallMemory;
   private int callCount;
-  private long requestBytes;
-  private long failingBytes;
   private boolean hasProbeSlot;
 
+  CallWindow(LeaderContext context) {
+    maxCallCount = context.limits().maxCallWindowCount();
+    callMemory = context.host().openAccount(MemoryUse.OPEN_CALLS);
+    failingCallMemory = context.host().openAccount(MemoryUse.OPEN_CALLS);
+  }
+
   boolean isFull() {
-    return callCount >= MAX_CALL_COUNT || requestBytes >= MAX_BYTES;
+    return callCount >= maxCallCount || callMemory.isExhausted();
   }
 
   /** Refilling in steps of a sixteenth shares the cost of one scan among many calls. */
   boolean isRefillDue() {
-    return !isFull() && callCount <= MAX_CALL_COUNT - MAX_CALL_COUNT / 16;
+    return !isFull() && callCount <= maxCallCount - maxCallCount / 16;
   }
 
   /**
@@ -43,25 +50,25 @@ final class CallWindow {
 
   void addCall(int byteCount) {
     callCount++;
-    requestBytes += byteCount;
+    callMemory.addBytes(byteCount + CALL_OVERHEAD_BYTES);
   }
 
   void removeCall(long sequence, int byteCount) {
     if (failingSequences.remove(sequence)) {
-      failingBytes -= byteCount + CALL_OVERHEAD_BYTES;
+      failingCallMemory.releaseBytes(byteCount + CALL_OVERHEAD_BYTES);
     } else {
       callCount--;
-      requestBytes -= byteCount;
+      callMemory.releaseBytes(byteCount + CALL_OVERHEAD_BYTES);
     }
   }
 
   /** Moves a call to the budget of failing calls, unless it is there or that budget is full. */
   void markFailing(long sequence, int byteCount) {
-    if (failingBytes < MAX_BYTES && !failingSequences.contains(sequence)) {
+    if (!failingCallMemory.isExhausted() && !failingSequences.contains(sequence)) {
       removeCall(sequence, byteCount);
       failingSequences.add(sequence);
       hasProbeSlot = true;
-      failingBytes += byteCount + CALL_OVERHEAD_BYTES;
+      failingCallMemory.addBytes(byteCount + CALL_OVERHEAD_BYTES);
     }
   }
 }

@@ -9,21 +9,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Counts and bounds the work of one {@link Request.Purge}. */
 final class PurgePage {
-  private static final int MAX_ROW_COUNT = 1024;
 
   private final Journal journal;
+  private final int maxRowCount;
   private int rowCount;
   private long byteCount;
   private long deletedCount;
 
   PurgePage(LeaderContext context) {
     journal = context.journal();
+    maxRowCount = context.limits().pageRowCount();
   }
 
   boolean isFull() {
-    return rowCount >= MAX_ROW_COUNT
-        || byteCount >= Limits.MAX_EFFECT_BYTES
-        || journal.isEntryFull();
+    return rowCount >= maxRowCount || byteCount >= Limits.MAX_EFFECT_BYTES || journal.isEntryFull();
   }
 
   /** Counts a row that was read, whether or not it is deleted. */

@@ -3,6 +3,8 @@ package dev.dockslip.engine.partition;
 import dev.dockslip.engine.leader.Caller;
 import dev.dockslip.engine.leader.LeaderHost;
 import dev.dockslip.engine.leader.OutboxRoute;
+import dev.dockslip.engine.limit.MemoryAccount;
+import dev.dockslip.engine.limit.MemoryUse;
 import dev.dockslip.engine.replication.ClockBounds;
 import dev.dockslip.engine.replication.Replica;
 import dev.dockslip.engine.replication.ReplicaListener;
@@ -43,6 +45,7 @@ public final class Partition implements ReplicaListener {
   private final NodeServices services;
   private final PartitionEngine engine;
   private final LogScanner logScanner;
+  private final MemoryAccount requestMemory;
   private @Nullable PartitionStore store;
   private boolean isElected;
   private boolean isServing;
@@ -59,6 +62,7 @@ public final class Partition implements ReplicaListener {
     this.id = id;
     this.replica = replica;
     this.services = services;
+    requestMemory = services.memoryBudgets().openAccount(MemoryUse.QUEUED_REQUESTS);
     logScanner =
         new LogScanner(
             replica::openCommittedWindow, services.environment(), services.scanPermits());
@@ -72,20 +76,16 @@ public final class Partition implements ReplicaListener {
     boolean isExternalInput =
         (request instanceof Request.Produce || request instanceof Request.SubmitEvent)
             && !caller.session().isPeer();
-    long maxBytes = services.settings().maxQueuedInputBytes();
-    int reservedBytes = isExternalInput ? 0 : RESERVED_QUEUE_BYTES;
+
     if (!isElected) {
       refuseAsFollower(caller);
-    } else if (engine.getQueuedBytes() - reservedBytes >= maxBytes) {
+    } else if (isQueueFull(isExternalInput)) {
       services.metrics().countRefusal(ErrorCode.OVERLOADED);
       caller.respond(
           new Response.Failure(
               ErrorCode.OVERLOADED,
-              "the request queue of partition "
-                  + id
-                  + " is full at "
-                  + (maxBytes + reservedBytes)
-                  + " bytes",
+              "the request queue of partition %d is full at %d bytes"
+                  .formatted(id, requestMemory.getUsedBytes()),
               0,
               RETRY_AFTER_MILLIS));
     } else {
@@ -94,6 +94,7 @@ public final class Partition implements ReplicaListener {
           request,
           services.environment().eventLoop().getNanoTime(),
           byteCount + REQUEST_OVERHEAD_BYTES);
+      requestMemory.addBytes(byteCount);
     }
   }
 
@@ -106,6 +107,7 @@ public final class Partition implements ReplicaListener {
   public void tick(long nowNanos, List<Integer> lowDiskNodeIds) {
     this.lowDiskNodeIds = lowDiskNodeIds;
     loadSampler.tick(nowNanos);
+    requestMemory.setUsedBytes(engine.getQueuedBytes());
     if (isReady() && servedTerm == replica.getTerm()) {
       leaderSeenNanos = nowNanos;
     }
@@ -210,6 +212,7 @@ public final class Partition implements ReplicaListener {
     onSteppedDown();
     store = null;
     engine.post(engine::releaseRows);
+    requestMemory.close();
   }
 
   @Override
@@ -273,5 +276,14 @@ public final class Partition implements ReplicaListener {
             "node " + services.nodeId() + " does not serve partition " + id,
             replica.getLeaderId(),
             RETRY_AFTER_MILLIS));
+  }
+
+  private boolean isQueueFull(boolean isExternalInput) {
+    long queuedBytes = engine.getQueuedBytes();
+    long maxInputBytes = services.settings().maxQueuedInputBytes();
+    requestMemory.setUsedBytes(queuedBytes);
+    return isExternalInput
+        ? queuedBytes >= maxInputBytes || requestMemory.isHalfExhausted()
+        : queuedBytes - RESERVED_QUEUE_BYTES >= maxInputBytes || requestMemory.isExhausted();
   }
 }

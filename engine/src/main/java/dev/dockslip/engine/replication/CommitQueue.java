@@ -1,5 +1,6 @@
 package dev.dockslip.engine.replication;
 
+import dev.dockslip.engine.limit.MemoryAccount;
 import dev.dockslip.raft.Entry;
 import dev.dockslip.raft.RaftStorage;
 import java.util.ArrayDeque;
@@ -8,7 +9,6 @@ import java.util.List;
 /** Hands out a partition's committed entries in order, within a window that applying reopens. */
 final class CommitQueue {
   private static final int MAX_BATCH_BYTES = 1 << 20;
-  private static final long MAX_UNAPPLIED_BYTES = 8 << 20;
 
   /** The state machine lags if an entry is still unapplied this many ticks after its commit. */
   private static final int MAX_LAG_TICKS = 10;
@@ -18,7 +18,7 @@ final class CommitQueue {
   private final RaftStorage storage;
   private final Runnable readListener;
   private final ArrayDeque<Batch> unappliedBatches = new ArrayDeque<>();
-  private long unappliedBytes;
+  private final MemoryAccount unappliedMemory;
   private long deliveredIndex;
   private long appliedIndex;
   private boolean isReading;
@@ -27,8 +27,9 @@ final class CommitQueue {
   private int lagTicks;
 
   /** Creates a queue that runs {@code readListener} when entries have arrived from the disk. */
-  CommitQueue(RaftStorage storage, Runnable readListener) {
+  CommitQueue(RaftStorage storage, MemoryAccount unappliedMemory, Runnable readListener) {
     this.storage = storage;
+    this.unappliedMemory = unappliedMemory;
     this.readListener = readListener;
   }
 
@@ -41,19 +42,19 @@ final class CommitQueue {
     deliveredIndex = index;
     appliedIndex = index;
     unappliedBatches.clear();
-    unappliedBytes = 0;
+    unappliedMemory.setUsedBytes(0);
   }
 
   void acknowledgeApplied(long index) {
     appliedIndex = Math.max(appliedIndex, Math.min(index, deliveredIndex));
     while (!unappliedBatches.isEmpty() && unappliedBatches.getFirst().lastIndex() <= appliedIndex) {
-      unappliedBytes -= unappliedBatches.removeFirst().byteCount();
+      unappliedMemory.releaseBytes(unappliedBatches.removeFirst().byteCount());
     }
   }
 
   /** Returns the next entries up to {@code commitIndex}, or none if they must wait. */
   List<Entry> pollEntries(long commitIndex) {
-    if (isReading || deliveredIndex >= commitIndex || unappliedBytes >= MAX_UNAPPLIED_BYTES) {
+    if (isReading || deliveredIndex >= commitIndex || unappliedMemory.isExhausted()) {
       return List.of();
     }
     List<Entry> entries = entriesRead;
@@ -68,7 +69,7 @@ final class CommitQueue {
     }
     long byteCount = Entry.sumSizes(entries);
     deliveredIndex = entries.getLast().index();
-    unappliedBytes += byteCount;
+    unappliedMemory.addBytes(byteCount);
     unappliedBatches.addLast(new Batch(deliveredIndex, byteCount));
     return entries;
   }
@@ -96,6 +97,10 @@ final class CommitQueue {
 
   long getAppliedIndex() {
     return appliedIndex;
+  }
+
+  void close() {
+    unappliedMemory.close();
   }
 
   private void onEntriesRead(List<Entry> entries) {

@@ -1,5 +1,6 @@
 package dev.dockslip.engine.replication;
 
+import dev.dockslip.engine.limit.MemoryUse;
 import dev.dockslip.engine.replication.PeerMessage.SnapshotOffer;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.transport.Connection;
@@ -82,7 +83,11 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     this.raft = new RaftNode(options, storage, transport, checkpoint, host.loop.getNanoTime());
     this.leaderChoice = new LeaderChoice(host, partition.id(), raft);
     leaderChoice.setAssignment(partition);
-    this.commitQueue = new CommitQueue(storage, this::scheduleFlush);
+    this.commitQueue =
+        new CommitQueue(
+            storage,
+            host.environment.memoryBudgets().openAccount(MemoryUse.UNAPPLIED_ENTRIES),
+            this::scheduleFlush);
     this.snapshots = new SnapshotTransfers(host, this, journal, snapshotExecutor);
     this.listener = listenerFactory.apply(this);
   }
@@ -134,6 +139,7 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     isClosed = true;
     raft.startRecovery();
     snapshots.close();
+    commitQueue.close();
     listener.onRemoved();
   }
 

@@ -1,5 +1,6 @@
 package dev.dockslip.engine.replication;
 
+import dev.dockslip.engine.limit.MemoryBudgets;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.transport.Connection;
 import dev.dockslip.protocol.transport.ConnectionListener;
@@ -59,6 +60,7 @@ public final class ReplicationHost {
       RandomGenerator random,
       LogStore logStore,
       StateStore stateStore,
+      MemoryBudgets memoryBudgets,
       Executor backgroundExecutor,
       Consumer<Throwable> fatalErrorHandler) {}
 

@@ -2,6 +2,7 @@ package dev.dockslip.engine.replication;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.dockslip.engine.limit.MemoryBudgets;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.transport.Connection;
 import dev.dockslip.protocol.transport.ConnectionListener;
@@ -133,6 +134,7 @@ abstract class ClusterScenario {
                   random,
                   logStore,
                   stateStore,
+                  new MemoryBudgets(1 << 30),
                   task -> clock.schedule(backgroundDelayMillis * FakeClock.MILLISECOND, task),
                   cause -> fatalErrorHandler.accept(cause)),
               this);

@@ -1,5 +1,6 @@
 package dev.dockslip.verification.scenarios;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,9 +8,11 @@ import dev.dockslip.api.Codec;
 import dev.dockslip.api.Context;
 import dev.dockslip.api.MapState;
 import dev.dockslip.api.ServicePolicy;
+import dev.dockslip.api.TerminalException;
 import dev.dockslip.api.ValueState;
 import dev.dockslip.client.Outcome;
 import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
@@ -25,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each documented limit admits its value, and refuses the next one with an error that names it. */
 class LimitTest extends SimulatedScenario {
@@ -121,6 +125,54 @@ class LimitTest extends SimulatedScenario {
         new Request.SubmitEvent(0, "item", "key", "id", new byte[MIB + 1], 0),
         ErrorCode.INVALID_REQUEST,
         "event has 1048577 bytes");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void largestInvocationFitsTheEntryLimit(boolean fails) {
+    String text = createRandomText(MIB - 256);
+    services.responder = _ -> new AttemptResult.Definite(0, text.getBytes(UTF_8));
+    eventHandler =
+        (context, _) -> {
+          context.call("first", PAYMENTS, text);
+          context.call("second", PAYMENTS, text);
+          context.call("last", PAYMENTS, "");
+          if (fails) {
+            throw new TerminalException(text);
+          }
+          IntStream.range(0, 4).forEach(_ -> context.emit(LOG, text));
+          context.reply(Codec.utf8(), text);
+        };
+    startCluster();
+
+    assertThat(processEvent("key", text).status())
+        .isEqualTo(fails ? Outcome.Status.FAILED : Outcome.Status.PROCESSED);
+  }
+
+  @Test
+  void queuedInputOfAllPartitionsTogetherStaysWithinTheNodesBudget() {
+    int budgetBytes = 8 * MIB;
+    partitionCount = 24;
+    nodeSettings = nodeSettings.withMaxBufferBytes(budgetBytes);
+    startCluster();
+    findFollowers().forEach(follower -> follower.stallDisk(Duration.ofMillis(300).toNanos()));
+    RawConnection connection = connectToLeader();
+    Placement placement = cluster.getPlacement();
+    byte[] event = new byte[20_000];
+
+    List<Long> requestIds =
+        createNames("key", 2_400).stream()
+            .map(
+                key ->
+                    new Request.SubmitEvent(
+                        placement.findPartition(key).id(), "item", key, "id", event, 0))
+            .map(connection::sendRequest)
+            .toList();
+
+    assertThat(requestIds)
+        .map(connection::awaitResponse)
+        .filteredOn(Response.Submitted.class::isInstance)
+        .hasSizeBetween(partitionCount / 3, budgetBytes / event.length);
   }
 
   @Test
