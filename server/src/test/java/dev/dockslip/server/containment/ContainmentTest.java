@@ -1,0 +1,174 @@
+package dev.dockslip.server.containment;
+
+import static dev.dockslip.server.Conditions.TIMEOUT;
+import static dev.dockslip.server.Conditions.awaitResult;
+import static dev.dockslip.server.Conditions.waitUntil;
+import static dev.dockslip.server.containment.FaultyApplication.COUNT;
+import static dev.dockslip.server.containment.FaultyApplication.KEYS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.client.DockslipClient;
+import dev.dockslip.client.Outcome;
+import dev.dockslip.client.Producer;
+import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.protocol.message.Response;
+import dev.dockslip.server.cluster.LocalCluster;
+import dev.dockslip.server.cluster.LocalNode;
+import dev.dockslip.server.containment.FaultyApplication.Action;
+import dev.dockslip.server.containment.FaultyApplication.Callback;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Runs {@link FaultyApplication} on three processes with small heaps. */
+class ContainmentTest {
+  private static LocalCluster cluster;
+  private static DockslipClient client;
+  private static Producer producer;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) {
+    cluster =
+        LocalCluster.builder(directory)
+            .partitionCount(3)
+            .applicationProvider(FaultyApplication.class)
+            .setting("log.retention", "8MiB")
+            .setting("limits.min-free-disk", "16MiB")
+            .jvmOptions(
+                List.of(
+                    "-Xmx" + System.getProperty("containment.heap", "256m"),
+                    "-XX:TieredStopAtLevel=1",
+                    "-XX:-CreateCoredumpOnCrash",
+                    "-XX:ErrorFile=" + directory.resolve("crash-%p.log")))
+            .start();
+    client = DockslipClient.connect(cluster.getClientAddresses());
+    producer = client.openProducer(ProducerSettings.anonymous());
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    client.close();
+    cluster.close();
+  }
+
+  @BeforeEach
+  void restartLostNodes() {
+    cluster.start();
+    cluster.awaitReady(TIMEOUT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "HANDLER,  RETAIN_SMALL_OBJECTS,     OutOfMemoryError,      0",
+    "HANDLER,  RETAIN_LARGE_ARRAYS,      OutOfMemoryError,      0",
+    "HANDLER,  RETAIN_IN_STREAM,         OutOfMemoryError,      0",
+    "HANDLER,  RETAIN_AND_CATCH_ERRORS,  OutOfMemoryError,      0",
+    "HANDLER,  RETAIN_ON_OWN_THREAD,     OutOfMemoryError,      0",
+    "HANDLER,  ALLOCATE_MAX_ARRAY,       OutOfMemoryError,      0",
+    "HANDLER,  ALLOCATE_ARRAY_IN_JDK,    OutOfMemoryError,      0",
+    "HANDLER,  EXIT,                     tried to stop the JVM, 0",
+    "HANDLER,  EXIT_AND_CATCH_ERROR,     tried to stop the JVM, 0",
+    "HANDLER,  HALT_BY_METHOD_REFERENCE, tried to stop the JVM, 0",
+    "HANDLER,  EXIT_BY_REFLECTION,       tried to stop the JVM, 0",
+    "CODEC,    RETAIN_SMALL_OBJECTS,     OutOfMemoryError,      0",
+    "CODEC,    EXIT,                     tried to stop the JVM, 0",
+    "FUNCTION, RETAIN_SMALL_OBJECTS,     OutOfMemoryError,      0",
+    "FUNCTION, ALLOCATE_MAX_ARRAY,       OutOfMemoryError,      0",
+    "FUNCTION, EXIT,                     tried to stop the JVM, 0",
+    "HANDLER,  RETAIN_IN_JDK_LOOP,       OutOfMemoryError,      1",
+    "HANDLER,  CRASH_IN_NATIVE_CODE,     crashed the JVM,       1",
+    "FUNCTION, CRASH_IN_NATIVE_CODE,     crashed the JVM,       1"
+  })
+  void inputIsQuarantined(
+      Callback callback, Action action, String expectedError, int maxLostNodeCount) {
+    String key = callback + "-" + action;
+
+    var outcome = submitEvent(key, callback, action);
+    waitUntil("the key is paused", () -> isPaused(key));
+
+    assertThat(countLostNodes()).isLessThanOrEqualTo(maxLostNodeCount);
+    assertThat(readKey(key).error()).contains(expectedError);
+    if (action == Action.CRASH_IN_NATIVE_CODE) {
+      waitUntil("the crashed process has exited", () -> countLostNodes() > 0);
+    }
+    assertThat(awaitCount(submitEvent(key + "-other", Callback.HANDLER, Action.RETURN))).isOne();
+    assertThat(awaitResult(client.getStateReader().readValue(KEYS, key, COUNT))).isEmpty();
+    assertThat(outcome).isNotDone();
+    assertThat(countLostNodes()).isLessThanOrEqualTo(maxLostNodeCount);
+  }
+
+  @Test
+  void slowKeysRunOnceAndInOrderBesideKeysThatFillTheHeap() {
+    SplittableRandom random = new SplittableRandom(Long.getLong("containment.seed", 1));
+    List<Action> slowActions = List.of(Action.BLOCK, Action.SPIN, Action.CREATE_GARBAGE);
+    List<Action> fatalActions =
+        List.of(Action.RETAIN_SMALL_OBJECTS, Action.RETAIN_LARGE_ARRAYS, Action.EXIT);
+    Map<String, List<CompletableFuture<Outcome>>> outcomesByKey = new HashMap<>();
+    List<String> faultyKeys = new ArrayList<>();
+
+    for (int index = 0; index < 1000; index++) {
+      if (random.nextInt(100) == 0) {
+        faultyKeys.add("faulty-" + index);
+        var _ =
+            submitEvent(faultyKeys.getLast(), Callback.HANDLER, drawAction(random, fatalActions));
+      }
+      String key = "slow-" + random.nextInt(30);
+      Action action = random.nextInt(10) == 0 ? drawAction(random, slowActions) : Action.RETURN;
+      outcomesByKey
+          .computeIfAbsent(key, _ -> new ArrayList<>())
+          .add(submitEvent(key, Callback.HANDLER, action));
+    }
+
+    outcomesByKey.forEach(
+        (key, outcomes) -> {
+          waitUntil(key + " has ended", () -> outcomes.getLast().isDone() || isPaused(key));
+          assertThat(readKey(key).error()).isEmpty();
+          assertThat(outcomes.stream().map(ContainmentTest::awaitCount))
+              .containsExactlyElementsOf(
+                  IntStream.rangeClosed(1, outcomes.size()).boxed().toList());
+        });
+    faultyKeys.forEach(key -> waitUntil(key + " is paused", () -> isPaused(key)));
+    assertThat(countLostNodes()).isZero();
+  }
+
+  private static Action drawAction(SplittableRandom random, List<Action> actions) {
+    return actions.get(random.nextInt(actions.size()));
+  }
+
+  private static CompletableFuture<Outcome> submitEvent(
+      String key, Callback callback, Action action) {
+    return producer.submit(KEYS, key, FaultyApplication.createEvent(callback, action));
+  }
+
+  private static int awaitCount(CompletableFuture<Outcome> outcome) {
+    return awaitResult(outcome).decodeReply(COUNT.codec()).orElseThrow();
+  }
+
+  private static boolean isPaused(String key) {
+    var state = client.getStateReader().readKey(KEYS.name(), key);
+    waitUntil("the key is read", () -> state.isDone() || countLostNodes() > 1);
+    assertThat(countLostNodes()).as("lost nodes").isLessThan(2);
+    return state.join().paused();
+  }
+
+  private static Response.KeyState readKey(String key) {
+    return awaitResult(client.getStateReader().readKey(KEYS.name(), key));
+  }
+
+  private static long countLostNodes() {
+    return cluster.getNodes().size()
+        - cluster.getNodes().stream().filter(LocalNode::isAlive).count();
+  }
+}

@@ -1,0 +1,176 @@
+package dev.dockslip.server.containment;
+
+import dev.dockslip.api.Application;
+import dev.dockslip.api.ApplicationProvider;
+import dev.dockslip.api.Codec;
+import dev.dockslip.api.Context;
+import dev.dockslip.api.KeyType;
+import dev.dockslip.api.Service;
+import dev.dockslip.api.ServicePolicy;
+import dev.dockslip.api.ValueState;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntConsumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** Runs the {@link Action} that an event names, in the callback that it names. */
+public final class FaultyApplication implements ApplicationProvider {
+  static final KeyType<String> KEYS =
+      new KeyType<>("key", Codec.of(Codec.utf8()::encode, FaultyApplication::decodeEvent));
+  static final ValueState<Integer> COUNT = ValueState.of("count", Integer.class);
+  private static final Service<String, String> SERVICE =
+      new Service<>("local", Codec.utf8(), Codec.utf8());
+
+  /** Keeps the compiler from removing allocations. */
+  static volatile Object garbage;
+
+  enum Callback {
+    HANDLER,
+    CODEC,
+    FUNCTION
+  }
+
+  enum Action {
+    RETURN,
+    BLOCK,
+    SPIN,
+    CREATE_GARBAGE,
+    RETAIN_SMALL_OBJECTS,
+    RETAIN_LARGE_ARRAYS,
+    RETAIN_IN_STREAM,
+    RETAIN_AND_CATCH_ERRORS,
+    RETAIN_ON_OWN_THREAD,
+    RETAIN_IN_JDK_LOOP,
+    ALLOCATE_MAX_ARRAY,
+    ALLOCATE_ARRAY_IN_JDK,
+    EXIT,
+    EXIT_AND_CATCH_ERROR,
+    HALT_BY_METHOD_REFERENCE,
+    EXIT_BY_REFLECTION,
+    CRASH_IN_NATIVE_CODE
+  }
+
+  static String createEvent(Callback callback, Action action) {
+    return callback + " " + action;
+  }
+
+  @Override
+  public Application createApplication(Map<String, String> properties) {
+    return Application.builder()
+        .addKeyType(KEYS, FaultyApplication::handleEvent)
+        .addService(
+            SERVICE, (_, event) -> runIfAddressed(Callback.FUNCTION, event), ServicePolicy.DEFAULT)
+        .build();
+  }
+
+  private static String decodeEvent(byte[] payload) {
+    return runIfAddressed(Callback.CODEC, Codec.utf8().decode(payload));
+  }
+
+  private static void handleEvent(Context context, String event) {
+    int count = context.state(COUNT).orElse(0) + 1;
+    context.state(COUNT).set(count);
+    if (runIfAddressed(Callback.HANDLER, event).startsWith(Callback.FUNCTION.name())) {
+      context.call("call", SERVICE, event);
+    }
+    context.reply(count);
+  }
+
+  private static String runIfAddressed(Callback callback, String event) {
+    if (event.startsWith(callback.name())) {
+      runAction(Action.valueOf(event.substring(event.indexOf(' ') + 1)));
+    }
+    return event;
+  }
+
+  private static void runAction(Action action) {
+    switch (action) {
+      case RETURN -> {}
+      case BLOCK -> LockSupport.parkNanos(Duration.ofMillis(30).toNanos());
+      case SPIN -> spinFor(Duration.ofMillis(20));
+      case CREATE_GARBAGE -> {
+        for (long bytes = 0; bytes < 2 * Runtime.getRuntime().maxMemory(); bytes += 1024) {
+          garbage = new byte[1024];
+        }
+      }
+      case RETAIN_SMALL_OBJECTS -> retainArrays(new ArrayList<>(), 100);
+      case RETAIN_LARGE_ARRAYS -> retainArrays(new ArrayList<>(), 4 << 20);
+      case RETAIN_IN_STREAM -> garbage = Stream.generate(() -> new byte[1024]).toList();
+      case RETAIN_AND_CATCH_ERRORS -> {
+        List<byte[]> arrays = new ArrayList<>();
+        while (true) {
+          runAndCatchError(() -> retainArrays(arrays, 1024));
+        }
+      }
+      case RETAIN_ON_OWN_THREAD ->
+          CompletableFuture.runAsync(
+                  () -> retainArrays(new ArrayList<>(), 1024), Thread.ofPlatform()::start)
+              .join();
+      case RETAIN_IN_JDK_LOOP ->
+          garbage =
+              LongStream.range(0, Long.MAX_VALUE)
+                  .mapToObj(Long::toBinaryString)
+                  .distinct()
+                  .toList();
+      case ALLOCATE_MAX_ARRAY -> garbage = new byte[Integer.MAX_VALUE];
+      case ALLOCATE_ARRAY_IN_JDK -> garbage = new ArrayList<>(2_000_000_000);
+      case EXIT -> System.exit(1);
+      case EXIT_AND_CATCH_ERROR -> runAndCatchError(() -> Runtime.getRuntime().exit(1));
+      case HALT_BY_METHOD_REFERENCE -> ((IntConsumer) Runtime.getRuntime()::halt).accept(1);
+      case EXIT_BY_REFLECTION -> exitByReflection();
+      case CRASH_IN_NATIVE_CODE -> dereferenceNullPointer();
+    }
+  }
+
+  private static void spinFor(Duration duration) {
+    long endNanos = System.nanoTime() + duration.toNanos();
+    while (System.nanoTime() - endNanos < 0) {
+      Thread.onSpinWait();
+    }
+  }
+
+  private static void retainArrays(List<byte[]> arrays, int length) {
+    while (true) {
+      arrays.add(new byte[length]);
+    }
+  }
+
+  private static void runAndCatchError(Runnable action) {
+    try {
+      action.run();
+    } catch (Error error) {
+      garbage = error;
+    }
+  }
+
+  private static void exitByReflection() {
+    try {
+      System.class.getMethod("exit", int.class).invoke(null, 1);
+    } catch (ReflectiveOperationException exception) {
+      throw new IllegalStateException(exception);
+    }
+  }
+
+  private static void dereferenceNullPointer() {
+    Linker linker = Linker.nativeLinker();
+    try {
+      garbage =
+          linker
+              .downcallHandle(
+                  linker.defaultLookup().findOrThrow("strlen"),
+                  FunctionDescriptor.of(ValueLayout.JAVA_LONG, ValueLayout.ADDRESS))
+              .invoke(MemorySegment.NULL);
+    } catch (Throwable failure) {
+      throw new IllegalStateException(failure);
+    }
+  }
+}
