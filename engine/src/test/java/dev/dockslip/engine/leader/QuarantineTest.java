@@ -1,0 +1,117 @@
+package dev.dockslip.engine.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.engine.spi.Violation;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class QuarantineTest {
+  private final LeaderFixture fixture = new LeaderFixture();
+  private Leader leader;
+  private int handlerRunCount;
+
+  @BeforeEach
+  void submitEvent() {
+    replaceLeader();
+    fixture.submitEvent(leader, "key", "first", new byte[0]);
+  }
+
+  @Test
+  void thirdLostLeaderPausesTheKeyWithoutAnotherRun() {
+    loseLeaderDuringRun();
+    loseLeaderDuringRun();
+    assertThat(startRunAfter(Duration.ofSeconds(1))).isNull();
+    loseLeaderDuringRun();
+
+    completeRun(startRunAfter(Duration.ZERO));
+
+    assertThat(handlerRunCount).isEqualTo(3);
+    assertKeyIsPaused();
+  }
+
+  @Test
+  void lostLeadersDoNotCountAgainstTheNextInvocation() {
+    loseLeaderDuringRun();
+    loseLeaderDuringRun();
+    completeRun(startRunAfter(Duration.ofMinutes(1)));
+    fixture.submitEvent(leader, "key", "second", new byte[0]);
+    loseLeaderDuringRun();
+
+    completeRun(startRunAfter(Duration.ZERO));
+
+    assertThat(handlerRunCount).isEqualTo(5);
+  }
+
+  @Test
+  void plannedHandoversDoNotCount() {
+    for (int count = 0; count < 5; count++) {
+      detachLongRun(startRunAfter(Duration.ZERO));
+      leader.discountDetachedRuns();
+      fixture.finishRound(leader);
+      replaceLeader();
+    }
+
+    assertThat(handlerRunCount).isEqualTo(5);
+  }
+
+  @Test
+  void conclusiveViolationPausesTheKeyBeforeTheRunEnds() {
+    Execution run = startRunAfter(Duration.ZERO);
+    detachLongRun(run);
+
+    run.reportViolation(new Violation(new Error("crash"), /* isConclusive= */ true));
+
+    assertThat(startRunAfter(Duration.ofSeconds(1))).isNull();
+    assertThat(run.isAbandoned()).isTrue();
+    assertKeyIsPaused();
+  }
+
+  @Test
+  void inconclusiveViolationPausesTheKeyOnlyAfterRerunsAsSuspect() {
+    for (int count = 0; count < 3; count++) {
+      Execution run = startRunAfter(Duration.ofMinutes(1));
+      assertThat(run.isSuspect()).isEqualTo(count > 0);
+      run.reportViolation(new Violation(new OutOfMemoryError(), /* isConclusive= */ false));
+      completeRun(run);
+    }
+
+    assertKeyIsPaused();
+  }
+
+  private void assertKeyIsPaused() {
+    fixture.submitEvent(leader, "key", "later", new byte[0]);
+    assertThat(startRunAfter(Duration.ofHours(1))).isNull();
+  }
+
+  private void loseLeaderDuringRun() {
+    detachLongRun(startRunAfter(Duration.ofMinutes(1)));
+    replaceLeader();
+  }
+
+  private void detachLongRun(Execution run) {
+    leader.detachRun(run);
+    run.execute();
+    for (int tick = 0; tick < 2; tick++) {
+      assertThat(startRunAfter(Duration.ofSeconds(1))).isNull();
+      fixture.finishRound(leader);
+    }
+  }
+
+  private Execution startRunAfter(Duration delay) {
+    fixture.nowNanos += delay.toNanos();
+    leader.beginRound(fixture.nowNanos);
+    return leader.startNextRun();
+  }
+
+  private void completeRun(Execution run) {
+    run.execute();
+    leader.completeRun(run);
+    fixture.finishRound(leader);
+  }
+
+  private void replaceLeader() {
+    leader = fixture.createLeader((_, _) -> handlerRunCount++);
+  }
+}
