@@ -55,9 +55,19 @@ public final class ApplicationBoundary {
   }
 
   private <T> Codec<T> wrapCodec(Codec<T> codec) {
-    return Codec.of(
-        value -> callInScope(() -> codec.encode(value)),
-        bytes -> callInScope(() -> codec.decode(bytes)));
+    return new Codec<>() {
+      @Override
+      public byte[] encode(T value) {
+        return callInScope(() -> codec.encode(value));
+      }
+
+      @Override
+      public T decode(byte[] bytes) {
+        try (var _ = ApplicationScope.open(loader)) {
+          return codec.decode(bytes);
+        }
+      }
+    };
   }
 
   private <E> KeyedHandler<E> wrapHandler(KeyedHandler<E> handler) {

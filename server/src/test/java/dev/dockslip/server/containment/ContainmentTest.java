@@ -15,7 +15,7 @@ import dev.dockslip.protocol.message.Response;
 import dev.dockslip.server.cluster.LocalCluster;
 import dev.dockslip.server.cluster.LocalNode;
 import dev.dockslip.server.containment.FaultyApplication.Action;
-import dev.dockslip.server.containment.FaultyApplication.Callback;
+import dev.dockslip.server.containment.FaultyApplication.EntryPoint;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -92,10 +92,10 @@ class ContainmentTest {
     "FUNCTION, CRASH_IN_NATIVE_CODE,     crashed the JVM,       1"
   })
   void inputIsQuarantined(
-      Callback callback, Action action, String expectedError, int maxLostNodeCount) {
-    String key = callback + "-" + action;
+      EntryPoint entryPoint, Action action, String expectedError, int maxLostNodeCount) {
+    String key = entryPoint + "-" + action;
 
-    var outcome = submitEvent(key, callback, action);
+    var outcome = submitEvent(key, entryPoint, action);
     waitUntil("the key is paused", () -> isPaused(key));
 
     assertThat(countLostNodes()).isLessThanOrEqualTo(maxLostNodeCount);
@@ -103,7 +103,7 @@ class ContainmentTest {
     if (action == Action.CRASH_IN_NATIVE_CODE) {
       waitUntil("the crashed process has exited", () -> countLostNodes() > 0);
     }
-    assertThat(awaitCount(submitEvent(key + "-other", Callback.HANDLER, Action.RETURN))).isOne();
+    assertThat(awaitCount(submitEvent(key + "-other", EntryPoint.HANDLER, Action.RETURN))).isOne();
     assertThat(awaitResult(client.getStateReader().readValue(KEYS, key, COUNT))).isEmpty();
     assertThat(outcome).isNotDone();
     assertThat(countLostNodes()).isLessThanOrEqualTo(maxLostNodeCount);
@@ -122,13 +122,13 @@ class ContainmentTest {
       if (random.nextInt(100) == 0) {
         faultyKeys.add("faulty-" + index);
         var _ =
-            submitEvent(faultyKeys.getLast(), Callback.HANDLER, drawAction(random, fatalActions));
+            submitEvent(faultyKeys.getLast(), EntryPoint.HANDLER, drawAction(random, fatalActions));
       }
       String key = "slow-" + random.nextInt(30);
       Action action = random.nextInt(10) == 0 ? drawAction(random, slowActions) : Action.RETURN;
       outcomesByKey
           .computeIfAbsent(key, _ -> new ArrayList<>())
-          .add(submitEvent(key, Callback.HANDLER, action));
+          .add(submitEvent(key, EntryPoint.HANDLER, action));
     }
 
     outcomesByKey.forEach(
@@ -148,8 +148,8 @@ class ContainmentTest {
   }
 
   private static CompletableFuture<Outcome> submitEvent(
-      String key, Callback callback, Action action) {
-    return producer.submit(KEYS, key, FaultyApplication.createEvent(callback, action));
+      String key, EntryPoint entryPoint, Action action) {
+    return producer.submit(KEYS, key, FaultyApplication.createEvent(entryPoint, action));
   }
 
   private static int awaitCount(CompletableFuture<Outcome> outcome) {

@@ -22,7 +22,7 @@ import java.util.function.IntConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** Runs the {@link Action} that an event names, in the callback that it names. */
+/** Runs the {@link Action} that an event names, at the entry point that it names. */
 public final class FaultyApplication implements ApplicationProvider {
   static final KeyType<String> KEYS =
       new KeyType<>("key", Codec.of(Codec.utf8()::encode, FaultyApplication::decodeEvent));
@@ -33,7 +33,7 @@ public final class FaultyApplication implements ApplicationProvider {
   /** Keeps the compiler from removing allocations. */
   static volatile Object garbage;
 
-  enum Callback {
+  enum EntryPoint {
     HANDLER,
     CODEC,
     FUNCTION
@@ -59,8 +59,8 @@ public final class FaultyApplication implements ApplicationProvider {
     CRASH_IN_NATIVE_CODE
   }
 
-  static String createEvent(Callback callback, Action action) {
-    return callback + " " + action;
+  static String createEvent(EntryPoint entryPoint, Action action) {
+    return entryPoint + " " + action;
   }
 
   @Override
@@ -68,25 +68,27 @@ public final class FaultyApplication implements ApplicationProvider {
     return Application.builder()
         .addKeyType(KEYS, FaultyApplication::handleEvent)
         .addService(
-            SERVICE, (_, event) -> runIfAddressed(Callback.FUNCTION, event), ServicePolicy.DEFAULT)
+            SERVICE,
+            (_, event) -> runIfAddressed(EntryPoint.FUNCTION, event),
+            ServicePolicy.DEFAULT)
         .build();
   }
 
   private static String decodeEvent(byte[] payload) {
-    return runIfAddressed(Callback.CODEC, Codec.utf8().decode(payload));
+    return runIfAddressed(EntryPoint.CODEC, Codec.utf8().decode(payload));
   }
 
   private static void handleEvent(Context context, String event) {
     int count = context.state(COUNT).orElse(0) + 1;
     context.state(COUNT).set(count);
-    if (runIfAddressed(Callback.HANDLER, event).startsWith(Callback.FUNCTION.name())) {
+    if (runIfAddressed(EntryPoint.HANDLER, event).startsWith(EntryPoint.FUNCTION.name())) {
       context.call("call", SERVICE, event);
     }
     context.reply(count);
   }
 
-  private static String runIfAddressed(Callback callback, String event) {
-    if (event.startsWith(callback.name())) {
+  private static String runIfAddressed(EntryPoint entryPoint, String event) {
+    if (event.startsWith(entryPoint.name())) {
       runAction(Action.valueOf(event.substring(event.indexOf(' ') + 1)));
     }
     return event;
