@@ -19,6 +19,8 @@ import org.slf4j.LoggerFactory;
  * stalled. The first to go is always the one that has been without progress for the longest time.
  */
 public final class BufferBudget {
+  static final int MAX_SMALL_MESSAGE_BYTES = 64 << 10;
+
   /** A transfer makes progress each time it moves this much, or completes. */
   static final int PROGRESS_BYTES = 256 << 10;
 
@@ -26,7 +28,6 @@ public final class BufferBudget {
   public static final Duration STALL_TIMEOUT = Duration.ofSeconds(2);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(BufferBudget.class);
-  private static final int MAX_SMALL_MESSAGE_BYTES = 64 << 10;
 
   /** Holds a message of the largest size, and others beside it. */
   private static final long MIN_BUDGET_BYTES = 40 << 20;

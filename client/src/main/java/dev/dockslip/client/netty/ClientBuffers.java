@@ -39,11 +39,15 @@ final class ClientBuffers extends ChannelInboundHandlerAdapter {
     context.fireChannelWritabilityChanged();
   }
 
-  /** One connection gets no more than the largest frame needs. */
+  /**
+   * One connection gets no more than the largest frame needs. It always gets a small amount, because
+   * the incoming frames of others cannot be refused, and may fill even the budget's reserve.
+   */
   boolean ensureCapacity(int frameBytes) {
     long unsentBytes = output.getBufferedBytes() + frameBytes;
     return unsentBytes <= Connection.MAX_FRAME_BYTES
-        && budget.ensureCapacity(frameBytes, unsentBytes);
+        && (budget.ensureCapacity(frameBytes, unsentBytes)
+            || unsentBytes <= BufferBudget.MAX_SMALL_MESSAGE_BYTES);
   }
 
   /** {@code bufferedBytes} is the memory of the incomplete frame that a read has left. */

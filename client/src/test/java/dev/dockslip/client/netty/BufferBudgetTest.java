@@ -61,6 +61,15 @@ class BufferBudgetTest {
   }
 
   @Test
+  void javaClientGetsSmallReadsWhileIncomingFramesFillTheReserve() {
+    new Client(20 * MEBIBYTE);
+    ClientBuffers reader = new ClientBuffers(new EmbeddedChannel(), budget);
+
+    assertThat(reader.ensureCapacity(1000)).isTrue();
+    assertThat(reader.ensureCapacity(1 << 20)).isFalse();
+  }
+
+  @Test
   void closedClientHoldsNothingEvenIfItsWritesCompleteLater() {
     Client client = new Client(10 * MEBIBYTE);
 
