@@ -40,8 +40,9 @@ final class ClientBuffers extends ChannelInboundHandlerAdapter {
   }
 
   /**
-   * One connection gets no more than the largest frame needs. It always gets a small amount, because
-   * the incoming frames of others cannot be refused, and may fill even the budget's reserve.
+   * One connection gets no more than the largest frame needs. It always gets a small amount,
+   * because the incoming frames of others cannot be refused, and may fill even the budget's
+   * reserve.
    */
   boolean ensureCapacity(int frameBytes) {
     long unsentBytes = output.getBufferedBytes() + frameBytes;
