@@ -2,12 +2,15 @@ package dev.dockslip.verification.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.api.Application;
 import dev.dockslip.api.CallOutcomeUnknownException;
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -115,6 +118,45 @@ class AtMostOnceCallTest extends SimulatedScenario {
     startCall();
 
     assertThat(waitUntilPaused("key").error()).contains("call 'text'", "status 402");
+  }
+
+  @Test
+  void forcedRecoveryThatLosesAMarkerResendsNothing() {
+    startsConsumer = false;
+    List<String> keys = queueRateLimitedCalls();
+    SimulatedNode survivor = findFollowers().getFirst();
+    Set<Integer> lostIds = Set.of(findLeader().getId(), findFollowers().getLast().getId());
+    survivor.losePower();
+    waitUntil("all calls are sent", () -> services.getAttempts().size() == keys.size());
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+
+    survivor.forceRecover(lostIds);
+    survivor.start();
+    awaitResult(client.getAdmin().enableCalls());
+    runFor(Duration.ofSeconds(10));
+
+    assertThat(services.getAttempts()).hasSameSizeAs(keys);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deploymentThatChangesThePolicyResendsNothing(boolean wasAtMostOnce) {
+    ServicePolicy newPolicy = wasAtMostOnce ? ServicePolicy.DEFAULT : textPolicy;
+    textPolicy = wasAtMostOnce ? textPolicy : ServicePolicy.DEFAULT;
+    services.responder = _ -> null;
+    startCall();
+    Application oldVersion = application.build();
+    var texts =
+        new Application.ServiceBinding(
+            TEXTS.name(), oldVersion.services().get(TEXTS.name()).endpoint(), newPolicy);
+    Application newVersion =
+        new Application(oldVersion.keyTypes(), oldVersion.outputs(), Map.of(texts.name(), texts));
+
+    cluster.getNodes().forEach(node -> node.setApplication(newVersion));
+    restartAllNodes(Duration.ofSeconds(1));
+
+    assertEmits("key", "unknown");
+    assertThat(services.getAttempts()).hasSize(1);
   }
 
   private void startCall() {

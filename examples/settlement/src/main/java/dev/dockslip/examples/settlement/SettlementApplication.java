@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.api.Application;
 import dev.dockslip.api.ApplicationProvider;
+import dev.dockslip.api.ResponseClassifier;
+import dev.dockslip.api.ServiceEndpoint;
+import dev.dockslip.api.ServicePolicy;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
@@ -18,9 +21,19 @@ public final class SettlementApplication implements ApplicationProvider {
         .addKeyType(InvoiceHandler.INVOICES, new InvoiceHandler(offerValidity))
         .addKeyType(AccountHandler.ACCOUNTS, new AccountHandler())
         .addOutput(InvoiceHandler.UPDATES)
-        .addService(Bank.DEBITS, URI.create(bankUrl + "/debits"))
-        .addService(Bank.PAYOUTS, URI.create(bankUrl + "/payouts"))
-        .addService(Bank.REFUNDS, URI.create(bankUrl + "/refunds"))
+        .addService(Bank.DEBITS, createEndpoint(bankUrl + "/debits"), ServicePolicy.DEFAULT)
+        .addService(Bank.PAYOUTS, createEndpoint(bankUrl + "/payouts"), ServicePolicy.DEFAULT)
+        .addService(Bank.REFUNDS, createEndpoint(bankUrl + "/refunds"), ServicePolicy.DEFAULT)
         .build();
+  }
+
+  /** The bank's status 422 holds for every attempt of a call, so compensation can start at once. */
+  private static ServiceEndpoint createEndpoint(String url) {
+    return new ServiceEndpoint.Http(URI.create(url), Map::of)
+        .withClassifier(
+            response ->
+                response.status() == 422
+                    ? ResponseClassifier.Verdict.CALL_REFUSED
+                    : ResponseClassifier.classifyByStatus(response));
   }
 }
