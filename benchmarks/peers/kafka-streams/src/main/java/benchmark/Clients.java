@@ -25,8 +25,8 @@ final class Clients {
                 new ByteArraySerializer(), new ByteArraySerializer());
     }
 
-    /** Returns a consumer of the committed records in all partitions of the output topic. */
-    static KafkaConsumer<byte[], byte[]> createEmitConsumer() {
+    /** Returns a consumer of the committed records in its share of the output topic's partitions. */
+    static KafkaConsumer<byte[], byte[]> createEmitConsumer(int consumerIndex, int consumerCount) {
         var consumer = new KafkaConsumer<>(
                 Map.<String, Object>of("bootstrap.servers", Settings.BOOTSTRAP_SERVERS,
                         "isolation.level", "read_committed",
@@ -36,6 +36,7 @@ final class Clients {
                         "max.poll.records", 2_000),
                 new ByteArrayDeserializer(), new ByteArrayDeserializer());
         consumer.assign(IntStream.range(0, Settings.getInt("PARTITIONS"))
+                .filter(partition -> partition % consumerCount == consumerIndex)
                 .mapToObj(partition -> new TopicPartition(Settings.OUTPUT_TOPIC, partition)).toList());
         return consumer;
     }

@@ -14,8 +14,11 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
@@ -67,15 +70,19 @@ final class KafkaFleet implements FleetSystem {
     }
 
     private final class TopicReader implements EmitReader {
-        private final CompletableFuture<Void> termination;
+        private final int threadCount = Math.min(3, Settings.getInt("PARTITIONS"));
+        private final ExecutorService threads = Executors.newFixedThreadPool(threadCount);
+        private final CompletableFuture<Object> termination;
         private volatile boolean isClosed;
 
         TopicReader(Consumer<FleetUpdate> listener) {
-            termination = CompletableFuture.runAsync(() -> readEmits(listener), Thread.ofPlatform()::start);
+            termination = CompletableFuture.anyOf(IntStream.range(0, threadCount)
+                    .mapToObj(index -> CompletableFuture.runAsync(() -> readEmits(index, listener), threads))
+                    .toArray(CompletableFuture<?>[]::new));
         }
 
-        private void readEmits(Consumer<FleetUpdate> listener) {
-            try (var consumer = Clients.createEmitConsumer()) {
+        private void readEmits(int threadIndex, Consumer<FleetUpdate> listener) {
+            try (var consumer = Clients.createEmitConsumer(threadIndex, threadCount)) {
                 while (!isClosed) {
                     for (var record : consumer.poll(Duration.ofMillis(100))) {
                         FleetUpdate emit = FleetApplication.UPDATES.codec().decode(record.value());
@@ -98,7 +105,7 @@ final class KafkaFleet implements FleetSystem {
         @Override
         public void close() {
             isClosed = true;
-            termination.handle((_, _) -> true).join();
+            threads.close();
         }
     }
 }
