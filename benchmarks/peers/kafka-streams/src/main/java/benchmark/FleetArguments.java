@@ -23,7 +23,7 @@ final class FleetArguments {
     int timersPerKey = FleetWorkload.DEFAULT_TIMERS_PER_KEY;
 
     @Option(names = "--senders")
-    int senderCount = 2;
+    int senderCount = 1;
 
     @Option(names = "--seed")
     long seed = new SplittableRandom().nextInt(Integer.MAX_VALUE);
