@@ -154,7 +154,7 @@ It now uses the defaults. [Exact values](exact-values.md) has the design.
 | A record of 1.2 MB stopped a source | The dead-letter topic's default limit equals that of an event | Fragments | `KafkaSourceTest` |
 | `config.providers` was refused | Names and values were validated before Kafka had resolved them | They are validated afterwards | `KafkaSourceTest` |
 | Stalled clients exhausted direct memory, or blocked HTTP for a minute | Bounds per connection, and a budget that nothing reclaimed | [Node-wide budgets](client-memory.md) | `StalledClientTest` |
-| A burst of large reads exhausted the heap with 240 partitions | The bound was per partition | `ReadBudget` | `ReadBudgetTest`, `StalledClientTest` |
+| A burst of large reads exhausted the heap with 240 partitions | The bound was per partition | `MemoryBudgets`, and 32 journal reads per node | `MemoryBudgetsTest`, `LogScannerTest` |
 | A full pipe on standard error stopped a node | Each thread wrote its own lines | [A bounded queue](logging.md) | `AsyncStandardErrorTest` |
 | A `noexec` data volume crashed the node | RocksDB was unpacked there | [It is unpacked at build time](native-libraries.md) | `bin/test-tutorial` |
 | Strict TLS clients saw a truncated response | `shutdownOutput` bypasses the TLS handler, as does the end of the event loop | `close_notify` comes first | `SecuredClusterTest` |

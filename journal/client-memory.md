@@ -38,7 +38,17 @@ each stalled client asks for 27 pages of 3.6 MB a second, or sends 30 MiB of a f
 single bytes. Three healthy clients each repeat one request, with pauses of 50 ms. A cell has the
 failed requests of all, and the longest duration.
 
-TABLE
+| stalled clients | code | out of memory | events | large Java reads | small HTTP reads |
+| --- | --- | --- | --- | --- | --- |
+| 44 HTTP readers | before | no | 0 of 120, 2.2 s | 0 of 55, 2.5 s | 3 of 3, 8.0 s |
+| | after | no | 0 of 121, 0.5 s | 0 of 109, 0.6 s | 1 of 91, 5.2 s |
+| 440 Java senders | before | yes | 1 of 18, 10 s | 1 of 16, 10 s | 3 of 3, 5.0 s |
+| | after | no | 0 of 133, 0.3 s | 1 of 31, 10 s | 0 of 128, 0.3 s |
+| 44 Java readers | before | yes | 0 of 164, 3.1 s | 0 of 145, 3.1 s | 0 of 155, 2.7 s |
+| | after | no | 0 of 252, 0.1 s | 0 of 181, 1.9 s | 0 of 215, 0.3 s |
+
+At the end of these loads the process had up to 6.8 GiB before, and 3.0 GiB after. The 440 senders
+offer 13 GiB before they stall, and large reads are refused meanwhile.
 
 ## Wrong guesses
 
@@ -47,9 +57,12 @@ TABLE
 - That a stalled HTTP client soon fills its socket, and so stops its own pipeline. Once its
   responses were refused they were short, and the node ran all its queued reads, converting each to
   JSON only to drop it. A pipeline that meets overload is now closed.
+- That a reserve of a quarter protects small reads. Incoming frames filled it, and small reads timed
+  out. Each Java connection may now always hold 64 KiB.
 - The first test passed for HTTP on the old code, after exactly 60 s: it had waited for the idle timeout.
 
 ## Limits
 
 Clients that keep sending or reading large messages at full speed are not stalled, and can delay
-other large reads for as long as they do. The queues of admitted input remain bounded per partition.
+other large reads for as long as they do. All HTTP requests of a node share one thread and one
+connection to each leader, so a burst of large HTTP reads delays the small ones.
