@@ -47,6 +47,12 @@ successor whose version has a shorter timeout would send again. The row therefor
 its own. The leader ends the stop early when its scheduler confirms it, unless a predecessor's
 attempt can still be in flight.
 
+The first version stored the clock's upper bound plus the timeout, as a timer does. The simulator
+rejected it in 3 of 2,000 runs: after clock faults, a stop was still waiting five minutes later. The
+condition is now monotonic: a predecessor's attempts have ended once the term is one timeout old. A
+handler's bound also omits the uncertainty, because ending its wait early loses nothing. The next
+3,000 runs had 2,263 stops, 32,317 invocations with a wait timeout, and no violation.
+
 ## Bounding a handler's wait
 
 | fate of the call after `maxWait` | verdict |

@@ -45,7 +45,7 @@ final class CallTimeouts {
                 .formatted(keyId, callId));
       }
       stopAttempts(rowKey);
-    }
+}
     return new Response.CallStopped(results.isUnresolved(keyId, callId));
   }
 
@@ -66,11 +66,8 @@ final class CallTimeouts {
     if (call.waitEndTime() <= call.stopTime()) {
       table.replace(rowKey, call.toAsync());
       results.recordWaitTimeout(call);
-    } else if (queues.isActive(rowKey)) {
-      // The scheduler has yet to confirm the stop, and may still report a result.
+    } else if (!finishStop(rowKey, call)) {
       putStopTime(rowKey, call);
-    } else {
-      results.recordStop(table.remove(rowKey));
     }
     return null;
   }
@@ -78,18 +75,22 @@ final class CallTimeouts {
   private void stopAttempts(byte[] rowKey) {
     StoredCall call = table.get(rowKey);
     if (call.isStopped()) {
-      return;
+      finishStop(rowKey, call);
+    } else {
+      putStopTime(rowKey, call);
+      queues.stopAttempts(rowKey, () -> finishStop(rowKey, call));
+    }
+  }
+
+  /** Makes a stopped call unresolved, or returns false if an attempt can still be in flight. */
+  private boolean finishStop(byte[] rowKey, StoredCall call) {
+    Duration termAge = Duration.ofNanos(clock.getNanoTime() - termStartNanos);
+    if (queues.isActive(rowKey) || (queues.isInherited(rowKey) && termAge.compareTo(getAttemptTimeout(call)) < 0)) {
+      return false;
     }
 
-    putStopTime(rowKey, call);
-    queues.stopAttempts(
-        rowKey,
-        () -> {
-          Duration termAge = Duration.ofNanos(clock.getNanoTime() - termStartNanos);
-          if (!queues.isInherited(rowKey) || termAge.compareTo(getAttemptTimeout(call)) >= 0) {
-            results.recordStop(table.remove(rowKey));
-          }
-        });
+    results.recordStop(table.remove(rowKey));
+    return true;
   }
 
   private void putStopTime(byte[] rowKey, StoredCall call) {

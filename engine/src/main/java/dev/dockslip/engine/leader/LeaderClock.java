@@ -61,11 +61,11 @@ final class LeaderClock {
     return uncertainty;
   }
 
-  /** Returns a time that {@link #getTime} reaches only once {@code duration} has passed. */
+  /** Returns {@link #getTime} plus {@code duration}. Unlike a timer's due time, it omits the uncertainty, because a timeout may be early but must not be late. */
   long computeEndTime(Duration duration) {
     long millis =
         Math.ceilDiv(TimeUnit.NANOSECONDS.convert(duration), TimeUnit.MILLISECONDS.toNanos(1));
-    return header.time + uncertainty + millis;
+    return header.time + millis;
   }
 
   long getNanoTime() {

@@ -25,6 +25,9 @@ final class HistoryCoverage {
       InvocationReport report = delivery.value();
       committedIds.put(report.command(), report.invocationId());
       simulator.incrementCounter("invocation.committed_" + toLowerCase(report.trigger().name()));
+      if (report.results().stream().anyMatch(result -> result.contains(InvocationReport.TIMEOUT_PREFIX))) {
+        simulator.incrementCounter("call.wait_timeouts");
+      }
     }
     Map<Command, History.HandlerStart> previousStarts = new HashMap<>();
     for (History.HandlerStart start : history.handlerStarts) {

@@ -109,6 +109,18 @@ class BoundedWaitTest extends SimulatedScenario {
   }
 
   @Test
+  void wrongClockDoesNotProlongTheWait() {
+    startCluster();
+    findFollowers().getFirst().losePower();
+    findLeader().setClockOffset(Duration.ofHours(1).toNanos());
+    runFor(Duration.ofSeconds(20));
+
+    processEvent("key", "hold");
+
+    assertEmits("key", describeTimeout());
+  }
+
+  @Test
   void endlessBoundDoesNotOverflow() {
     maxWait = ChronoUnit.FOREVER.getDuration();
     startCluster();

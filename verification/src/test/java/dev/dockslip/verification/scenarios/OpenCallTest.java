@@ -157,6 +157,18 @@ class OpenCallTest extends SimulatedScenario {
   }
 
   @Test
+  void wrongClockDoesNotProlongTheStopOfAnInheritedCall() {
+    String callId = startClusterAndCall();
+    findFollowers().getFirst().setClockOffset(Duration.ofHours(1).toNanos());
+    findLeader().losePower();
+    runFor(Duration.ofSeconds(5));
+
+    awaitResult(stopCall(callId));
+
+    assertThat(readKey("key").paused()).isTrue();
+  }
+
+  @Test
   void resultOfTheAttemptInFlightOverridesTheStop() {
     services.responder = RecordingServices::answerWithIndex;
     String callId = startClusterAndCall();

@@ -41,7 +41,7 @@ final class SimulationTest {
                 .map(type -> "fault." + type.name().toLowerCase(Locale.ROOT))
                 .toList())
         .contains(
-            "call.repeats",
+            "call.repeats", "call.wait_timeouts",
             "client.producers_fenced",
             "control.members_set_removed",
             "disk.opened_corrupt",
@@ -49,7 +49,7 @@ final class SimulationTest {
             "event.outcome_unknown",
             "invocation.discarded_runs",
             "invocation.replays_after_failover",
-            "operator.redrive",
+            "operator.redrive", "operator.stop",
             "storage.partitions_deleted",
             "storage.recoveries_completed",
             "storage.snapshots_installed",

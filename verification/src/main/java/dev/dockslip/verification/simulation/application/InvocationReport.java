@@ -23,6 +23,9 @@ public record InvocationReport(
   /** Separates a call's request or id from what the call returned. */
   public static final String CALL_SEPARATOR = "=>";
 
+  /** Precedes the id of a call whose bounded wait has timed out. */
+  public static final String TIMEOUT_PREFIX = "timeout ";
+
   /** The result of reading something that does not exist. */
   public static final String ABSENT = "-";
 

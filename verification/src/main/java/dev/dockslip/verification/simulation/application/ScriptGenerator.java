@@ -76,7 +76,7 @@ public final class ScriptGenerator {
     return switch (kind) {
       case DIVERGENT_CALL -> 1;
       case FAIL, FAIL_TERMINALLY -> 3;
-      case DELETE_KEY, CLEAR_MAP, PREVIEW -> 6;
+      case DELETE_KEY, CLEAR_MAP, BOUNDED_CALL, PREVIEW -> 6;
       case CLEAR_VALUE, SET_UNIQUE_TIMER, CANCEL_TIMER, CALL_ASYNC, NEW_ID, REMOVE_ENTRY -> 12;
       case CALL, READ_TIMER, SEND, REPLY, SCAN_MAP, READ_ENTRY -> 20;
       case SET_VALUE, READ_VALUE, PUT_ENTRY, SET_TIMER, EMIT -> 30;
@@ -85,7 +85,7 @@ public final class ScriptGenerator {
 
   private static boolean causesInput(Step.Kind kind) {
     return switch (kind) {
-      case SET_TIMER, SET_UNIQUE_TIMER, CALL_ASYNC, SEND -> true;
+      case SET_TIMER, SET_UNIQUE_TIMER, BOUNDED_CALL, CALL_ASYNC, SEND -> true;
       default -> false;
     };
   }
@@ -130,7 +130,8 @@ public final class ScriptGenerator {
               drawElement(ScriptedApplication.SERVICE_NAMES, random),
               "call-" + random.nextInt(2),
               random.nextInt(4));
-      case SEND -> {
+      case BOUNDED_CALL -> new Step(kind, drawElement(ScriptedApplication.SERVICE_NAMES, random), "", 1 << random.nextInt(11));
+case SEND -> {
         KeyId target = drawSkewedKey(random);
         yield new Step(kind, target.keyType(), target.key(), 0);
       }

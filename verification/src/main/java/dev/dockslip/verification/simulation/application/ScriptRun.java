@@ -1,5 +1,6 @@
 package dev.dockslip.verification.simulation.application;
 
+import dev.dockslip.api.CallTimeoutException;
 import dev.dockslip.api.CallOutcomeUnknownException;
 import dev.dockslip.api.CallRefusedException;
 import dev.dockslip.api.Context;
@@ -74,7 +75,8 @@ final class ScriptRun {
       case CALL -> callService(step, createRequest(stepId));
       case DIVERGENT_CALL ->
           callService(step, createRequest(stepId) + " run=" + application.countStepRun(stepId));
-      case CALL_ASYNC -> {
+      case BOUNDED_CALL -> callWithMaxWait(step, stepId, createRequest(stepId));
+case CALL_ASYNC -> {
         String request = createRequest(stepId);
         String callId = context.callAsync(stepId, application.getService(step.scope()), request);
         yield request + InvocationReport.CALL_SEPARATOR + callId;
@@ -126,6 +128,24 @@ final class ScriptRun {
     } catch (CallOutcomeUnknownException _) {
       response = ScriptedApplication.UNKNOWN_OUTCOME;
     }
+    return recordResponse(request, response);
+  }
+
+  private String callWithMaxWait(Step step, String stepId, String request) {
+    String response;
+    try {
+      response = context.call(stepId, application.getService(step.scope()), request, Duration.ofMillis(step.amount()));
+    } catch (CallRefusedException refusal) {
+      response = refusal.getBody();
+    } catch (CallOutcomeUnknownException _) {
+      response = ScriptedApplication.UNKNOWN_OUTCOME;
+    } catch (CallTimeoutException timeout) {
+      response = InvocationReport.TIMEOUT_PREFIX + timeout.getCallId();
+    }
+    return recordResponse(request, response);
+  }
+
+  private String recordResponse(String request, String response) {
     callResultHash = 31 * callResultHash + response.hashCode();
     return request + InvocationReport.CALL_SEPARATOR + response;
   }

@@ -28,7 +28,9 @@ public record Step(Kind kind, String scope, String name, int amount) {
     CALL,
     /** Calls a service with a different request in every run, which must pause the key. */
     DIVERGENT_CALL,
-    CALL_ASYNC,
+    /** Calls a service, and waits at most {@code amount} milliseconds. */
+BOUNDED_CALL,
+CALL_ASYNC,
     SEND,
     EMIT,
     PREVIEW,

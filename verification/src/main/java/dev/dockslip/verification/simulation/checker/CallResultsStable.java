@@ -23,9 +23,14 @@ final class CallResultsStable implements Checker {
     history.callAttempts.forEach(
         attempt -> callIdsByRequest.put(attempt.request(), attempt.callId()));
     for (CommittedStep step : run.getSteps(Step.Kind.CALL)) {
-      String callId = callIdsByRequest.get(step.getRequest());
-      if (!isAnswer(history, step, callId, step.getReturnValue())) {
-        violations.accept(step + " holds " + step.result() + ", which is no answer to " + callId);
+      checkResult(run, step, callIdsByRequest.get(step.getRequest()), violations);
+    }
+    for (CommittedStep step : run.getSteps(Step.Kind.BOUNDED_CALL)) {
+      String sentId = callIdsByRequest.get(step.getRequest());
+      if (step.getReturnValue().startsWith(InvocationReport.TIMEOUT_PREFIX)) {
+        checkAsyncResult(run, step, sentId, violations);
+      } else {
+        checkResult(run, step, sentId, violations);
       }
     }
     for (CommittedStep step : run.getSteps(Step.Kind.DIVERGENT_CALL)) {
@@ -37,10 +42,28 @@ final class CallResultsStable implements Checker {
     for (List<CommittedInvocation> invocations : run.getInvocationsByCommand().values()) {
       CommittedInvocation first = invocations.getFirst();
       if (first.trigger() == InvocationReport.Trigger.CALL_RESULT
-          && run.findStep(first.command().id()) == null) {
+          && run.findStep(first.command().id()) == null && !isLateResultOfDeadLetter(run, first.command().id())) {
         violations.accept(first + " received the result of a call that never committed");
       }
     }
+  }
+
+  private static void checkResult(CompletedRun run, CommittedStep step, @Nullable String callId, Consumer<String> violations) {
+    if (!isAnswer(run.getHistory(), step, callId, step.getReturnValue())) {
+      violations.accept(step + " holds " + step.result() + ", which is no answer to " + callId);
+    }
+    if (!run.getInvocations(step.id()).isEmpty()) {
+      violations.accept(step + " returned its result, which also reached onCallResult");
+    }
+  }
+
+  /** A call whose wait has timed out continues even if its invocation fails afterwards. */
+  private static boolean isLateResultOfDeadLetter(CompletedRun run, String stepId) {
+    int separatorIndex = stepId.lastIndexOf('/');
+    String commandId = stepId.substring(0, separatorIndex);
+    Step step = run.getScript(commandId).steps().get(Integer.parseInt(stepId.substring(separatorIndex + 1)));
+    return step.kind() == Step.Kind.BOUNDED_CALL
+        && run.getInvocations(commandId).stream().map(CommittedInvocation::deadLetter).anyMatch(letter -> letter != null && !letter.callIds().isEmpty());
   }
 
   private static void checkAsyncResult(
@@ -50,7 +73,7 @@ final class CallResultsStable implements Checker {
       violations.accept("the result of " + step + " never reached its key");
       return;
     }
-    String callId = step.getReturnValue();
+    String callId = step.getReturnValue().replace(InvocationReport.TIMEOUT_PREFIX, "");
     if (sentId != null && !sentId.equals(callId)) {
       violations.accept(step + " returned id " + callId + ", but was sent with id " + sentId);
     }

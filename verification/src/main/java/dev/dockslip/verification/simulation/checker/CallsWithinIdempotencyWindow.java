@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 
 /**
  * No attempt is sent once the service may have forgotten the call's first attempt, or an operator
- * has resolved the call.
+ * has stopped or resolved the call.
  */
 final class CallsWithinIdempotencyWindow implements Checker {
   @Override
@@ -17,7 +17,7 @@ final class CallsWithinIdempotencyWindow implements Checker {
     for (History.CallAttempt attempt : run.getHistory().callAttempts) {
       if (attempt.timeNanos()
           > run.getHistory().resolutionNanos.getOrDefault(attempt.callId(), Long.MAX_VALUE)) {
-        violations.accept(attempt + " was sent after an operator had resolved the call");
+        violations.accept(attempt + " was sent after an operator had stopped or resolved the call");
       }
       long firstNanos =
           firstAttemptNanos.computeIfAbsent(attempt.callId(), _ -> attempt.timeNanos());

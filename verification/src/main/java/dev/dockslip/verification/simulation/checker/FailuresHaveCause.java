@@ -48,6 +48,10 @@ final class FailuresHaveCause implements Checker {
           .filter(start -> start.key().equals(pause.key()))
           .anyMatch(start -> run.getScript(start.command().id()).hasStep(Step.Kind.DIVERGENT_CALL));
     }
+    if (pause.error().contains("was stopped by an operator")) {
+      return run.getHistory().operatorCommands.stream()
+          .anyMatch(command -> command.isAbout("STOP", pause.key(), 0) && command.timeNanos() < pause.timeNanos());
+    }
     return EXTERNAL_CAUSE.matcher(pause.error()).find();
   }
 }

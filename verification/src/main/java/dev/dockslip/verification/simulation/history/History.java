@@ -74,7 +74,7 @@ public final class History {
   public final Set<CallAttempt> throttledAttempts = new HashSet<>();
   public final Set<CallAnswer> callAnswers = new HashSet<>();
 
-  /** By call id, when an operator's resolution was confirmed. */
+  /** By call id, when an operator's stop or resolution was first confirmed. */
   public final Map<String, Long> resolutionNanos = new HashMap<>();
 
   public final List<Read> reads = new ArrayList<>();

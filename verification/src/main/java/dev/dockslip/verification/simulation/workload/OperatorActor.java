@@ -1,5 +1,7 @@
 package dev.dockslip.verification.simulation.workload;
 
+import java.time.Duration;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -20,11 +22,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Attends to paused keys, expired calls and dead letters, and watches the partitions' backlogs. */
+/** Attends to paused keys, long-open and expired calls and dead letters, and watches the partitions' backlogs. */
 final class OperatorActor {
   static final String HOST = "operator";
 
   private static final int LIST_LIMIT = 1_000;
+  private static final Duration MIN_STOPPED_CALL_AGE = Duration.ofMillis(200);
 
   private final WorkloadContext context;
   private final Simulator simulator;
@@ -81,6 +84,9 @@ final class OperatorActor {
     await(getAdmin().listPausedKeys(LIST_LIMIT), keys -> keys.forEach(this::handlePausedKey));
     await(
         getAdmin().listDeadLetters(LIST_LIMIT), letters -> letters.forEach(this::handleDeadLetter));
+    if (simulator.drawChance(0.3)) {
+      await(getAdmin().listOpenCalls(MIN_STOPPED_CALL_AGE, LIST_LIMIT), this::stopRandomCall);
+    }
     if (isLoadStopped) {
       context
           .cluster()
@@ -132,12 +138,25 @@ final class OperatorActor {
     recordCommand(key, "SKIP", id, getAdmin().skipInvocation(key.keyType(), key.key(), id));
   }
 
+  private void stopRandomCall(List<Response.OpenCall> calls) {
+    if (!calls.isEmpty()) {
+      Response.OpenCall call = simulator.drawElement(calls);
+      var future = getAdmin().stopCall(call.keyType(), call.key(), call.callId());
+      recordCommand(new KeyId(call.keyType(), call.key()), "STOP", 0, future);
+      recordEndOfAttempts(call.callId(), future);
+    }
+  }
+
+  private void recordEndOfAttempts(String callId, CompletableFuture<?> command) {
+    await(command, _ -> context.history().resolutionNanos.putIfAbsent(callId, context.getNowNanos()));
+  }
+
   private void resolveCall(KeyId key, String callId) {
     String body = "resolved " + callId;
     context.history().callAnswers.add(new History.CallAnswer(callId, body));
     var future = getAdmin().resolveCall(key.keyType(), key.key(), callId, body.getBytes(UTF_8));
     recordCommand(key, "RESOLVE", 0, future);
-    await(future, _ -> context.history().resolutionNanos.put(callId, context.getNowNanos()));
+    recordEndOfAttempts(callId, future);
   }
 
   private void readKey(KeyId key, Consumer<Response.KeyState> callback) {
