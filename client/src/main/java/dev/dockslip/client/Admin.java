@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -299,15 +300,34 @@ public final class Admin {
     Set<Integer> partitions = new ConcurrentSkipListSet<>();
     return callAllPartitions(
             partition ->
-                getPartitionStatus(partition)
+                probeOutput(partition, output)
                     .thenAccept(
-                        status -> {
-                          if (status.subscriptions().stream()
-                              .anyMatch(lag -> lag.output().equals(output))) {
+                        exists -> {
+                          if (exists) {
                             partitions.add(partition);
                           }
                         }))
         .thenApply(answered -> partitions.isEmpty() ? listPartitions() : List.copyOf(partitions));
+  }
+
+  /** Sends the first request of a purge, which deletes nothing and needs only the role admin. */
+  private CompletableFuture<Boolean> probeOutput(int partition, String output) {
+    return router
+        .call(new Request.DiscardEmits(partition, output, new byte[0]), Response.Purged.class)
+        .handle(
+            (page, failure) -> {
+              if (failure == null || hasReason(failure, DockslipException.Reason.CONFLICT)) {
+                return true;
+              }
+              if (hasReason(failure, DockslipException.Reason.INVALID_REQUEST)) {
+                return false;
+              }
+              throw new CompletionException(failure);
+            });
+  }
+
+  private static boolean hasReason(Throwable failure, DockslipException.Reason reason) {
+    return failure instanceof DockslipException refusal && refusal.getReason() == reason;
   }
 
   private CompletableFuture<List<Response.FailedInvocation>> listFailures(

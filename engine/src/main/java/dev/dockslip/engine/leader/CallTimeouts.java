@@ -45,7 +45,7 @@ final class CallTimeouts {
                 .formatted(keyId, callId));
       }
       stopAttempts(rowKey);
-}
+    }
     return new Response.CallStopped(results.isUnresolved(keyId, callId));
   }
 
@@ -85,7 +85,8 @@ final class CallTimeouts {
   /** Makes a stopped call unresolved, or returns false if an attempt can still be in flight. */
   private boolean finishStop(byte[] rowKey, StoredCall call) {
     Duration termAge = Duration.ofNanos(clock.getNanoTime() - termStartNanos);
-    if (queues.isActive(rowKey) || (queues.isInherited(rowKey) && termAge.compareTo(getAttemptTimeout(call)) < 0)) {
+    if (queues.isActive(rowKey)
+        || (queues.isInherited(rowKey) && termAge.compareTo(getAttemptTimeout(call)) < 0)) {
       return false;
     }
 

@@ -61,7 +61,10 @@ final class LeaderClock {
     return uncertainty;
   }
 
-  /** Returns {@link #getTime} plus {@code duration}. Unlike a timer's due time, it omits the uncertainty, because a timeout may be early but must not be late. */
+  /**
+   * Returns {@link #getTime} plus {@code duration}. Unlike a timer's due time, it omits the
+   * uncertainty, because a timeout may be early but must not be late.
+   */
   long computeEndTime(Duration duration) {
     long millis =
         Math.ceilDiv(TimeUnit.NANOSECONDS.convert(duration), TimeUnit.MILLISECONDS.toNanos(1));

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param deadline epoch milliseconds after which no node sends it
  * @param startTime when its intent was recorded
  * @param waitEndTime when the handler's bounded wait for it ends, or {@link TimeIndex#NO_TIME}
- * @param stopTime if an operator has stopped it, when to check that its attempts have ended, and otherwise {@link
- *     TimeIndex#NO_TIME}
+ * @param stopTime if an operator has stopped it, when to check that its attempts have ended, and
+ *     otherwise {@link TimeIndex#NO_TIME}
  */
 record StoredCall(
     KeyId keyId,

@@ -25,7 +25,8 @@ final class HistoryCoverage {
       InvocationReport report = delivery.value();
       committedIds.put(report.command(), report.invocationId());
       simulator.incrementCounter("invocation.committed_" + toLowerCase(report.trigger().name()));
-      if (report.results().stream().anyMatch(result -> result.contains(InvocationReport.TIMEOUT_PREFIX))) {
+      if (report.results().stream()
+          .anyMatch(result -> result.contains(InvocationReport.TIMEOUT_PREFIX))) {
         simulator.incrementCounter("call.wait_timeouts");
       }
     }

@@ -41,7 +41,8 @@ final class SimulationTest {
                 .map(type -> "fault." + type.name().toLowerCase(Locale.ROOT))
                 .toList())
         .contains(
-            "call.repeats", "call.wait_timeouts",
+            "call.repeats",
+            "call.wait_timeouts",
             "client.producers_fenced",
             "control.members_set_removed",
             "disk.opened_corrupt",
@@ -49,7 +50,8 @@ final class SimulationTest {
             "event.outcome_unknown",
             "invocation.discarded_runs",
             "invocation.replays_after_failover",
-            "operator.redrive", "operator.stop",
+            "operator.redrive",
+            "operator.stop",
             "storage.partitions_deleted",
             "storage.recoveries_completed",
             "storage.snapshots_installed",

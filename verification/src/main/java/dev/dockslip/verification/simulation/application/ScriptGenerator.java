@@ -130,8 +130,13 @@ public final class ScriptGenerator {
               drawElement(ScriptedApplication.SERVICE_NAMES, random),
               "call-" + random.nextInt(2),
               random.nextInt(4));
-      case BOUNDED_CALL -> new Step(kind, drawElement(ScriptedApplication.SERVICE_NAMES, random), "", 1 << random.nextInt(11));
-case SEND -> {
+      case BOUNDED_CALL ->
+          new Step(
+              kind,
+              drawElement(ScriptedApplication.SERVICE_NAMES, random),
+              "",
+              1 << random.nextInt(11));
+      case SEND -> {
         KeyId target = drawSkewedKey(random);
         yield new Step(kind, target.keyType(), target.key(), 0);
       }

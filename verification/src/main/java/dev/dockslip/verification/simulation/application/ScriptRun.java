@@ -1,8 +1,8 @@
 package dev.dockslip.verification.simulation.application;
 
-import dev.dockslip.api.CallTimeoutException;
 import dev.dockslip.api.CallOutcomeUnknownException;
 import dev.dockslip.api.CallRefusedException;
+import dev.dockslip.api.CallTimeoutException;
 import dev.dockslip.api.Context;
 import dev.dockslip.api.StoredMap;
 import dev.dockslip.api.StoredValue;
@@ -76,7 +76,7 @@ final class ScriptRun {
       case DIVERGENT_CALL ->
           callService(step, createRequest(stepId) + " run=" + application.countStepRun(stepId));
       case BOUNDED_CALL -> callWithMaxWait(step, stepId, createRequest(stepId));
-case CALL_ASYNC -> {
+      case CALL_ASYNC -> {
         String request = createRequest(stepId);
         String callId = context.callAsync(stepId, application.getService(step.scope()), request);
         yield request + InvocationReport.CALL_SEPARATOR + callId;
@@ -134,7 +134,12 @@ case CALL_ASYNC -> {
   private String callWithMaxWait(Step step, String stepId, String request) {
     String response;
     try {
-      response = context.call(stepId, application.getService(step.scope()), request, Duration.ofMillis(step.amount()));
+      response =
+          context.call(
+              stepId,
+              application.getService(step.scope()),
+              request,
+              Duration.ofMillis(step.amount()));
     } catch (CallRefusedException refusal) {
       response = refusal.getBody();
     } catch (CallOutcomeUnknownException _) {

@@ -29,8 +29,8 @@ public record Step(Kind kind, String scope, String name, int amount) {
     /** Calls a service with a different request in every run, which must pause the key. */
     DIVERGENT_CALL,
     /** Calls a service, and waits at most {@code amount} milliseconds. */
-BOUNDED_CALL,
-CALL_ASYNC,
+    BOUNDED_CALL,
+    CALL_ASYNC,
     SEND,
     EMIT,
     PREVIEW,

@@ -42,13 +42,15 @@ final class CallResultsStable implements Checker {
     for (List<CommittedInvocation> invocations : run.getInvocationsByCommand().values()) {
       CommittedInvocation first = invocations.getFirst();
       if (first.trigger() == InvocationReport.Trigger.CALL_RESULT
-          && run.findStep(first.command().id()) == null && !isLateResultOfDeadLetter(run, first.command().id())) {
+          && run.findStep(first.command().id()) == null
+          && !isLateResultOfDeadLetter(run, first.command().id())) {
         violations.accept(first + " received the result of a call that never committed");
       }
     }
   }
 
-  private static void checkResult(CompletedRun run, CommittedStep step, @Nullable String callId, Consumer<String> violations) {
+  private static void checkResult(
+      CompletedRun run, CommittedStep step, @Nullable String callId, Consumer<String> violations) {
     if (!isAnswer(run.getHistory(), step, callId, step.getReturnValue())) {
       violations.accept(step + " holds " + step.result() + ", which is no answer to " + callId);
     }
@@ -61,9 +63,14 @@ final class CallResultsStable implements Checker {
   private static boolean isLateResultOfDeadLetter(CompletedRun run, String stepId) {
     int separatorIndex = stepId.lastIndexOf('/');
     String commandId = stepId.substring(0, separatorIndex);
-    Step step = run.getScript(commandId).steps().get(Integer.parseInt(stepId.substring(separatorIndex + 1)));
+    Step step =
+        run.getScript(commandId)
+            .steps()
+            .get(Integer.parseInt(stepId.substring(separatorIndex + 1)));
     return step.kind() == Step.Kind.BOUNDED_CALL
-        && run.getInvocations(commandId).stream().map(CommittedInvocation::deadLetter).anyMatch(letter -> letter != null && !letter.callIds().isEmpty());
+        && run.getInvocations(commandId).stream()
+            .map(CommittedInvocation::deadLetter)
+            .anyMatch(letter -> letter != null && !letter.callIds().isEmpty());
   }
 
   private static void checkAsyncResult(

@@ -50,7 +50,10 @@ final class FailuresHaveCause implements Checker {
     }
     if (pause.error().contains("was stopped by an operator")) {
       return run.getHistory().operatorCommands.stream()
-          .anyMatch(command -> command.isAbout("STOP", pause.key(), 0) && command.timeNanos() < pause.timeNanos());
+          .anyMatch(
+              command ->
+                  command.isAbout("STOP", pause.key(), 0)
+                      && command.timeNanos() < pause.timeNanos());
     }
     return EXTERNAL_CAUSE.matcher(pause.error()).find();
   }

@@ -1,7 +1,5 @@
 package dev.dockslip.verification.simulation.workload;
 
-import java.time.Duration;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -14,7 +12,9 @@ import dev.dockslip.verification.simulation.application.ScriptedApplication;
 import dev.dockslip.verification.simulation.history.History;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import dev.dockslip.verification.simulation.kernel.Simulator;
+import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,7 +22,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Attends to paused keys, long-open and expired calls and dead letters, and watches the partitions' backlogs. */
+/**
+ * Attends to paused keys, long-open and expired calls and dead letters, and watches the partitions'
+ * backlogs.
+ */
 final class OperatorActor {
   static final String HOST = "operator";
 
@@ -148,7 +151,8 @@ final class OperatorActor {
   }
 
   private void recordEndOfAttempts(String callId, CompletableFuture<?> command) {
-    await(command, _ -> context.history().resolutionNanos.putIfAbsent(callId, context.getNowNanos()));
+    await(
+        command, _ -> context.history().resolutionNanos.putIfAbsent(callId, context.getNowNanos()));
   }
 
   private void resolveCall(KeyId key, String callId) {
