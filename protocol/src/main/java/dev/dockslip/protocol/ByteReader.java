@@ -126,6 +126,16 @@ public final class ByteReader {
     return offset - length;
   }
 
+  /** Appends the next {@code length} bytes to {@code target}. */
+  public void transferTo(ByteWriter target, int length) {
+    target.writeRaw(buffer, skip(length), length);
+  }
+
+  /** Returns the bytes that have been read since {@link #getOffset} was {@code startOffset}. */
+  public byte[] copySince(int startOffset) {
+    return Arrays.copyOfRange(buffer, startOffset, offset);
+  }
+
   public int getOffset() {
     return offset;
   }

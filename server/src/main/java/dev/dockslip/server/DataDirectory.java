@@ -22,6 +22,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -79,8 +80,7 @@ final class DataDirectory {
     updateLog(
         log -> {
           checkOrRecordPlacement(log);
-          try (RocksDbStateStore stateStore =
-              RocksDbStateStore.open(path.resolve("state"), configuration.stateSettings())) {
+          try (RocksDbStateStore stateStore = openRocksDb()) {
             results.add(
                 ForcedRecovery.recoverGroups(
                     log, stateStore, configuration.nodeId(), lostIds, Instant.now()));
@@ -124,7 +124,7 @@ final class DataDirectory {
   RocksDbStateStore openStateStore() throws IOException {
     Path stateDirectory = path.resolve("state");
     try {
-      return RocksDbStateStore.open(stateDirectory, configuration.stateSettings());
+      return openRocksDb();
     } catch (CorruptStateStoreException exception) {
       Path corruptDirectory = path.resolve("state.corrupt-" + System.currentTimeMillis());
       Files.move(stateDirectory, corruptDirectory);
@@ -132,7 +132,7 @@ final class DataDirectory {
           "The state store is corrupt and was moved to {}, which can be deleted once the node is ready",
           corruptDirectory,
           exception);
-      return RocksDbStateStore.open(stateDirectory, configuration.stateSettings());
+      return openRocksDb();
     }
   }
 
@@ -164,6 +164,14 @@ final class DataDirectory {
                 .formatted(setting, path, storedSetting));
       }
     }
+  }
+
+  private RocksDbStateStore openRocksDb() {
+    UUID clusterId = configuration.placement().clusterId();
+    return RocksDbStateStore.open(
+        path.resolve("state"),
+        configuration.stateSettings(),
+        /* hashSeed= */ clusterId.getMostSignificantBits() ^ clusterId.getLeastSignificantBits());
   }
 
   private List<String> describePlacement() {

@@ -9,6 +9,7 @@ import dev.dockslip.server.cluster.LocalNode;
 import dev.dockslip.server.config.ServerConfiguration;
 import dev.dockslip.storage.state.PartitionStore;
 import dev.dockslip.storage.state.RocksDbStateStore;
+import dev.dockslip.storage.state.SnapshotReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,21 +48,16 @@ final class Fixture {
   }
 
   /** Checks that the state store of each stopped node has the one set of keys and not the other. */
-  static void checkStoredRows(LocalCluster cluster) {
+  static void checkStoredRows(LocalCluster cluster) throws IOException {
     for (LocalNode node : cluster.getNodes()) {
       StringBuilder rows = new StringBuilder();
-      try (RocksDbStateStore store =
-          RocksDbStateStore.open(
-              node.getDataDirectory().resolve("state"), loadConfiguration(node).stateSettings())) {
+      try (RocksDbStateStore store = new DataDirectory(loadConfiguration(node)).openStateStore()) {
         for (int partition = 0; partition < PARTITION_COUNT; partition++) {
-          try (PartitionStore partitionStore = store.openPartition(partition)) {
-            partitionStore.scan(
-                new byte[0],
-                new byte[0],
-                (key, value) -> {
-                  rows.append(new String(key, ISO_8859_1)).append(new String(value, ISO_8859_1));
-                  return true;
-                });
+          try (PartitionStore partitionStore = store.openPartition(partition);
+              SnapshotReader reader = partitionStore.openSnapshot()) {
+            for (byte[] chunk; (chunk = reader.readChunk(1 << 20)) != null; ) {
+              rows.append(new String(chunk, ISO_8859_1));
+            }
           }
         }
       }

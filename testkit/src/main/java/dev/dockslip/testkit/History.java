@@ -1,20 +1,15 @@
 package dev.dockslip.testkit;
 
 import dev.dockslip.engine.journal.KeyId;
-import dev.dockslip.engine.leader.RecordParser;
-import dev.dockslip.engine.leader.StoredRecord;
+import dev.dockslip.engine.leader.WholeLogReader;
 import dev.dockslip.engine.replay.Aspect;
 import dev.dockslip.protocol.message.Emit;
 import dev.dockslip.protocol.message.JournalRecord;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
-import dev.dockslip.raft.Entry;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -32,7 +27,7 @@ record History(SortedMap<String, List<String>> linesBySubject) {
 
   static History capture(VirtualCluster cluster) {
     History history = new History(new TreeMap<>());
-    history.addRecords(cluster.getLog());
+    WholeLogReader.visitRecords(cluster.getLog(), history::addRecord);
     Request.ListFailures listing =
         new Request.ListFailures(
             VirtualNode.PARTITION, Request.FailureKind.PAUSED_KEY, new byte[0]);
@@ -66,19 +61,6 @@ record History(SortedMap<String, List<String>> linesBySubject) {
       }
     }
     return null;
-  }
-
-  private void addRecords(List<Entry> log) {
-    Map<KeyId, StoredRecord> previousRecords = new HashMap<>();
-    for (Entry entry : log.stream().filter(entry -> entry.type() == Entry.Type.COMMAND).toList()) {
-      for (KeyId keyId : new LinkedHashSet<>(RecordParser.listKeys(entry.payload()))) {
-        for (StoredRecord record :
-            new RecordParser(keyId).parseRecords(entry.payload(), entry.index())) {
-          StoredRecord previous = previousRecords.put(keyId, record);
-          addRecord(keyId, record.describe(keyId, record.previousIndex() == 0 ? null : previous));
-        }
-      }
-    }
   }
 
   private void addRecord(KeyId keyId, JournalRecord record) {

@@ -66,6 +66,11 @@ final class VirtualProcess implements EventLoop, PartitionEnvironment {
   }
 
   @Override
+  public boolean loadsRowsInAdvance() {
+    return false;
+  }
+
+  @Override
   public WorkerScheduler workerScheduler() {
     return worker -> () -> execute(() -> runRound(worker));
   }

@@ -27,27 +27,50 @@ public final class KeyData {
   /** The due time of a key without timers. */
   public static final long NO_DUE_TIME = Long.MAX_VALUE;
 
-  private static final int MAX_INLINE_VALUE_BYTES = 2048;
-  private static final int MAX_INLINE_TIMER_COUNT = 16;
-
-  /** For all inline timers of a key together, which bounds what each invocation rewrites. */
-  private static final int MAX_INLINE_TIMER_PAYLOAD_BYTES = 1024;
+  /**
+   * Bounds what an unused value adds to each checkpoint of the main row. See journal/row-deltas.md.
+   */
+  private static final int MAX_INLINE_VALUE_BYTES = 384;
 
   /** The kinds of {@link Table#KEY_DATA} rows. The ordinal is stored. */
   enum Kind {
+    /** Written only by format 1. */
     LARGE_VALUE,
     MAP_ENTRY,
     TIMER_BY_NAME,
     TIMER_BY_DUE_TIME
   }
 
-  /** A value state. Null {@code bytes} mean that it has a row of its own. */
-  private record Value(String name, byte @Nullable [] bytes) {}
+  /** Where a value state is. The ordinal is stored. */
+  private enum Location {
+    /** A row of {@link Kind#LARGE_VALUE}, until the value is set again. */
+    ORDERED_ROW,
+    INLINE,
+    POINT_ROW
+  }
+
+  private static final Location[] LOCATIONS = Location.values();
+
+  /** A value state. Its {@code bytes} are null unless it is inline. */
+  private record Value(String name, Location location, byte @Nullable [] bytes) {
+    static Value readFrom(ByteReader reader) {
+      String name = reader.readString();
+      Location location = reader.readEnum(LOCATIONS);
+      return new Value(name, location, location == Location.INLINE ? reader.readBytes() : null);
+    }
+
+    void writeTo(ByteWriter writer) {
+      writer.writeString(name).writeEnum(location);
+      if (bytes != null) {
+        writer.writeBytes(bytes);
+      }
+    }
+  }
 
   private final KeyId keyId;
   private final RowTransaction rows;
   private final List<Value> values;
-  private final List<Trigger.Timer> inlineTimers;
+  private final InlineTimers inlineTimers;
 
   /** The earliest timer outside the main row, without its payload. */
   private Trigger.@Nullable Timer firstOverflowTimer;
@@ -59,7 +82,7 @@ public final class KeyData {
     this.keyId = keyId;
     rows = new RowTransaction(base);
     values = new ArrayList<>(2);
-    inlineTimers = new ArrayList<>(2);
+    inlineTimers = new InlineTimers();
   }
 
   /** Reads what {@link #writeTo} wrote. */
@@ -68,8 +91,8 @@ public final class KeyData {
     rows = new RowTransaction(base);
     hasOwnRows = reader.readBoolean();
     firstOverflowTimer = reader.readBoolean() ? Trigger.Timer.readFields(reader) : null;
-    inlineTimers = reader.readList(Trigger.Timer::readFields);
-    values = reader.readList(source -> new Value(source.readString(), source.readNullableBytes()));
+    inlineTimers = new InlineTimers(reader);
+    values = reader.readList(Value::readFrom);
   }
 
   /** Writes the inline part. {@link #getRows} has the changes to the rest. */
@@ -78,10 +101,8 @@ public final class KeyData {
     if (firstOverflowTimer != null) {
       firstOverflowTimer.writeFields(writer);
     }
-    writer.writeList(inlineTimers, Trigger.Timer::writeFields);
-    writer.writeList(
-        values,
-        (value, target) -> target.writeString(value.name()).writeNullableBytes(value.bytes()));
+    inlineTimers.writeTo(writer);
+    writer.writeList(values, Value::writeTo);
   }
 
   public byte[] encodeInlinePart() {
@@ -90,7 +111,7 @@ public final class KeyData {
     return writer.toByteArray();
   }
 
-  /** Returns false if all data is in the inline part. */
+  /** Returns false if the key has no {@link Table#KEY_DATA} row. */
   public boolean hasOwnRows() {
     return hasOwnRows;
   }
@@ -100,13 +121,14 @@ public final class KeyData {
   }
 
   public boolean isEmpty() {
-    return values.isEmpty() && inlineTimers.isEmpty() && !hasOwnRows;
+    return values.isEmpty() && inlineTimers.getCount() == 0 && !hasOwnRows;
   }
 
   void clear() {
     if (hasOwnRows) {
       rows.deletePrefix(Table.KEY_DATA.startKey(keyId).toByteArray());
     }
+    listValueRowKeys().forEach(rows::delete);
     values.clear();
     inlineTimers.clear();
     firstOverflowTimer = null;
@@ -117,18 +139,26 @@ public final class KeyData {
     return values.stream().map(Value::name).toList();
   }
 
+  /** Returns the keys of the point rows that hold single values. */
+  public List<byte[]> listValueRowKeys() {
+    return values.stream()
+        .filter(value -> value.location() == Location.POINT_ROW)
+        .map(this::createRowKey)
+        .toList();
+  }
+
   public byte @Nullable [] getValue(String name) {
     int index = findValueIndex(name);
     if (index < 0) {
       return null;
     }
     byte[] bytes = values.get(index).bytes();
-    return bytes != null ? bytes : rows.get(createNamedKey(Kind.LARGE_VALUE, name));
+    return bytes != null ? bytes : rows.get(createRowKey(values.get(index)));
   }
 
   void setValue(String name, byte[] bytes) {
-    removeValue(name);
-    if (values.size() == Limits.MAX_VALUE_STATE_COUNT) {
+    int index = findValueIndex(name);
+    if (index < 0 && values.size() == Limits.MAX_VALUE_STATE_COUNT) {
       throw new IllegalArgumentException(
           "state '"
               + name
@@ -136,17 +166,24 @@ public final class KeyData {
               + Limits.MAX_VALUE_STATE_COUNT
               + " value states per key");
     }
-    boolean isInline = bytes.length <= MAX_INLINE_VALUE_BYTES;
-    values.add(new Value(name, isInline ? bytes : null));
-    if (!isInline) {
-      putOwnRow(createNamedKey(Kind.LARGE_VALUE, name), bytes);
+    Value value =
+        bytes.length <= MAX_INLINE_VALUE_BYTES
+            ? new Value(name, Location.INLINE, bytes)
+            : new Value(name, Location.POINT_ROW, null);
+    if (index < 0) {
+      values.add(value);
+    } else {
+      deleteRow(values.set(index, value));
+    }
+    if (value.location() == Location.POINT_ROW) {
+      rows.put(createRowKey(value), bytes);
     }
   }
 
   void removeValue(String name) {
     int index = findValueIndex(name);
-    if (index >= 0 && values.remove(index).bytes() == null) {
-      rows.delete(createNamedKey(Kind.LARGE_VALUE, name));
+    if (index >= 0) {
+      deleteRow(values.remove(index));
     }
   }
 
@@ -187,16 +224,16 @@ public final class KeyData {
   }
 
   Trigger.@Nullable Timer getTimer(String name) {
-    int index = findInlineTimerIndex(name);
+    int index = inlineTimers.findIndex(name);
     return index >= 0 ? inlineTimers.get(index) : getOverflowTimer(name);
   }
 
   void setTimer(Trigger.Timer timer) {
-    removeTimer(timer.name());
-    if (inlineTimers.size() < MAX_INLINE_TIMER_COUNT
-        && countInlineTimerPayloadBytes() + timer.payload().length
-            <= MAX_INLINE_TIMER_PAYLOAD_BYTES) {
-      inlineTimers.add(timer);
+    int index = inlineTimers.findIndex(timer.name());
+    if (index < 0) {
+      removeOverflowTimer(timer.name());
+    }
+    if (inlineTimers.tryPut(index, timer)) {
       return;
     }
     ByteWriter value = new ByteWriter();
@@ -211,11 +248,15 @@ public final class KeyData {
   }
 
   public void removeTimer(String name) {
-    int index = findInlineTimerIndex(name);
+    int index = inlineTimers.findIndex(name);
     if (index >= 0) {
       inlineTimers.remove(index);
-      return;
+    } else {
+      removeOverflowTimer(name);
     }
+  }
+
+  private void removeOverflowTimer(String name) {
     Trigger.Timer timer = getOverflowTimer(name);
     if (timer != null) {
       rows.delete(createNamedKey(Kind.TIMER_BY_NAME, name));
@@ -229,33 +270,30 @@ public final class KeyData {
 
   /** Returns the earliest due time, or {@link #NO_DUE_TIME}, without reading a row. */
   public long getFirstDueTime() {
-    Trigger.Timer first = findFirstTimer();
-    return first == null ? NO_DUE_TIME : first.dueTime();
+    int index = inlineTimers.findFirstIndex();
+    return Math.min(
+        index < 0 ? NO_DUE_TIME : inlineTimers.getDueTime(index),
+        firstOverflowTimer == null ? NO_DUE_TIME : firstOverflowTimer.dueTime());
   }
 
   /** Returns the earliest timer, which must exist. */
   public Trigger.Timer getFirstTimer() {
-    return requireNonNull(getTimer(requireNonNull(findFirstTimer()).name()));
+    return firstOverflowTimer != null && firstOverflowTimer.dueTime() == getFirstDueTime()
+        ? requireNonNull(getOverflowTimer(firstOverflowTimer.name()))
+        : inlineTimers.get(inlineTimers.findFirstIndex());
   }
 
   /** Returns the earliest {@code maxCount} timers, some without their payload. */
   public List<Trigger.Timer> listTimers(int maxCount) {
-    List<Trigger.Timer> timers = new ArrayList<>(inlineTimers);
+    List<Trigger.Timer> timers = new ArrayList<>();
+    for (int index = 0; index < inlineTimers.getCount(); index++) {
+      timers.add(inlineTimers.get(index));
+    }
     timers.addAll(scanOverflowTimers(maxCount));
     return timers.stream()
         .sorted(Comparator.comparingLong(Trigger.Timer::dueTime))
         .limit(maxCount)
         .toList();
-  }
-
-  private Trigger.@Nullable Timer findFirstTimer() {
-    Trigger.Timer first = firstOverflowTimer;
-    for (Trigger.Timer timer : inlineTimers) {
-      if (first == null || timer.dueTime() < first.dueTime()) {
-        first = timer;
-      }
-    }
-    return first;
   }
 
   private Trigger.@Nullable Timer getOverflowTimer(String name) {
@@ -291,20 +329,16 @@ public final class KeyData {
     return index;
   }
 
-  private int countInlineTimerPayloadBytes() {
-    int byteCount = 0;
-    for (Trigger.Timer timer : inlineTimers) {
-      byteCount += timer.payload().length;
+  private void deleteRow(Value value) {
+    if (value.location() != Location.INLINE) {
+      rows.delete(createRowKey(value));
     }
-    return byteCount;
   }
 
-  private int findInlineTimerIndex(String name) {
-    int index = inlineTimers.size() - 1;
-    while (index >= 0 && !inlineTimers.get(index).name().equals(name)) {
-      index--;
-    }
-    return index;
+  private byte[] createRowKey(Value value) {
+    return value.location() == Location.POINT_ROW
+        ? keyId.createValueRowKey(value.name())
+        : createNamedKey(Kind.LARGE_VALUE, value.name());
   }
 
   private void putOwnRow(byte[] key, byte[] value) {

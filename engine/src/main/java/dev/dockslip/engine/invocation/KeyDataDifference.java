@@ -1,5 +1,7 @@
 package dev.dockslip.engine.invocation;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.RowChange;
 import dev.dockslip.engine.journal.RowWriter;
@@ -27,12 +29,14 @@ import org.jspecify.annotations.Nullable;
 public final class KeyDataDifference {
   private final List<StateChange> stateChanges = new ArrayList<>();
   private final Map<String, byte[]> largeValues = new HashMap<>();
+  private final Map<String, byte[]> previousLargeValues = new HashMap<>();
   private final SortedMap<String, TimerChange> timerChanges = new TreeMap<>();
 
   /**
    * Compares two results of {@link KeyData#writeTo}.
    *
    * @param previousData null if the key was empty, or its data is unknown
+   * @param previousValues those rows of single values that are known from before the invocation
    * @param rowChanges the changes to the key's own rows
    */
   public KeyDataDifference(
@@ -40,7 +44,10 @@ public final class KeyDataDifference {
       Invocation invocation,
       byte @Nullable [] previousData,
       byte[] data,
+      List<RowChange> previousValues,
       List<RowChange> rowChanges) {
+    previousValues.forEach(
+        row -> previousLargeValues.put(keyId.getValueName(row.key()), requireNonNull(row.value())));
     KeyData previous =
         previousData == null
             ? new KeyData(keyId, RowReader.EMPTY)
@@ -48,7 +55,9 @@ public final class KeyDataDifference {
     KeyData current = new KeyData(keyId, RowReader.EMPTY, new ByteReader(data));
     int prefixLength = Table.KEY_DATA.startKey(keyId).getSize();
     for (RowChange change : rowChanges) {
-      if (change.key().length == prefixLength) {
+      if (KeyId.isPointRowKey(change.key())) {
+        addLargeValue(keyId.getValueName(change.key()), change.value());
+      } else if (change.key().length == prefixLength) {
         stateChanges.add(new StateChange(StateOperation.DELETE_KEY, "", "", null, null));
         previous = new KeyData(keyId, RowReader.EMPTY);
       } else {
@@ -72,11 +81,7 @@ public final class KeyDataDifference {
     byte[] value = change.value();
     ByteReader fields = new ByteReader(key, prefixLength, key.length - prefixLength);
     switch (fields.readEnum(KeyData.Kind.values())) {
-      case LARGE_VALUE -> {
-        if (value != null) {
-          largeValues.put(fields.readString(), value);
-        }
-      }
+      case LARGE_VALUE -> addLargeValue(fields.readString(), value);
       case MAP_ENTRY -> {
         StateOperation deletion =
             change.isPrefix() ? StateOperation.CLEAR_MAP : StateOperation.REMOVE_ENTRY;
@@ -99,12 +104,26 @@ public final class KeyDataDifference {
     }
   }
 
+  private void addLargeValue(String name, byte @Nullable [] value) {
+    if (value != null) {
+      largeValues.put(name, value);
+    }
+  }
+
+  private byte @Nullable [] findValue(KeyData data, String name) {
+    byte[] value = data.getValue(name);
+    return value == null && data.getValueNames().contains(name)
+        ? previousLargeValues.get(name)
+        : value;
+  }
+
   private void compareValues(KeyData previous, KeyData current) {
     Set<String> names = new TreeSet<>(previous.getValueNames());
     names.addAll(current.getValueNames());
     for (String name : names) {
-      byte[] previousValue = previous.getValue(name);
-      byte[] value = largeValues.containsKey(name) ? largeValues.get(name) : current.getValue(name);
+      byte[] previousValue = findValue(previous, name);
+      byte[] value =
+          largeValues.containsKey(name) ? largeValues.get(name) : findValue(current, name);
       if (!current.getValueNames().contains(name)) {
         stateChanges.add(
             new StateChange(StateOperation.CLEAR_VALUE, name, "", previousValue, null));

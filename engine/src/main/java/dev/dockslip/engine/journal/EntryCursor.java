@@ -13,9 +13,9 @@ public final class EntryCursor {
   private int valueOffset;
   private int valueLength;
 
-  EntryCursor(byte[] buffer, int length) {
+  EntryCursor(byte[] buffer) {
     this.buffer = buffer;
-    reader = new ByteReader(buffer, 0, length);
+    reader = new ByteReader(buffer);
   }
 
   /** Moves to the next operation, and returns whether there is one. */
@@ -26,7 +26,7 @@ public final class EntryCursor {
     operation = reader.readByte();
     keyLength = isRecordStart() || isRecordEnd() ? 0 : reader.readVarintAsInt();
     keyOffset = reader.skip(keyLength);
-    valueLength = isRecordStart() || isWrite() ? reader.readVarintAsInt() : 0;
+    valueLength = isRecordStart() || isWrite() || isPatch() ? reader.readVarintAsInt() : 0;
     valueOffset = reader.skip(valueLength);
     return true;
   }
@@ -45,6 +45,15 @@ public final class EntryCursor {
     return operation == EntryFormat.PUT || operation == EntryFormat.INSERT;
   }
 
+  /** Returns whether the operation patches a row. Its value is the patch. */
+  public boolean isPatch() {
+    return operation == EntryFormat.PATCH;
+  }
+
+  int getOperation() {
+    return operation;
+  }
+
   public boolean hasKeyPrefix(byte[] prefix) {
     return startsWith(keyOffset, keyLength, prefix);
   }
@@ -59,6 +68,21 @@ public final class EntryCursor {
 
   public byte[] copyValue() {
     return Arrays.copyOfRange(buffer, valueOffset, valueOffset + valueLength);
+  }
+
+  /** Returns the new head of a patched row. */
+  public byte[] copyHead() {
+    ByteReader patch = readValue();
+    patch.readVarint();
+    return patch.readBytes();
+  }
+
+  /** Returns the {@link Delta}s of a patch. */
+  public byte[] copyDeltas() {
+    ByteReader patch = readValue();
+    patch.readVarint();
+    patch.skip(patch.readVarintAsInt());
+    return Arrays.copyOfRange(buffer, patch.getOffset(), valueOffset + valueLength);
   }
 
   public ByteReader readValue() {

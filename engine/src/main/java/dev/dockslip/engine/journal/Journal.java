@@ -3,12 +3,12 @@ package dev.dockslip.engine.journal;
 import dev.dockslip.engine.limit.EngineLimits;
 import dev.dockslip.engine.limit.MemoryAccount;
 import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.storage.state.PointKeyPage;
 import dev.dockslip.storage.state.RowCache;
 import dev.dockslip.storage.state.RowReader;
 import dev.dockslip.storage.state.RowVisitor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Supplier;
@@ -33,6 +33,9 @@ public final class Journal implements RowReader, RowWriter {
   private final EngineLimits limits;
   private final MemoryAccount uncommittedMemory;
   private final PartitionHeader header;
+  private final DeltaEncoder deltaEncoder = new DeltaEncoder();
+  private final ByteWriter patch = new ByteWriter();
+  private final List<Runnable> sealActions = new ArrayList<>();
   private final EntryFormat format = new EntryFormat();
   private final EntryFormat eventLoopFormat = new EntryFormat();
   private final ByteWriter operations = new ByteWriter(1024);
@@ -61,21 +64,14 @@ public final class Journal implements RowReader, RowWriter {
     return rows.get(key);
   }
 
-  /** Loads the main rows of {@code keyIds} into the CPU cache. */
-  public void prefetchKeys(Collection<KeyId> keyIds) {
-    KeyId previous = null;
-    for (KeyId keyId : keyIds) {
-      if (!keyId.equals(previous)) {
-        rows.addToPrefetchBatch(keyId.getRowKey(), 0, keyId.getRowKey().length);
-      }
-      previous = keyId;
-    }
-    rows.prefetchBatch(/* isForReading= */ true);
+  /** Loads the main rows of the first few {@code keyIds} into the CPU cache. */
+  public void prefetchKeys(List<KeyId> keyIds) {
+    rows.prefetchRows(keyIds, KeyId::getRowKey);
   }
 
-  /** Loads the main row of {@code keyId} into memory, as {@link RowCache#preloadRow} describes. */
-  public boolean preloadKey(KeyId keyId, long maxBytes) {
-    return rows.preloadRow(keyId.getRowKey(), maxBytes);
+  /** Lists a page of point rows, among which {@link KeyId#fromMainRowKey} finds the keys. */
+  public PointKeyPage listPointKeys(long position, int count) {
+    return rows.listPointKeys(position, count);
   }
 
   /** Returns the value of a row that an invariant requires. */
@@ -100,10 +96,37 @@ public final class Journal implements RowReader, RowWriter {
 
   /** Sets a row to the contents of {@code value}, which may be reused afterwards. */
   public void put(byte[] key, ByteWriter value) {
-    int keyOffset = operations.writeByte(EntryFormat.PUT).writeVarint(key.length).getSize();
-    int valueOffset = operations.writeRaw(key).writeVarint(value.getSize()).getSize();
-    operations.writeRaw(value.getBuffer(), 0, value.getSize());
-    rows.put(operations.getBuffer(), keyOffset, key.length, valueOffset, value.getSize());
+    put(key, value.toByteArray());
+  }
+
+  /**
+   * Changes a point row, and logs only the difference. Both values have the same number of
+   * sections.
+   *
+   * @param before the row's current value
+   * @return the size of the patch, or 0 if it exceeds {@code maxBytes} and nothing was changed
+   */
+  public int patch(byte[] key, SectionedRow before, SectionedRow after, int maxBytes) {
+    int headLength = after.endOffsets()[0];
+    patch
+        .clear()
+        .writeVarint(before.endOffsets()[0])
+        .writeVarint(headLength)
+        .writeRaw(after.bytes(), 0, headLength);
+    for (int index = 1; index < after.endOffsets().length; index++) {
+      deltaEncoder.writeDelta(before, after, index, patch);
+    }
+    int patchBytes = patch.getSize();
+    if (patchBytes > maxBytes) {
+      return 0;
+    }
+    operations
+        .writeByte(EntryFormat.PATCH)
+        .writeBytes(key)
+        .writeVarint(patchBytes)
+        .writeRaw(patch.getBuffer(), 0, patchBytes);
+    DecodedEntry.storePatchedRow(rows, key, before, after);
+    return patchBytes;
   }
 
   /** Adds an ordered row that does not exist, as {@link RowCache#insert} describes. */
@@ -164,6 +187,11 @@ public final class Journal implements RowReader, RowWriter {
     effects.add(effect);
   }
 
+  /** Runs {@code action}, which must write no row, once the open entry has all its records. */
+  public void beforeSeal(Runnable action) {
+    sealActions.add(action);
+  }
+
   /** Opens an entry even if the round writes no row, so that the header is replicated. */
   public void markHeaderDirty() {
     isHeaderDirty = true;
@@ -185,7 +213,10 @@ public final class Journal implements RowReader, RowWriter {
   }
 
   public boolean hasOpenEntry() {
-    return operations.getSize() > 0 || !effects.isEmpty() || isHeaderDirty;
+    return operations.getSize() > 0
+        || !effects.isEmpty()
+        || !sealActions.isEmpty()
+        || isHeaderDirty;
   }
 
   /** Returns whether so much is uncommitted that no new invocation should start. */
@@ -200,6 +231,8 @@ public final class Journal implements RowReader, RowWriter {
    * key, so the supplier compresses it.
    */
   public Supplier<byte[]> sealEntry() {
+    sealActions.forEach(Runnable::run);
+    sealActions.clear();
     header.save(this);
     isHeaderDirty = false;
     reservedBytes = 0;

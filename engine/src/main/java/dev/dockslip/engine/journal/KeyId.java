@@ -27,6 +27,21 @@ public final class KeyId {
     return new KeyId(reader.readString(), reader.readString());
   }
 
+  /** Returns the key whose main row has the point row key {@code rowKey}, or null if none does. */
+  public static @Nullable KeyId fromMainRowKey(byte[] rowKey) {
+    ByteReader fields = Table.readFields(rowKey);
+    String keyType = fields.readString();
+    if (keyType.isEmpty()) {
+      return null;
+    }
+    String key = fields.readString();
+    return fields.hasRemaining() ? null : new KeyId(keyType, key);
+  }
+
+  public static boolean isPointRowKey(byte[] rowKey) {
+    return rowKey[0] == RowCache.POINT_ROW_TAG;
+  }
+
   public ByteWriter writeTo(ByteWriter writer) {
     return writer.writeRaw(rowKey, 1, rowKey.length - 1);
   }
@@ -42,6 +57,17 @@ public final class KeyId {
   /** Returns the key of this key's main row, the only one that a typical event reads or writes. */
   public byte[] getRowKey() {
     return rowKey;
+  }
+
+  /** Returns the key of the point row that holds value state {@code name}, if that has one. */
+  public byte[] createValueRowKey(String name) {
+    return new ByteWriter().writeRaw(rowKey).writeString(name).toByteArray();
+  }
+
+  /** Returns the name from which {@link #createValueRowKey} made {@code valueRowKey}. */
+  public String getValueName(byte[] valueRowKey) {
+    return new ByteReader(valueRowKey, rowKey.length, valueRowKey.length - rowKey.length)
+        .readString();
   }
 
   @Override

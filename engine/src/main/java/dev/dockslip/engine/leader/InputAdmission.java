@@ -10,6 +10,7 @@ import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.storage.state.RowCache;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,12 +22,19 @@ final class InputAdmission {
 
   /** Input, or an {@code OpenProducer}, which must not overtake the batches it fences. */
   private record QueuedRequest(
-      Caller caller, Request request, long arrivalNanos, long arrivalTime, int byteCount) {}
+      Caller caller,
+      Request request,
+      long arrivalNanos,
+      long arrivalTime,
+      int byteCount,
+      List<KeyId> keyIds,
+      KeyLoader.Batch keyBatch) {}
 
   private final LeaderContext context;
   private final ProducerTable producers;
   private final IdempotencyTable idempotencyKeys;
   private final KeyStore keys;
+  private final KeyLoader keyLoader;
   private final InvocationStarter starter;
   private final InboxQuota inboxQuota;
   private final PartitionQuota partitionQuota;
@@ -40,14 +48,12 @@ final class InputAdmission {
   private int inputIndex;
   private @Nullable DecodedEvents decodedEvents;
 
-  /** The keys of the next inputs, whose rows have been prefetched. */
-  private final ArrayDeque<KeyId> nextKeys = new ArrayDeque<>();
-
   InputAdmission(
       LeaderContext context,
       ProducerTable producers,
       IdempotencyTable idempotencyKeys,
       KeyStore keys,
+      KeyLoader keyLoader,
       InvocationStarter starter,
       InboxQuota inboxQuota,
       PartitionQuota partitionQuota) {
@@ -55,15 +61,23 @@ final class InputAdmission {
     this.producers = producers;
     this.idempotencyKeys = idempotencyKeys;
     this.keys = keys;
+    this.keyLoader = keyLoader;
     this.starter = starter;
     this.inboxQuota = inboxQuota;
     this.partitionQuota = partitionQuota;
   }
 
   void enqueueRequest(Caller caller, Request request, long arrivalNanos, int byteCount) {
+    List<KeyId> keyIds = requestKeys(request);
     queue.add(
         new QueuedRequest(
-            caller, request, arrivalNanos, context.clock().getTimerTime(arrivalNanos), byteCount));
+            caller,
+            request,
+            arrivalNanos,
+            context.clock().getTimerTime(arrivalNanos),
+            byteCount,
+            keyIds,
+            keyLoader.getOpenBatch()));
     queuedBytes += byteCount;
   }
 
@@ -87,7 +101,7 @@ final class InputAdmission {
   }
 
   boolean hasWork() {
-    return !queue.isEmpty();
+    return !queue.isEmpty() && queue.element().keyBatch().pollLoaded();
   }
 
   /** Admits the next input, and returns its run unless it is a duplicate or has to wait. */
@@ -104,7 +118,10 @@ final class InputAdmission {
       finishBatchIfDone();
       return null;
     }
-    KeyId keyId = takeNextKey();
+    if (inputIndex % RowCache.PREFETCH_BATCH_SIZE == 0) {
+      context.journal().prefetchKeys(head.keyIds().subList(inputIndex, inputs.size()));
+    }
+    KeyId keyId = head.keyIds().get(inputIndex);
     Input input = inputs.get(inputIndex++);
     if (input.position() <= producer.lastPosition) {
       producers.reportDuplicate(producer, input.position());
@@ -133,19 +150,28 @@ final class InputAdmission {
     }
   }
 
-  private KeyId takeNextKey() {
-    if (nextKeys.isEmpty()) {
-      int endIndex = Math.min(inputs.size(), inputIndex + RowCache.PREFETCH_BATCH_SIZE);
-      for (int index = inputIndex; index < endIndex; index++) {
-        Input input = inputs.get(index);
-        nextKeys.add(
-            index > inputIndex && input.hasSameKey(inputs.get(index - 1))
-                ? nextKeys.getLast()
-                : new KeyId(input.keyType(), input.key()));
+  /** Returns the key of each input, and has the rows of those keys loaded. */
+  private List<KeyId> requestKeys(Request request) {
+    List<KeyId> keyIds = new ArrayList<>();
+    if (request instanceof Request.SubmitEvent submission) {
+      keyIds.add(requestKey(submission.keyType(), submission.key()));
+    } else if (request instanceof Request.Produce batch) {
+      Input previous = null;
+      for (Input input : batch.inputs()) {
+        keyIds.add(
+            previous != null && input.hasSameKey(previous)
+                ? keyIds.getLast()
+                : requestKey(input.keyType(), input.key()));
+        previous = input;
       }
-      context.journal().prefetchKeys(nextKeys);
     }
-    return nextKeys.remove();
+    return keyIds;
+  }
+
+  private KeyId requestKey(String keyType, String key) {
+    KeyId keyId = new KeyId(keyType, key);
+    keyLoader.addKey(keyId);
+    return keyId;
   }
 
   private @Nullable Execution admitSingleEvent(
@@ -163,7 +189,7 @@ final class InputAdmission {
             Limits.checkPayload("event", submission.payload());
           });
       partitionQuota.checkCapacity();
-      row = keys.load(new KeyId(submission.keyType(), submission.key()));
+      row = keys.load(request.keyIds().getFirst());
       event = idempotencyKeys.admitEvent(request.caller(), row, submission);
     } catch (RequestException exception) {
       context.respondAfterCommit(request.caller(), exception.toFailure());

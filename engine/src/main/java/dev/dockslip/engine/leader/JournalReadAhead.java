@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class JournalReadAhead {
   private final KeyId keyId;
-  private final Map<Long, List<StoredRecord>> recordsByIndex = new ConcurrentHashMap<>();
+  private final Map<Long, List<LoggedRecord>> recordsByIndex = new ConcurrentHashMap<>();
   private final Set<Long> sectionStartIndexes = ConcurrentHashMap.newKeySet();
   private final AtomicLong remainingBytes;
 
@@ -52,20 +52,20 @@ final class JournalReadAhead {
   }
 
   /**
-   * Returns a scan of the section that {@code row} points to, unless it has one or is not needed.
+   * Returns a scan of the section that {@code link} points to, unless it has one or is not needed.
    *
-   * @param entryCount how many of the entries before that of {@code row} are needed
+   * @param entryCount how many of the entries before that of {@code link} are needed
    */
-  @Nullable LogScan createSectionScan(KeyRow row, int entryCount) {
-    return row.skipLength > 0
-            && row.skipLength <= entryCount
-            && sectionStartIndexes.add(row.skipIndex)
-        ? new SectionScan(row.skipIndex, entryCount - row.skipLength + 1, 0)
+  @Nullable LogScan createSectionScan(JournalLink link, int entryCount) {
+    return link.skipLength() > 0
+            && link.skipLength() <= entryCount
+            && sectionStartIndexes.add(link.skipIndex())
+        ? new SectionScan(link.skipIndex(), entryCount - link.skipLength() + 1, 0)
         : null;
   }
 
   /** Returns the key's records in the entry with {@code estimatedIndex}, if they have been read. */
-  @Nullable List<StoredRecord> takeRecords(long estimatedIndex) {
+  @Nullable List<LoggedRecord> takeRecords(long estimatedIndex) {
     return recordsByIndex.remove(estimatedIndex);
   }
 
@@ -105,12 +105,12 @@ final class JournalReadAhead {
       if (entry == null || entry.type() != Entry.Type.COMMAND) {
         return new Response.Done();
       }
-      List<StoredRecord> records = parser.parseRecords(entry.payload(), nextIndex);
+      List<LoggedRecord> records = parser.parseRecords(entry.payload(), nextIndex);
       if (records.isEmpty()) {
         // A membership entry has displaced the entry, which is rare.
         return new Response.Done();
       }
-      long byteCount = records.stream().mapToLong(record -> record.encode().length).sum();
+      long byteCount = records.stream().mapToLong(LoggedRecord::measureBytes).sum();
       if (remainingBytes.getAndAdd(-byteCount) <= 0) {
         return new Response.Done();
       }
@@ -118,7 +118,7 @@ final class JournalReadAhead {
       remainingEntryCount =
           Math.max(remainingEntryCount, Math.ceilDiv(minRecordCount, records.size()));
       minRecordCount = 0;
-      nextSectionScan = createSectionScan(parser.getLastRow(), --remainingEntryCount);
+      nextSectionScan = createSectionScan(records.getLast().link(), --remainingEntryCount);
       nextIndex = records.getFirst().previousIndex();
       return remainingEntryCount == 0 || nextIndex == 0 || sectionStartIndexes.contains(nextIndex)
           ? new Response.Done()

@@ -1,9 +1,6 @@
 package dev.dockslip.engine.leader;
 
 import dev.dockslip.engine.journal.KeyId;
-import dev.dockslip.protocol.ByteReader;
-import dev.dockslip.protocol.ByteWriter;
-import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.JournalRecord;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
@@ -13,10 +10,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one page of a key's journal, by following the chain of its records backward.
- *
- * <p>A page token is the estimated index of an entry, and how many of the key's newest records in
- * that entry earlier pages have returned.
+ * Reads one page of a key's journal. It follows the chain of the key's records backward, and undoes
+ * them on the key's current data.
  */
 final class JournalScan implements LogScan {
   private static final int MAX_RECORD_COUNT = 1000;
@@ -29,8 +24,13 @@ final class JournalScan implements LogScan {
   private final RecordParser parser;
   private final JournalReadAhead readAhead;
   private final RecentRecordIndex recentRecords;
-  private final long startIndex;
-  private final int prefetchRecordCount;
+  private final HistoryCache historyCache;
+  private final KeyHistory history;
+
+  /** Precedes {@link #pageStart} unless the history at the page's start is known. */
+  private final JournalPosition scanStart;
+
+  private final JournalPosition pageStart;
   private final int limit;
   private final boolean isForReplay;
   private final long firstInvocationTime;
@@ -43,43 +43,59 @@ final class JournalScan implements LogScan {
   private int entryCount;
   private @Nullable LogScan sectionScan;
 
+  /** No later record of the key may join the entry of the last one in {@code row}. */
   JournalScan(
       KeyRow row,
       Request.ReadJournal request,
       long firstInvocationTime,
-      RecentRecordIndex recentRecords) {
+      RecentRecordIndex recentRecords,
+      HistoryCache historyCache) {
     this.recentRecords = recentRecords;
+    this.historyCache = historyCache;
     this.firstInvocationTime = firstInvocationTime;
     keyId = row.id;
     parser = new RecordParser(keyId);
     readAhead = new JournalReadAhead(keyId, MAX_PAGE_BYTES);
     limit = Math.clamp(request.limit(), 1, MAX_RECORD_COUNT);
     isForReplay = request.forReplay();
-    estimatedIndex = row.lastRecordIndex;
-    if (request.pageToken().length > 0) {
-      readPageToken(request.pageToken());
+    JournalPosition head = new JournalPosition(keyId, row.lastRecordIndex, 0);
+    pageStart =
+        request.pageToken().length == 0
+            ? head
+            : JournalPosition.decodeToken(keyId, request.pageToken());
+    KeyHistory cached = historyCache.remove(pageStart);
+    history = cached != null ? cached : new KeyHistory(row);
+    boolean isDeleted =
+        row.lastRecordIndex == 0 || pageStart.estimatedIndex() < row.firstRecordIndex;
+    if (isDeleted) {
+      scanStart = new JournalPosition(keyId, 0, 0);
+    } else {
+      scanStart = cached != null ? pageStart : head;
     }
-    if (row.lastRecordIndex == 0 || estimatedIndex < row.firstRecordIndex) {
-      estimatedIndex = 0; // The key has been deleted since the previous page.
-    }
+    estimatedIndex = scanStart.estimatedIndex();
+    skipCount = scanStart.skipCount();
     nextIndex = estimatedIndex;
-    startIndex = estimatedIndex;
-    prefetchRecordCount = limit + 1 + Math.min(skipCount, MAX_RECORD_COUNT);
+  }
+
+  @Override
+  public long measureBytes() {
+    return history.measureBytes();
   }
 
   @Override
   public List<LogScan> createPrefetchScans() {
-    return startIndex == 0
+    int recordCount = limit + 1 + Math.min(scanStart.skipCount(), MAX_RECORD_COUNT);
+    return scanStart.estimatedIndex() == 0
         ? List.of()
-        : readAhead.createPrefetchScans(recentRecords, startIndex, prefetchRecordCount);
+        : readAhead.createPrefetchScans(recentRecords, scanStart.estimatedIndex(), recordCount);
   }
 
   @Override
   public @Nullable Response advanceWithoutReading() {
     Response page = estimatedIndex == 0 ? createPage(null, /* isTruncated= */ false) : null;
-    List<StoredRecord> found;
+    List<LoggedRecord> found;
     while (page == null && (found = readAhead.takeRecords(estimatedIndex)) != null) {
-      page = found.size() <= skipCount ? createTokenException().toFailure() : addRecords(found);
+      page = addRecords(found);
     }
     return page;
   }
@@ -94,21 +110,19 @@ final class JournalScan implements LogScan {
     if (entry == null) {
       return createPage(null, /* isTruncated= */ true);
     }
-    List<StoredRecord> found =
+    List<LoggedRecord> found =
         entry.type() == Entry.Type.COMMAND
             ? parser.parseRecords(entry.payload(), estimatedIndex)
             : List.of();
-    if (found.size() <= skipCount) {
-      return found.isEmpty() && ++nextIndex - estimatedIndex <= MAX_ESTIMATE_ERROR
-          ? null
-          : createTokenException().toFailure();
+    if (found.isEmpty()) {
+      return ++nextIndex - estimatedIndex <= MAX_ESTIMATE_ERROR ? null : refuseToken();
     }
     Response page = addRecords(found);
-    if (page == null) {
+    if (page == null && !records.isEmpty()) {
       // The record after the page has the state that the page starts from.
       int remainingEntryCount =
           Math.ceilDiv((limit + 1 - records.size()) * entryCount, records.size());
-      sectionScan = readAhead.createSectionScan(parser.getLastRow(), remainingEntryCount);
+      sectionScan = readAhead.createSectionScan(found.getLast().link(), remainingEntryCount);
     }
     return page;
   }
@@ -120,59 +134,54 @@ final class JournalScan implements LogScan {
     return scan;
   }
 
-  /** Adds the key's records in one entry. Returns the page if it is complete. */
-  private @Nullable Response addRecords(List<StoredRecord> found) {
-    entryCount++;
-    for (StoredRecord record : found.reversed().subList(skipCount, found.size())) {
-      if (records.size() == limit || pageBytes >= MAX_PAGE_BYTES) {
-        return createPage(record, /* isTruncated= */ false);
+  /** Adds the key's records in one entry. Returns the answer if the scan is complete. */
+  private @Nullable Response addRecords(List<LoggedRecord> found) {
+    for (LoggedRecord logged : found.reversed().subList(skipCount, found.size())) {
+      JournalPosition position = new JournalPosition(keyId, estimatedIndex, skipCount++);
+      if (!history.canUndo(logged)) {
+        return createPage(null, /* isTruncated= */ true);
       }
-      records.add(record);
-      encodedRecords.add(record.encode());
-      pageBytes += encodedRecords.getLast().length;
-      skipCount++;
-      if (record.previousIndex() == 0) {
-        return createPage(null, /* isTruncated= */ false);
+      if (records.size() == limit || pageBytes >= MAX_PAGE_BYTES) {
+        historyCache.put(position, new KeyHistory(history));
+        return createPage(new NextPage(position, history.undo(logged)), /* isTruncated= */ false);
+      }
+      StoredRecord record = history.undo(logged);
+      if (!records.isEmpty() || position.equals(pageStart)) {
+        records.add(record);
+        encodedRecords.add(record.encode());
+        pageBytes += encodedRecords.getLast().length;
       }
     }
-    estimatedIndex = records.getLast().previousIndex();
+    estimatedIndex = found.getFirst().previousIndex();
     nextIndex = estimatedIndex;
     skipCount = 0;
-    return null;
+    if (records.isEmpty()) {
+      return estimatedIndex < pageStart.estimatedIndex() ? refuseToken() : null;
+    }
+    entryCount++;
+    return estimatedIndex == 0 ? createPage(null, /* isTruncated= */ false) : null;
   }
 
-  /** {@code nextRecord} starts the next page, and has the state that this page starts from. */
-  private Response createPage(@Nullable StoredRecord nextRecord, boolean isTruncated) {
+  /** The first record of the next page has the state that this page starts from. */
+  private record NextPage(JournalPosition position, StoredRecord firstRecord) {}
+
+  private Response createPage(@Nullable NextPage next, boolean isTruncated) {
     readAhead.stopScans();
-    byte[] token =
-        nextRecord == null
-            ? new byte[0]
-            : new ByteWriter().writeLong(estimatedIndex).writeInt(skipCount).toByteArray();
+    byte[] token = next == null ? new byte[0] : next.position().encodeToken();
     if (isForReplay) {
       return new Response.ReplayPage(firstInvocationTime, encodedRecords, token);
     }
     List<JournalRecord> described = new ArrayList<>();
-    for (int index = 0; index < records.size(); index++) {
-      StoredRecord previous = index + 1 < records.size() ? records.get(index + 1) : nextRecord;
-      described.add(records.get(index).describe(keyId, previous));
+    StoredRecord previous = next == null ? null : next.firstRecord();
+    for (StoredRecord record : records.reversed()) {
+      described.add(record.describe(keyId, previous));
+      previous = record;
     }
-    return new Response.JournalPage(described, token, isTruncated);
+    return new Response.JournalPage(described.reversed(), token, isTruncated);
   }
 
-  private void readPageToken(byte[] token) {
-    if (token.length != Long.BYTES + Integer.BYTES) {
-      throw createTokenException();
-    }
-    ByteReader reader = new ByteReader(token);
-    estimatedIndex = reader.readLong();
-    skipCount = reader.readInt();
-    if (estimatedIndex <= 0 || skipCount < 0) {
-      throw createTokenException();
-    }
-  }
-
-  private RequestException createTokenException() {
-    return new RequestException(
-        ErrorCode.INVALID_REQUEST, "the page token is not from the journal of key " + keyId);
+  private Response refuseToken() {
+    readAhead.stopScans();
+    return JournalPosition.createTokenException(keyId).toFailure();
   }
 }

@@ -28,6 +28,7 @@ final class KeyQueries {
   private final KeyStore keys;
   private final CallQueries calls;
   private final RecentRecordIndex recentRecords;
+  private final HistoryCache historyCache = new HistoryCache();
 
   KeyQueries(Journal journal, KeyStore keys, CallQueries calls, RecentRecordIndex recentRecords) {
     this.journal = journal;
@@ -75,7 +76,11 @@ final class KeyQueries {
   LogScan createJournalScan(KeyId keyId, Request.ReadJournal request) {
     recentRecords.publishRecords();
     return new JournalScan(
-        keys.load(keyId), request, journal.getHeader().firstInvocationTime, recentRecords);
+        keys.load(keyId),
+        request,
+        journal.getHeader().firstInvocationTime,
+        recentRecords,
+        historyCache);
   }
 
   Response.Failures listFailures(Request.ListFailures request) {

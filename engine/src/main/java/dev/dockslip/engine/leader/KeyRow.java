@@ -2,6 +2,8 @@ package dev.dockslip.engine.leader;
 
 import dev.dockslip.engine.invocation.KeyData;
 import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.engine.journal.RowWriter;
+import dev.dockslip.engine.journal.SectionedRow;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
@@ -21,6 +23,8 @@ final class KeyRow {
   /** The square root of a page of 100 records, which minimizes its serial reads. */
   private static final int MAX_SKIP_LENGTH = 10;
 
+  private static final SectionedRow ABSENT = new SectionedRow(RowWriter.EMPTY_VALUE, 0, 0, 0);
+
   final KeyId id;
 
   /** Which indexes list the stored row. */
@@ -28,6 +32,9 @@ final class KeyRow {
 
   boolean wasPaused;
   long storedBlockedDueTime;
+
+  /** The stored row: its journal link and status, its data, and further fields. */
+  SectionedRow stored = ABSENT;
 
   KeyData data;
 
@@ -78,27 +85,41 @@ final class KeyRow {
       data = new KeyData(id, rows);
     } else {
       ByteReader reader = new ByteReader(value);
-      lastRecordIndex = reader.readVarint();
-      hintTime = reader.readVarint();
-      int flags = reader.readByte();
-      skipLength = (flags & 0xff) >>> SKIP_LENGTH_SHIFT;
-      skipIndex = skipLength == 0 ? 0 : lastRecordIndex - reader.readVarint();
-      hasOpenInvocation = (flags & HAS_OPEN_INVOCATION) != 0;
-      isWaitingForCall = (flags & WAITING_FOR_CALL) != 0;
-      isSuspended = (flags & SUSPENDED) != 0;
-      isPausedByOperator = (flags & PAUSED_BY_OPERATOR) != 0;
-      inboxHead = reader.readVarint();
-      inboxTail = reader.readVarint();
-      expiredCallCount = reader.readVarintAsInt();
-      error = reader.readString();
+      readHead(reader);
+      int dataOffset = reader.getOffset();
       data = new KeyData(id, rows, reader);
+      int dataEndOffset = reader.getOffset();
       firstRecordIndex = reader.hasRemaining() ? reader.readVarint() : 0;
       if (reader.hasRemaining()) {
         inboxBytes = reader.readVarint();
         excessInboxBytes = reader.readVarint();
       }
+      stored = new SectionedRow(value, dataOffset, dataEndOffset, value.length);
     }
     markUnchanged();
+  }
+
+  /** Decodes the link from the first section of a row. */
+  static JournalLink readLink(KeyId id, byte[] head) {
+    KeyRow row = new KeyRow(id, null, RowReader.EMPTY);
+    row.readHead(new ByteReader(head));
+    return new JournalLink(row.lastRecordIndex, row.skipIndex, row.skipLength);
+  }
+
+  private void readHead(ByteReader reader) {
+    lastRecordIndex = reader.readVarint();
+    hintTime = reader.readVarint();
+    int flags = reader.readByte();
+    skipLength = (flags & 0xff) >>> SKIP_LENGTH_SHIFT;
+    skipIndex = skipLength == 0 ? 0 : lastRecordIndex - reader.readVarint();
+    hasOpenInvocation = (flags & HAS_OPEN_INVOCATION) != 0;
+    isWaitingForCall = (flags & WAITING_FOR_CALL) != 0;
+    isSuspended = (flags & SUSPENDED) != 0;
+    isPausedByOperator = (flags & PAUSED_BY_OPERATOR) != 0;
+    inboxHead = reader.readVarint();
+    inboxTail = reader.readVarint();
+    expiredCallCount = reader.readVarintAsInt();
+    error = reader.readString();
   }
 
   /** Declares that the row equals the stored one. */
@@ -109,7 +130,8 @@ final class KeyRow {
     storedBlockedDueTime = getBlockedDueTime();
   }
 
-  ByteWriter writeTo(ByteWriter writer) {
+  /** Encodes the row, with {@code writer} as its empty buffer. */
+  SectionedRow encode(ByteWriter writer) {
     int flags =
         (hasOpenInvocation ? HAS_OPEN_INVOCATION : 0)
             | (isWaitingForCall ? WAITING_FOR_CALL : 0)
@@ -125,9 +147,14 @@ final class KeyRow {
         .writeVarint(inboxTail)
         .writeVarint(expiredCallCount)
         .writeString(error);
+    int dataOffset = writer.getSize();
     data.writeTo(writer);
+    int dataEndOffset = writer.getSize();
     writer.writeVarint(firstRecordIndex);
-    return inboxBytes == 0 ? writer : writer.writeVarint(inboxBytes).writeVarint(excessInboxBytes);
+    if (inboxBytes != 0) {
+      writer.writeVarint(inboxBytes).writeVarint(excessInboxBytes);
+    }
+    return new SectionedRow(writer.toByteArray(), dataOffset, dataEndOffset, writer.getSize());
   }
 
   /** Returns why the key is paused or its last run failed, or an empty string. */

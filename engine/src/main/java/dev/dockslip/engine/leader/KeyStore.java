@@ -4,6 +4,7 @@ import dev.dockslip.engine.invocation.Invocation;
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.RowWriter;
+import dev.dockslip.engine.journal.SectionedRow;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
@@ -45,7 +46,7 @@ final class KeyStore {
 
   /** Stores {@code row}, which must not be used afterwards. */
   void save(KeyRow row) {
-    row.data.getRows().applyTo(journal);
+    row.data.getRows().applyTo(new KeyDataWriter(journal, row.lastRecordIndex != 0));
     timers.updateHint(row);
     updateIndex(Table.RUNNABLE_KEY, row.id, row.wasRunnable, row.isRunnable());
     updateIndex(Table.PAUSED_KEY, row.id, row.wasPaused, row.isPaused());
@@ -59,7 +60,13 @@ final class KeyStore {
       journal.delete(row.id.getRowKey());
       lastSavedRow = null;
     } else {
-      journal.put(row.id.getRowKey(), row.writeTo(scratch.clear()));
+      SectionedRow encoded = row.encode(scratch.clear());
+      if (row.stored.getLength() == 0) {
+        journal.put(row.id.getRowKey(), encoded.bytes());
+      } else {
+        journal.patch(row.id.getRowKey(), row.stored, encoded, Integer.MAX_VALUE);
+      }
+      row.stored = encoded;
       row.markUnchanged();
       lastSavedRow = row;
     }

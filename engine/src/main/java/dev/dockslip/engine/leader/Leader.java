@@ -30,7 +30,7 @@ public final class Leader {
 
   private static final long MAX_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-  private static final int CLEAN_BYTES_PER_RECORD_INDEX_BYTE = 32;
+  private static final int ROW_BYTES_PER_RECORD_INDEX_BYTE = 32;
   private static final long BUSY_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long IDLE_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -38,6 +38,7 @@ public final class Leader {
   private final LeaderContext context;
   private final Journal journal;
   private final LeaderClock clock;
+  private final KeyLoader keyLoader;
   private final TimerIndex timers;
   private final OverdueTimers overdueTimers;
   private final RunQueue runQueue;
@@ -72,7 +73,8 @@ public final class Leader {
       journal.markHeaderDirty(); // Passes the grace period on to the next leader.
     }
     context = new LeaderContext(partition, placement, settings, invocations, host, journal, clock);
-    timers = new TimerIndex(journal);
+    keyLoader = new KeyLoader(host);
+    timers = new TimerIndex(journal, keyLoader, settings.limits().pageRowCount());
     runQueue = new RunQueue(context);
     quarantine = new Quarantine(journal, runQueue, clock);
     producers = new ProducerTable(context);
@@ -84,7 +86,7 @@ public final class Leader {
     DeadLetters deadLetters = new DeadLetters(journal, streams);
     InvocationStarter starter = new InvocationStarter(context, keys, timers, this::getOutcomes);
     RecentRecordIndex recentRecords =
-        new RecentRecordIndex(() -> host.getMaxCleanBytes() / CLEAN_BYTES_PER_RECORD_INDEX_BYTE);
+        new RecentRecordIndex(() -> host.getRowBytesPerLeader() / ROW_BYTES_PER_RECORD_INDEX_BYTE);
     recorder =
         new InvocationRecorder(
             context,
@@ -103,6 +105,7 @@ public final class Leader {
             producers,
             idempotencyKeys,
             keys,
+            keyLoader,
             starter,
             inboxQuota,
             new PartitionQuota(context, inboxQuota, streams));
@@ -145,7 +148,7 @@ public final class Leader {
                 new WorkShares.Share(
                     64, calls.timeouts()::hasDueTimeout, calls.timeouts()::handleNextTimeout),
                 new WorkShares.Share(2, housekeeping::selectShare, housekeeping::runStep),
-                new WorkShares.Share(256, overdueTimers::needsCounting, overdueTimers::preloadNext),
+                new WorkShares.Share(256, overdueTimers::needsCounting, overdueTimers::countNext),
                 new WorkShares.Share(32, overdueTimers::canFire, overdueTimers::fireNext),
                 new WorkShares.Share(
                     32,
@@ -176,6 +179,9 @@ public final class Leader {
   public void beginRound(long handledNanos) {
     clock.update();
     timers.setHorizon(Math.min(clock.getTimerTime(handledNanos), admission.getOldestArrivalTime()));
+    // The keys of due timers join those of the new inputs.
+    timers.getCurrentCursor().hasHint();
+    keyLoader.startBatch();
     roundStepCount = 0;
     if (clock.getNanoTime() - lastTickNanos >= BUSY_TICK_NANOS) {
       tick(clock.getNanoTime());

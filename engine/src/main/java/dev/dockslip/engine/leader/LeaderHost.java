@@ -63,8 +63,14 @@ public interface LeaderHost extends CallOwner {
   /** Offers {@code task} to a spare thread. Returns false if none of its steps will run. */
   boolean offerOptionalTask(OptionalTask task);
 
-  /** Returns this partition's share of the memory for the leaders' read caches. */
-  long getMaxCleanBytes();
+  /**
+   * Returns whether the point rows with {@code keys} are in memory. If not, other threads read
+   * them, and {@code completion} runs in a later round.
+   */
+  boolean loadRows(List<byte[]> keys, Runnable completion);
+
+  /** Returns the node's memory for rows, divided by the number of partitions that it leads. */
+  long getRowBytesPerLeader();
 
   /**
    * Returns how long this replica has seen no leader serve, or {@link Long#MAX_VALUE} if it never

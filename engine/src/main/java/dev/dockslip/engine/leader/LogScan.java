@@ -15,6 +15,11 @@ public interface LogScan {
     return List.of();
   }
 
+  /** Returns the bytes of the rows that this scan holds when it starts. */
+  default long measureBytes() {
+    return 0;
+  }
+
   /** Advances as far as it needs no entry. Returns the answer, or null if the scan continues. */
   default @Nullable Response advanceWithoutReading() {
     return null;

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Works off the timers that were overdue when this leader started. They wait for the grace period,
  * and a storm of them also for the producers' resend. Meanwhile their keys are read into memory,
- * which is a third of a firing's cost after a restart. They then fire at a pace that leaves CPU for
+ * and the hints of postponed timers leave the backlog. They then fire at a pace that leaves CPU for
  * live input. See journal/timer-storm.md.
  */
 final class OverdueTimers {
@@ -17,14 +17,16 @@ final class OverdueTimers {
   private static final double DRAIN_SECONDS = 10;
 
   /** Fewer timers drain within 4 s, and are not worth delaying their keys' later timers for. */
-  private static final int MIN_STORM_SIZE = OverdueKeyLoader.BATCH_SIZE;
+  private static final int MIN_STORM_SIZE = 32_000;
 
   private final LeaderContext context;
   private final ResendDetector resendDetector;
   private final InvocationStarter starter;
   private final TimerIndex.Cursor cursor;
-  private final OverdueKeyLoader keyLoader;
+  private final TimerIndex.Cursor countCursor;
+  private final TimerIndex.Cursor preloadCursor;
   private final BacklogPacer pacer;
+  private int hintCount;
   private boolean isDraining;
 
   OverdueTimers(LeaderContext context, TimerIndex timers, InvocationStarter starter) {
@@ -32,7 +34,8 @@ final class OverdueTimers {
     this.starter = starter;
     resendDetector = context.clock().getResendDetector();
     cursor = timers.getOverdueCursor();
-    keyLoader = new OverdueKeyLoader(context, timers, starter);
+    countCursor = timers.createOverdueLookahead();
+    preloadCursor = timers.createOverdueLookahead();
     pacer =
         new BacklogPacer(
             context.host().getMetrics(), computeMinDrainRate(), context.clock().getNanoTime());
@@ -40,20 +43,28 @@ final class OverdueTimers {
 
   /** Returns whether it matters, and is still unknown, if the timers are a storm. */
   boolean needsCounting() {
-    return resendDetector.isResendLikely() && !isStorm() && keyLoader.canCollect();
+    return resendDetector.isResendLikely() && !isStorm() && countCursor.hasHintUpTo(Long.MAX_VALUE);
+  }
+
+  /** Counts the next hint, which needs no handler run. */
+  @Nullable Execution countNext() {
+    countCursor.advance();
+    hintCount++;
+    return null;
   }
 
   boolean canPreload() {
     LeaderClock clock = context.clock();
     return (clock.isInGracePeriod(clock.getTime())
             ? !resendDetector.wasLastRateHigh()
-            : keyLoader.getCollectedCount() > 0)
-        && keyLoader.hasWork();
+            : hintCount > 0)
+        && preloadCursor.hasLoadedHintUpTo(Long.MAX_VALUE);
   }
 
-  /** Counts or loads the next key, which needs no handler run. */
+  /** Checks the next loaded key, which needs no handler run. */
   @Nullable Execution preloadNext() {
-    keyLoader.runStep();
+    starter.movePostponedHint(preloadCursor.getHint().keyId(), preloadCursor.lastTime);
+    preloadCursor.advance();
     return null;
   }
 
@@ -90,6 +101,6 @@ final class OverdueTimers {
   }
 
   private boolean isStorm() {
-    return keyLoader.getCollectedCount() >= MIN_STORM_SIZE;
+    return hintCount >= MIN_STORM_SIZE;
   }
 }

@@ -13,7 +13,6 @@ import dev.dockslip.engine.journal.Table;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.message.Emit;
-import dev.dockslip.storage.state.RowReader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,11 +24,9 @@ public final class RecordParser {
   private static final byte[] CALL_PREFIX = Table.CALL.getPrefix();
   private static final byte[] BLOCK_PREFIX = Table.STREAM_BLOCK.getPrefix();
 
-  private final EntryFormat format = new EntryFormat();
   private final KeyId keyId;
   private final byte[] descriptionPrefix;
   private final byte[] dataPrefix;
-  private @Nullable KeyRow lastRow;
 
   public RecordParser(KeyId keyId) {
     this.keyId = keyId;
@@ -40,7 +37,7 @@ public final class RecordParser {
   /** Returns the key of each record in {@code command}, oldest first. */
   public static List<KeyId> listKeys(byte[] command) {
     List<KeyId> keyIds = new ArrayList<>();
-    for (EntryCursor cursor = new EntryFormat().openCursor(command); cursor.advance(); ) {
+    for (EntryCursor cursor = EntryFormat.openCursor(command); cursor.advance(); ) {
       if (cursor.isRecordStart()) {
         keyIds.add(KeyId.readFrom(cursor.readValue()));
       }
@@ -52,13 +49,13 @@ public final class RecordParser {
    * Returns the key's records in {@code command}, oldest first, if that is the entry whose index
    * its leader estimated as {@code estimatedIndex}. No two entries have the same estimate.
    */
-  public List<StoredRecord> parseRecords(byte[] command, long estimatedIndex) {
-    List<StoredRecord> records = new ArrayList<>();
+  public List<LoggedRecord> parseRecords(byte[] command, long estimatedIndex) {
+    List<LoggedRecord> records = new ArrayList<>();
     Map<Long, Effects> effectsByInvocationId = new HashMap<>();
-    EntryCursor cursor = format.openCursor(command);
+    EntryCursor cursor = EntryFormat.openCursor(command);
     while (cursor.advance()) {
       if (cursor.isRecordStart() && cursor.hasValuePrefix(descriptionPrefix)) {
-        StoredRecord record = parseRecord(cursor, estimatedIndex, effectsByInvocationId);
+        LoggedRecord record = parseRecord(cursor, estimatedIndex, effectsByInvocationId);
         if (record != null) {
           if (record.previousIndex() == 0) {
             records.clear(); // They are from before the key's deletion.
@@ -72,13 +69,8 @@ public final class RecordParser {
     return records;
   }
 
-  /** Returns the main row of the last record that {@link #parseRecords} has returned. */
-  KeyRow getLastRow() {
-    return requireNonNull(lastRow);
-  }
-
   /** Returns null if the record is of another entry, or ended the key's journal by deleting it. */
-  private @Nullable StoredRecord parseRecord(
+  private @Nullable LoggedRecord parseRecord(
       EntryCursor cursor, long estimatedIndex, Map<Long, Effects> effectsByInvocationId) {
     ByteReader description = cursor.readValue();
     description.skip(descriptionPrefix.length);
@@ -91,13 +83,25 @@ public final class RecordParser {
       effectsByInvocationId.put(invocation.id(), effects);
     }
 
-    byte[] mainRow = null;
+    JournalLink link = null;
+    LoggedRecord.Write mainRow = null;
+    List<LoggedRecord.Write> valueRows = new ArrayList<>();
     List<RowChange> rowChanges = new ArrayList<>();
     while (cursor.advance() && !cursor.isRecordEnd()) {
       if (cursor.hasKeyPrefix(dataPrefix)) {
         rowChanges.add(cursor.copyChange());
-      } else if (cursor.isWrite() && cursor.hasKeyPrefix(keyId.getRowKey())) {
-        mainRow = cursor.copyValue();
+      } else if (cursor.hasKeyPrefix(keyId.getRowKey())) {
+        LoggedRecord.Write write =
+            new LoggedRecord.Write(
+                cursor.copyKey(),
+                cursor.isPatch() ? cursor.copyDeltas() : cursor.copyValue(),
+                cursor.isPatch());
+        if (write.key().length > keyId.getRowKey().length) {
+          valueRows.add(write);
+        } else if (write.bytes().length > 0) {
+          mainRow = write;
+          link = KeyRow.readLink(keyId, cursor.isPatch() ? cursor.copyHead() : write.bytes());
+        }
       } else if (cursor.isWrite() && cursor.hasKeyPrefix(CALL_PREFIX)) {
         effects.asyncCalls.add(StoredCall.readFrom(cursor.readValue()).request());
       } else {
@@ -105,14 +109,10 @@ public final class RecordParser {
       }
     }
 
-    KeyRow row = new KeyRow(keyId, mainRow, RowReader.EMPTY);
-    if (row.lastRecordIndex != estimatedIndex) {
-      return null;
-    }
-
-    lastRow = row;
-    return new StoredRecord(
-        previousIndex, invocation, error, row.data.encodeInlinePart(), rowChanges, effects);
+    return mainRow == null || requireNonNull(link).estimatedIndex() != estimatedIndex
+        ? null
+        : new LoggedRecord(
+            link, previousIndex, invocation, error, mainRow, valueRows, rowChanges, effects);
   }
 
   /** Adds the emits or messages of a stream's block to the invocations that made them. */

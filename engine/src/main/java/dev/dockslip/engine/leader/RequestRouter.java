@@ -8,9 +8,6 @@ import java.util.function.Supplier;
 /** Passes each request to the part of the leader that serves it. */
 final class RequestRouter {
 
-  /** Bounds the memory of prefetched records while commits stall. */
-  private static final int MAX_PREFETCHED_SCAN_COUNT = 8;
-
   private final LeaderContext context;
   private final InputAdmission admission;
   private final Subscriptions subscriptions;
@@ -20,7 +17,7 @@ final class RequestRouter {
   private final Calls calls;
   private final Purges purges;
   private final Supplier<Response> statusSupplier;
-  private int waitingScanCount;
+  private final LogScanQueue scans;
 
   RequestRouter(
       LeaderContext context,
@@ -35,6 +32,7 @@ final class RequestRouter {
     this.admission = admission;
     this.subscriptions = subscriptions;
     this.consumerGroups = new ConsumerGroups(context.clock());
+    this.scans = new LogScanQueue(context);
     this.queries = queries;
     this.commands = commands;
     this.calls = calls;
@@ -66,9 +64,11 @@ final class RequestRouter {
         case Request.ReadMapEntries read ->
             context.respondAfterCommit(caller, queries.readMapEntries(getKeyId(read), read));
         case Request.ReadJournal read ->
-            scanLog(caller, queries.createJournalScan(getKeyId(read), read));
+            scans.addScan(caller, () -> queries.createJournalScan(getKeyId(read), read));
         case Request.ListRecentKeys list ->
-            scanLog(caller, new RecentKeyScan(list.limit(), context.journal().estimateOpenIndex()));
+            scans.addScan(
+                caller,
+                () -> new RecentKeyScan(list.limit(), context.journal().estimateOpenIndex()));
         case Request.ListFailures list ->
             context.respondAfterCommit(caller, queries.listFailures(list));
         case Request.ControlKey control ->
@@ -107,20 +107,6 @@ final class RequestRouter {
   private void runCommand(Caller caller, Runnable command) {
     command.run();
     context.respondAfterCommit(caller, new Response.Done());
-  }
-
-  /** The entries are read during the commit that the answer must wait for. */
-  private void scanLog(Caller caller, LogScan scan) {
-    if (++waitingScanCount <= MAX_PREFETCHED_SCAN_COUNT) {
-      context.host().prefetchLog(scan);
-    }
-    context
-        .journal()
-        .afterCommit(
-            () -> {
-              waitingScanCount--;
-              context.host().scanLog(caller, scan);
-            });
   }
 
   private KeyId getKeyId(Request.ToKey request) {

@@ -19,11 +19,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An invocation's record as the log holds it, together with its emits and messages.
+ * An invocation's record with whole values, together with its emits and messages.
  *
  * @param previousIndex a lower bound on the log index of the key's previous record, or 0
  * @param error empty if the handler succeeded
  * @param inlineData the key's data afterwards, as {@link KeyData#writeTo} encodes it
+ * @param previousValues the small ones among the rows of the key's single values, as they were
+ *     before
  * @param rowChanges the changes to the rest of the key's data
  */
 public record StoredRecord(
@@ -31,12 +33,13 @@ public record StoredRecord(
     Invocation invocation,
     String error,
     byte[] inlineData,
+    List<RowChange> previousValues,
     List<RowChange> rowChanges,
     Effects effects) {
   /** Starts the error of an invocation that an operator ended. */
   static final String SKIP_PREFIX = "skipped by an operator";
 
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   public static StoredRecord decode(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
@@ -51,6 +54,7 @@ public record StoredRecord(
         reader.readString(),
         reader.readBytes(),
         reader.readList(RowChange::readFrom),
+        reader.readList(RowChange::readFrom),
         readEffects(reader));
   }
 
@@ -60,6 +64,7 @@ public record StoredRecord(
         .writeTo(new ByteWriter(512).writeByte(VERSION).writeVarint(previousIndex))
         .writeString(error)
         .writeBytes(inlineData)
+        .writeList(previousValues, RowChange::writeTo)
         .writeList(rowChanges, RowChange::writeTo)
         .writeList(
             effects.emits,
@@ -89,6 +94,7 @@ public record StoredRecord(
             invocation,
             previous == null ? null : previous.inlineData,
             inlineData,
+            previousValues,
             rowChanges);
     List<JournalRecord.Call> calls = new ArrayList<>();
     invocation.calls().forEach(call -> calls.add(describeCall(call.request(), call.result())));

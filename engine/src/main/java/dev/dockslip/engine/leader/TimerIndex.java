@@ -9,6 +9,7 @@ import dev.dockslip.engine.journal.Table;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the keys whose timers are due. Each key with timers has one hint, at or before its earliest
@@ -19,11 +20,12 @@ import java.util.ArrayDeque;
  * the other all later ones, so that a backlog does not delay timers that are due now.
  */
 final class TimerIndex {
-  private static final int PAGE_SIZE = 512;
 
   record Hint(long time, KeyId keyId) {}
 
   private final Journal journal;
+  private final KeyLoader keyLoader;
+  private final int pageSize;
   private final Cursor overdueCursor;
   private final Cursor currentCursor;
   private final TimeIndex blockedTimers;
@@ -34,7 +36,9 @@ final class TimerIndex {
   /** Timers up to this time may fire. */
   private long horizon;
 
-  TimerIndex(Journal journal) {
+  TimerIndex(Journal journal, KeyLoader keyLoader, int pageSize) {
+    this.pageSize = pageSize;
+    this.keyLoader = keyLoader;
     this.journal = journal;
     PartitionHeader header = journal.getHeader();
     scannedTime = header.time;
@@ -120,6 +124,9 @@ final class TimerIndex {
     private byte[] nextKey;
     private int firingCount;
 
+    /** The reads of the page's keys, once they have been requested. */
+    private KeyLoader.@Nullable Batch pageKeys;
+
     /** A lower bound on the hints after the page, which spares a scan while none is due. */
     private long nextTime;
 
@@ -129,9 +136,22 @@ final class TimerIndex {
       nextTime = firstTime;
     }
 
-    /** Returns whether a hint has been reached. It may have been removed since it was read. */
+    /**
+     * Returns whether a hint has been reached and its key loaded. It may have been removed since.
+     */
     boolean hasHint() {
-      return hasHintUpTo(horizon);
+      return hasLoadedHintUpTo(horizon);
+    }
+
+    boolean hasLoadedHintUpTo(long time) {
+      if (!hasHintUpTo(time)) {
+        return false;
+      }
+      if (pageKeys == null) {
+        page.forEach(hint -> keyLoader.addKey(hint.keyId()));
+        pageKeys = keyLoader.getOpenBatch();
+      }
+      return pageKeys.pollLoaded();
     }
 
     boolean hasHintUpTo(long time) {
@@ -162,6 +182,7 @@ final class TimerIndex {
     }
 
     private void readPage(long limitTime) {
+      pageKeys = null;
       byte[] startKey = nextKey;
       nextKey = createTimeKey(limitTime + 1);
       nextTime = Long.MAX_VALUE;
@@ -171,7 +192,7 @@ final class TimerIndex {
           (key, _) -> {
             ByteReader fields = Table.readFields(key);
             long time = fields.readLong();
-            if (time <= limitTime && page.size() < PAGE_SIZE) {
+            if (time <= limitTime && page.size() < pageSize) {
               page.add(new Hint(time, KeyId.readFrom(fields)));
               return true;
             }

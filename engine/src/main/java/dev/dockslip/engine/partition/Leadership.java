@@ -219,8 +219,13 @@ final class Leadership implements LeaderHost {
   }
 
   @Override
-  public long getMaxCleanBytes() {
-    return engine.getMaxCleanBytes();
+  public boolean loadRows(List<byte[]> keys, Runnable completion) {
+    return engine.getRows().loadRows(keys, completion);
+  }
+
+  @Override
+  public long getRowBytesPerLeader() {
+    return services.settings().maxDirtyBytes() / Math.max(1, services.leaderCount().get());
   }
 
   @Override

@@ -12,6 +12,7 @@ import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.transport.EventLoop;
 import dev.dockslip.raft.Entry;
 import dev.dockslip.storage.state.PartitionStore;
+import dev.dockslip.storage.state.RowLoad;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -246,13 +247,13 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   }
 
   @Override
-  public boolean isLeader() {
-    return leadership != null;
+  public boolean loadsRowsInAdvance() {
+    return services.environment().loadsRowsInAdvance();
   }
 
   @Override
-  public long getMaxCleanBytes() {
-    return services.settings().maxDirtyBytes() / Math.max(1, services.leaderCount().get());
+  public void runLoad(RowLoad load, Runnable completion) {
+    new RowLoadTask(load, services.environment(), () -> post(completion)).addThread();
   }
 
   private void beginRound() {
@@ -309,7 +310,7 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   }
 
   private void announceLeader() {
-    boolean isServing = isLeader();
+    boolean isServing = leadership != null;
     runOnLoop(() -> partition.announceLeader(isServing));
   }
 

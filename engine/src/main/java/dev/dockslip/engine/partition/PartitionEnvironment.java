@@ -12,8 +12,13 @@ public interface PartitionEnvironment {
   /** Runs checkpoints. */
   Executor backgroundExecutor();
 
-  /** Runs journal reads. */
+  /** Runs journal reads, and the reads of rows that are about to be used. */
   Executor scanExecutor();
+
+  /** Returns false if the order of invocations must not depend on which rows are in memory. */
+  default boolean loadsRowsInAdvance() {
+    return true;
+  }
 
   WorkerScheduler workerScheduler();
 

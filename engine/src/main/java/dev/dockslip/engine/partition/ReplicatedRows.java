@@ -1,13 +1,16 @@
 package dev.dockslip.engine.partition;
 
-import dev.dockslip.engine.journal.EntryFormat;
+import dev.dockslip.engine.journal.DecodedEntry;
 import dev.dockslip.engine.replication.Replica;
 import dev.dockslip.raft.Entry;
 import dev.dockslip.storage.state.Checkpoint;
 import dev.dockslip.storage.state.PartitionStore;
 import dev.dockslip.storage.state.RowCache;
 import dev.dockslip.storage.state.RowChanges;
+import dev.dockslip.storage.state.RowLoad;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,17 +37,26 @@ final class ReplicatedRows {
      */
     Runnable runInBackground(Runnable task, Runnable completion);
 
-    boolean isLeader();
+    /** See {@link PartitionEnvironment#loadsRowsInAdvance}. */
+    boolean loadsRowsInAdvance();
 
-    /** Returns this partition's share of the memory for the leaders' read caches. */
-    long getMaxCleanBytes();
+    /** Runs {@code load} on other threads, and then {@code completion} on the engine's. */
+    void runLoad(RowLoad load, Runnable completion);
   }
+
+  /** The decompressed size of the entries whose rows a follower loads together. */
+  private static final int MAX_DECODED_BYTES = 1 << 20;
 
   private final PartitionStore store;
   private final long maxDirtyBytes;
   private final Listener listener;
-  private final EntryFormat format = new EntryFormat();
+
   private final ArrayDeque<Entry> committedEntries = new ArrayDeque<>();
+
+  /** The first commands of {@link #committedEntries}, whose rows are loaded or being loaded. */
+  private final ArrayDeque<DecodedEntry> decodedEntries = new ArrayDeque<>();
+
+  private boolean isLoadingEntries;
   private RowCache cache;
   private Checkpoint applied;
   private long speculativeTerm;
@@ -77,7 +89,7 @@ final class ReplicatedRows {
     this.store = store;
     this.maxDirtyBytes = maxDirtyBytes;
     this.listener = listener;
-    cache = new RowCache(store);
+    cache = new RowCache(store, getHalfBytes());
     applied = store.getCheckpoint();
   }
 
@@ -97,7 +109,7 @@ final class ReplicatedRows {
   /** Returns whether changes have to wait for a checkpoint. */
   boolean isFull() {
     return (isWritingCheckpoint || frozenChanges != null)
-        && cache.getDirtyBytes() >= getHalfBytes();
+        && cache.getActiveBytes() >= getHalfBytes();
   }
 
   /** Notes that the rows now include one more uncommitted entry of {@code term}. */
@@ -116,6 +128,25 @@ final class ReplicatedRows {
     applyCommittedEntries();
   }
 
+  /**
+   * Returns whether the point rows with {@code keys} are in memory. If not, it starts to load them,
+   * and runs {@code completion} afterwards.
+   */
+  boolean loadRows(List<byte[]> keys, Runnable completion) {
+    RowLoad load = listener.loadsRowsInAdvance() ? cache.createLoad(keys) : null;
+    if (load != null) {
+      listener.runLoad(
+          load,
+          () -> {
+            if (!isClosed) {
+              cache.finishLoad(load);
+              completion.run();
+            }
+          });
+    }
+    return load == null;
+  }
+
   void requestCheckpoint(long index) {
     requestedCheckpointIndex = Math.max(requestedCheckpointIndex, index);
   }
@@ -128,7 +159,7 @@ final class ReplicatedRows {
 
   /** Starts a checkpoint if one is needed. The rows must be at the end of an entry. */
   void startCheckpointIfNeeded() {
-    if (expediteAction != null && cache.getDirtyBytes() >= maxDirtyBytes / 4) {
+    if (expediteAction != null && cache.getActiveBytes() >= maxDirtyBytes / 4) {
       expediteAction.run();
       expediteAction = null;
     }
@@ -140,7 +171,7 @@ final class ReplicatedRows {
     if (!isWritingCheckpoint
         && frozenChanges == null
         && hasProgress
-        && (isRequested || cache.getDirtyBytes() >= checkpointBytes)) {
+        && (isRequested || cache.getActiveBytes() >= checkpointBytes)) {
       checkpointBytes = getHalfBytes();
       frozenChanges = cache.freezeChanges();
       frozenSpeculativeCount = speculativeEntryCount;
@@ -172,7 +203,7 @@ final class ReplicatedRows {
         }
         break;
       }
-      if (!isSpeculating && entry.type() == Entry.Type.COMMAND && isFull()) {
+      if (!isSpeculating && entry.type() == Entry.Type.COMMAND && (isFull() || !prepareEntries())) {
         break;
       }
       committedEntries.remove();
@@ -180,7 +211,7 @@ final class ReplicatedRows {
       if (entry.type() == Entry.Type.COMMAND && isSpeculating) {
         confirmSpeculativeEntry();
       } else if (entry.type() == Entry.Type.COMMAND) {
-        format.apply(entry.payload(), cache);
+        decodedEntries.remove().applyTo(cache);
         startCheckpointIfNeeded();
       }
     }
@@ -188,6 +219,32 @@ final class ReplicatedRows {
     if (endIndex > startIndex) {
       listener.notifyReplica(store, replica -> replica.acknowledgeApplied(endIndex));
     }
+  }
+
+  /** Returns whether the next command can be applied. If not, its rows are being loaded. */
+  private boolean prepareEntries() {
+    if (decodedEntries.isEmpty()) {
+      List<byte[]> keys = new ArrayList<>();
+      int byteCount = 0;
+      for (Iterator<Entry> entries = committedEntries.iterator();
+          entries.hasNext() && byteCount < MAX_DECODED_BYTES; ) {
+        Entry entry = entries.next();
+        if (entry.type() == Entry.Type.COMMAND) {
+          DecodedEntry decoded = new DecodedEntry(entry.payload());
+          decodedEntries.add(decoded);
+          keys.addAll(decoded.getPatchedKeys());
+          byteCount += decoded.getByteCount();
+        }
+      }
+      isLoadingEntries =
+          !loadRows(
+              keys,
+              () -> {
+                isLoadingEntries = false;
+                applyCommittedEntries();
+              });
+    }
+    return !isLoadingEntries;
   }
 
   private void confirmSpeculativeEntry() {
@@ -198,7 +255,7 @@ final class ReplicatedRows {
   }
 
   private void discardSpeculation() {
-    cache = new RowCache(store);
+    cache = new RowCache(store, getHalfBytes());
     speculativeEntryCount = 0;
     frozenChanges = null;
     Checkpoint checkpoint = store.getCheckpoint();
@@ -236,8 +293,7 @@ final class ReplicatedRows {
       store.close();
       return;
     }
-    cache.setMaxCleanBytes(listener.getMaxCleanBytes());
-    cache.releaseFrozenChanges(/* keepForReads= */ listener.isLeader());
+    cache.releaseFrozenChanges();
     listener.notifyReplica(store, replica -> replica.onCheckpointWritten(store));
     applyCommittedEntries();
   }

@@ -88,6 +88,7 @@ public final class KeyReplay {
       rows.applyChange(
           new RowChange(Table.KEY_DATA.startKey(keyId).toByteArray(), null, /* isPrefix= */ true));
     }
+    record.previousValues().forEach(rows::applyChange);
     if (record.isSkipped()) {
       skippedCount++;
       return null;
@@ -144,6 +145,7 @@ public final class KeyReplay {
         original.invocation(),
         "",
         data.encodeInlinePart(),
+        original.previousValues(),
         data.getRows().listChanges(),
         effects);
   }

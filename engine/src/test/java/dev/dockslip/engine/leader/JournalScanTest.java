@@ -3,6 +3,8 @@ package dev.dockslip.engine.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.api.Context;
+import dev.dockslip.api.KeyedHandler;
+import dev.dockslip.api.ValueState;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.raft.Entry;
 import java.util.ArrayDeque;
@@ -61,7 +63,7 @@ class JournalScanTest {
     commitEvents(leader, "key", 125, 1);
     fixture.requestJournal(leader, "key");
 
-    assertThat(runPrefetch()).isEqualTo(new PrefetchCounts(1, 101));
+    assertThat(runPrefetch(leader)).isEqualTo(new PrefetchCounts(1, 101));
     assertThat(fixture.startedScans).isEmpty();
 
     fixture.finishRound(leader);
@@ -77,7 +79,7 @@ class JournalScanTest {
     commitEvents(leader, "key", recentCount, 1);
     fixture.requestJournal(leader, "key");
 
-    PrefetchCounts counts = runPrefetch();
+    PrefetchCounts counts = runPrefetch(leader);
     fixture.finishRound(leader);
 
     assertThat(counts.stepCount()).isLessThanOrEqualTo(21);
@@ -92,7 +94,7 @@ class JournalScanTest {
     commitEvents(leader, "BB", 3, 1);
     fixture.requestJournal(leader, "BB");
 
-    assertThat(runPrefetch().readCount()).isEqualTo(8);
+    assertThat(runPrefetch(leader).readCount()).isEqualTo(8);
     fixture.finishRound(leader);
 
     assertInvocationIds(fixture.startedScans.getFirst().advanceWithoutReading(), 6, 8);
@@ -104,7 +106,7 @@ class JournalScanTest {
     commitEvents(leader, "key", 40, EVENT_BYTES);
     fixture.requestJournal(leader, "key");
 
-    assertThat(runPrefetch().readCount()).isEqualTo((4 << 20) / EVENT_BYTES);
+    assertThat(runPrefetch(leader).readCount()).isEqualTo((4 << 20) / EVENT_BYTES);
   }
 
   @Test
@@ -113,10 +115,12 @@ class JournalScanTest {
     for (int count = 0; count < 20; count++) {
       fixture.requestJournal(leader, "key");
     }
+    leader.proposeEntry();
     assertThat(fixture.prefetchedScans).hasSize(8);
 
     fixture.finishRound(leader);
     fixture.requestJournal(leader, "key");
+    leader.proposeEntry();
 
     assertThat(fixture.startedScans).hasSize(20);
     assertThat(fixture.prefetchedScans).hasSize(9);
@@ -147,6 +151,21 @@ class JournalScanTest {
     token[token.length - 1]++;
 
     assertThat(runScan(leader, token, 100)).isInstanceOf(Response.Failure.class);
+  }
+
+  @Test
+  void pageTokenContinuesOnAnotherLeaderAfterFurtherRecords() {
+    ValueState<Long> state = ValueState.of("id", Long.class);
+    KeyedHandler<byte[]> handler = (context, _) -> context.state(state).set(context.invocationId());
+    Leader first = fixture.createLeader(handler);
+    commitEvents(first, "key", 5, 1);
+    byte[] token = readPage(first, new byte[0], 2).nextPageToken();
+    Leader second = fixture.createLeader(handler);
+    commitEvents(second, "key", 5, 1);
+
+    assertThat(readPage(second, token, 100).records())
+        .map(record -> state.codec().decode(record.stateChanges().getFirst().value()))
+        .containsExactly(3L, 2L, 1L);
   }
 
   private static void deleteKeyIfEmpty(Context context, byte[] event) {
@@ -189,7 +208,8 @@ class JournalScanTest {
   private record PrefetchCounts(int stepCount, int readCount) {}
 
   /** In each step, each prefetch scan of the last request reads one entry. */
-  private PrefetchCounts runPrefetch() {
+  private PrefetchCounts runPrefetch(Leader leader) {
+    leader.proposeEntry();
     Queue<LogScan> scans =
         new ArrayDeque<>(fixture.prefetchedScans.getLast().createPrefetchScans());
     int stepCount = 0;

@@ -34,6 +34,8 @@ final class LeaderFixture {
   final List<LogScan> prefetchedScans = new ArrayList<>();
   final List<LogScan> startedScans = new ArrayList<>();
   final EngineMetrics metrics = new EngineMetrics();
+  final List<Runnable> loadCompletions = new ArrayList<>();
+  boolean areRowsCold;
   long nowNanos;
   long leaderlessNanos;
   int partitionCount = 1;
@@ -232,7 +234,12 @@ final class LeaderFixture {
     }
 
     @Override
-    public long getMaxCleanBytes() {
+    public boolean loadRows(List<byte[]> keys, Runnable completion) {
+      return !areRowsCold || !loadCompletions.add(completion);
+    }
+
+    @Override
+    public long getRowBytesPerLeader() {
       return Long.MAX_VALUE;
     }
 

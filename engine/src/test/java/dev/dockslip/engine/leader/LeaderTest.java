@@ -78,9 +78,26 @@ class LeaderTest {
     assertThat(fixture.proposals).map(LeaderTest::countMapWrites).containsExactly(1, 1, 0, 1);
   }
 
+  @Test
+  void inputsWaitForTheirRowsAndKeepTheirOrder() {
+    Leader leader = fixture.createLeader((_, _) -> {});
+    fixture.areRowsCold = true;
+    for (String key : List.of("first", "second")) {
+      fixture.submitEvent(leader, key, "id", new byte[1]);
+      leader.beginRound(fixture.nowNanos);
+    }
+
+    fixture.loadCompletions.getLast().run();
+    assertThat(leader.startNextRun()).isNull();
+    fixture.loadCompletions.getFirst().run();
+
+    assertThat(leader.startNextRun().getKey()).isEqualTo("first");
+    assertThat(fixture.loadCompletions).hasSize(2);
+  }
+
   private static int countMapWrites(byte[] command) {
     int writeCount = 0;
-    for (EntryCursor cursor = new EntryFormat().openCursor(command); cursor.advance(); ) {
+    for (EntryCursor cursor = EntryFormat.openCursor(command); cursor.advance(); ) {
       if (cursor.hasKeyPrefix(Table.KEY_DATA.getPrefix())) {
         writeCount++;
       }

@@ -36,7 +36,7 @@ final class RecordingListener implements ReplicaListener {
 
   void writeCheckpoint() {
     store.writeCheckpoint(delivered, rows.freezeChanges());
-    rows.releaseFrozenChanges(false);
+    rows.releaseFrozenChanges();
     replica.onCheckpointWritten(store);
   }
 

@@ -28,10 +28,12 @@ final class CheckpointBatch implements RowSink, AutoCloseable {
   }
 
   /** Stores {@code changes} atomically and durably: one batch is flushed to one file. */
-  void writeCheckpoint(RocksDB db, Checkpoint checkpoint, RowChanges changes)
+  void writeCheckpoint(
+      RocksDB db, Checkpoint checkpoint, SegmentManifest manifest, OrderedRowChanges changes)
       throws RocksDBException {
     batch.put(columnFamily, RowKeys.CHECKPOINT_KEY, checkpoint.encode());
-    for (byte[] prefix : changes.orderedRows.getDeletedPrefixes()) {
+    manifest.writeTo(this);
+    for (byte[] prefix : changes.getDeletedPrefixes()) {
       batch.deleteRange(columnFamily, prefix, requireNonNull(RowKeys.getPrefixEnd(prefix)));
     }
     changes.writeTo(RowReader.EMPTY::scan, this);

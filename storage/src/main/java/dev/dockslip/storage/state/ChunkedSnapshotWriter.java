@@ -14,8 +14,8 @@ abstract class ChunkedSnapshotWriter implements SnapshotWriter {
   private boolean complete;
   private boolean closed;
 
-  /** Stores rows that follow all earlier ones in key order. */
-  abstract void stageRows(Checkpoint checkpoint, List<Row> rows);
+  /** Stores point rows in any order, and ordered rows that follow all earlier ones. */
+  abstract void stageRows(List<Row> rows);
 
   /** Replaces the partition's rows with the staged ones. */
   abstract PartitionStore installStagedRows(Checkpoint checkpoint);
@@ -35,13 +35,16 @@ abstract class ChunkedSnapshotWriter implements SnapshotWriter {
     checkSameSnapshot(chunk.checkpoint());
     byte[] previousKey = lastKey;
     for (Row row : chunk.rows()) {
+      if (RowKeys.isPointKey(row.key())) {
+        continue;
+      }
       if (RowKeys.ORDER.compare(row.key(), previousKey) <= 0) {
         throw new IllegalArgumentException(
             "snapshot chunk %d has keys out of order".formatted(chunk.index()));
       }
       previousKey = row.key();
     }
-    stageRows(chunk.checkpoint(), chunk.rows());
+    stageRows(chunk.rows());
     streamCheckpoint = chunk.checkpoint();
     lastKey = previousKey;
     chunkCount++;

@@ -1,6 +1,7 @@
 package dev.dockslip.storage.state;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,8 +21,8 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
 /**
- * An open RocksDB instance. Using a closed native object crashes the JVM, so every use runs inside
- * {@link #call}, which excludes {@link #close}.
+ * An open RocksDB instance, and the segments beside it. Using a closed native object crashes the
+ * JVM, so every use runs inside {@link #call}, which excludes {@link #close}.
  */
 final class Database implements AutoCloseable {
   /** Work on native objects. */
@@ -36,6 +37,11 @@ final class Database implements AutoCloseable {
 
   final StoreDirectory directory;
   final RocksDbOptions options;
+  final SegmentDirectory segments;
+  final KeyHasher keyHasher;
+
+  /** The seed of {@link #keyHasher}, in hexadecimal. */
+  final String hashSeed;
 
   /** The column families that existed on opening, without the unused default one. */
   final List<ColumnFamilyHandle> initialColumnFamilies = new ArrayList<>();
@@ -45,9 +51,13 @@ final class Database implements AutoCloseable {
   private final Set<AbstractNativeReference> resources = ConcurrentHashMap.newKeySet();
   private boolean closed;
 
-  private Database(StoreDirectory directory, RocksDbOptions options) throws RocksDBException {
+  private Database(StoreDirectory directory, RocksDbOptions options, long hashSeed)
+      throws IOException, RocksDBException {
     this.directory = directory;
     this.options = options;
+    this.hashSeed = Long.toHexString(hashSeed);
+    keyHasher = new KeyHasher(hashSeed);
+    segments = new SegmentDirectory(directory.segments);
     String path = directory.database.toString();
     List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
     descriptors.add(describeColumnFamily(RocksDB.DEFAULT_COLUMN_FAMILY));
@@ -63,12 +73,12 @@ final class Database implements AutoCloseable {
     initialColumnFamilies.addAll(handles.subList(1, handles.size()));
   }
 
-  static Database open(StoreDirectory directory, StateStoreSettings settings) {
+  static Database open(StoreDirectory directory, StateStoreSettings settings, long hashSeed) {
     try {
       boolean isNew = directory.prepare();
       loadNativeLibrary(directory);
-      Database database = openRocksDb(directory, settings, isNew);
-      database.finishOpening(isNew);
+      Database database = openRocksDb(directory, settings, hashSeed, isNew);
+      database.finishOpening();
       return database;
     } catch (IOException | RocksDBException e) {
       throw createFailure(directory, "open", e);
@@ -92,11 +102,11 @@ final class Database implements AutoCloseable {
   }
 
   private static Database openRocksDb(
-      StoreDirectory directory, StateStoreSettings settings, boolean isNew)
-      throws RocksDBException {
+      StoreDirectory directory, StateStoreSettings settings, long hashSeed, boolean isNew)
+      throws IOException, RocksDBException {
     RocksDbOptions options = new RocksDbOptions(settings, isNew, directory.hasFailedIngestion());
     try {
-      return new Database(directory, options);
+      return new Database(directory, options, hashSeed);
     } catch (RocksDBException e) {
       options.close();
       if (isCorruption(e) || isMissingFile(e)) {
@@ -107,13 +117,11 @@ final class Database implements AutoCloseable {
   }
 
   /** Runs the steps that need the database's lock, and closes the database if one fails. */
-  private void finishOpening(boolean isNew) throws IOException, RocksDBException {
+  private void finishOpening() throws IOException, RocksDBException {
     try {
       checkTableFiles(rocksDb, directory);
       directory.clearScratch();
-      if (isNew) {
-        directory.writeFormatVersion();
-      }
+      directory.writeFormatVersion();
     } catch (IOException | RocksDBException | RuntimeException e) {
       close();
       throw e;
@@ -149,7 +157,9 @@ final class Database implements AutoCloseable {
       return operation.call(rocksDb);
     } catch (RocksDBException e) {
       throw translateFailure(description, e);
-    } catch (IOException e) {
+    } catch (CorruptSegmentException e) {
+      throw recordCorruption(e);
+    } catch (IOException | UncheckedIOException e) {
       throw createFailure(directory, description, e);
     } finally {
       lifecycleLock.readLock().unlock();
@@ -222,7 +232,7 @@ final class Database implements AutoCloseable {
     }
   }
 
-  private CorruptStateStoreException recordCorruption(RocksDBException cause) {
+  private CorruptStateStoreException recordCorruption(Exception cause) {
     var exception = directory.createCorruptionException(cause.toString(), cause);
     try {
       directory.recordCorruption(cause.toString());

@@ -22,8 +22,12 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 
 /**
- * The rows of a partition from one snapshot installation to the next, in a column family named
- * {@code <partition>-<number>}. The column family is dropped with the last reference.
+ * The rows of a partition from one snapshot installation to the next, with the point rows in a
+ * {@link PointRowStore} and all else in a column family named {@code <partition>-<number>-<hash
+ * seed>}. Both are deleted with the last reference.
+ *
+ * <p>In format 1, the name has no seed and the column family also holds the point rows. Such a
+ * generation only yields the snapshot that migrates it.
  */
 final class Generation {
   /** With this many files, compaction has fallen behind, and its rate limit is raised. */
@@ -42,44 +46,64 @@ final class Generation {
   final long number;
   private final Database database;
   private final ColumnFamilyHandle columnFamily;
+  private final PointRowStore pointRows;
+
+  /** Null in format 1. */
+  private final @Nullable String hashSeed;
+
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private volatile Checkpoint checkpoint = Checkpoint.EMPTY;
 
-  private Generation(
-      Database database, ColumnFamilyHandle columnFamily, int partition, long number) {
+  private Generation(Database database, ColumnFamilyHandle columnFamily, String[] nameFields) {
     this.database = database;
     this.columnFamily = columnFamily;
-    this.partition = partition;
-    this.number = number;
+    partition = Integer.parseInt(nameFields[0]);
+    number = Long.parseLong(nameFields[1]);
+    hashSeed = nameFields.length > 2 ? nameFields[2] : null;
+    pointRows = new PointRowStore(database.segments, database.keyHasher);
   }
 
   /** Creates an empty generation with one reference. */
   static Generation create(Database database, int partition, long number) {
-    byte[] name = (partition + "-" + number).getBytes(UTF_8);
+    byte[] name = (partition + "-" + number + "-" + database.hashSeed).getBytes(UTF_8);
     ColumnFamilyHandle columnFamily =
         database.call(
             "create a partition", db -> db.createColumnFamily(database.describeColumnFamily(name)));
-    return new Generation(database, columnFamily, partition, number);
+    return open(database, columnFamily);
   }
 
   /** Returns the generation in an existing column family, with one reference. */
   static Generation open(Database database, ColumnFamilyHandle columnFamily) {
     String name = new String(database.call("open", _ -> columnFamily.getName()), UTF_8);
-    int separatorIndex = name.lastIndexOf('-');
-    return new Generation(
-        database,
-        columnFamily,
-        Integer.parseInt(name.substring(0, separatorIndex)),
-        Long.parseLong(name.substring(separatorIndex + 1)));
+    return new Generation(database, columnFamily, name.split("-", -1));
   }
 
   /** Loads the stored checkpoint, or returns false if nothing was ever ingested. */
   boolean loadCheckpoint() {
-    byte[] value = get(RowKeys.CHECKPOINT_KEY);
+    byte[] value =
+        database.<byte @Nullable []>call(
+            "open", db -> db.get(columnFamily, RowKeys.CHECKPOINT_KEY));
     if (value != null) {
       checkpoint = Checkpoint.readFrom(ByteBuffer.wrap(value));
     }
     return value != null;
+  }
+
+  /** Builds the index of the stored point rows. Called once, before any other use of them. */
+  void loadPointRows() {
+    if (hashSeed != null) {
+      database.run(
+          "open segments", _ -> pointRows.loadSegments(SegmentManifest.readFrom(this::scan)));
+    }
+  }
+
+  /** Returns whether the rows have an earlier format or another hash seed than the database. */
+  boolean needsMigration() {
+    return !database.hashSeed.equals(hashSeed);
+  }
+
+  KeyHasher getKeyHasher() {
+    return database.keyHasher;
   }
 
   Checkpoint getCheckpoint() {
@@ -98,12 +122,19 @@ final class Generation {
           db -> {
             db.dropColumnFamily(columnFamily);
             columnFamily.close();
+            pointRows.removeAllSegments();
           });
     }
   }
 
   byte @Nullable [] get(byte[] key) {
-    return database.<byte @Nullable []>call("read a row", db -> db.get(columnFamily, key));
+    return database.<byte @Nullable []>call(
+        "read a row",
+        db -> RowKeys.isPointKey(key) ? pointRows.get(key) : db.get(columnFamily, key));
+  }
+
+  List<byte[]> listPointKeys(long position, int minCount) {
+    return database.call("list keys", _ -> pointRows.listKeys(position, minCount));
   }
 
   void scan(byte[] prefix, byte[] startKey, RowVisitor visitor) {
@@ -124,18 +155,21 @@ final class Generation {
         });
   }
 
-  /** Writes the checkpoint row and the changes to one table file. */
+  /** Writes the point rows to segments, and then commits them and all else with one table file. */
   synchronized void writeCheckpoint(Checkpoint newCheckpoint, RowChanges changes) {
     newCheckpoint.checkNotBefore(checkpoint);
+    changes.checkNotReleased();
     database.run(
         "write a checkpoint",
         db -> {
           waitForCompaction(db);
+          SegmentManifest manifest = pointRows.writeChanges(changes.pointRows);
           if (changes.orderedRows.needsRangeDeletion(this::scan, MAX_PREFIX_TOMBSTONE_COUNT)) {
-            flushChanges(db, newCheckpoint, changes);
+            flushChanges(db, newCheckpoint, manifest, changes.orderedRows);
           } else {
-            ingestChanges(newCheckpoint, changes);
+            ingestChanges(newCheckpoint, manifest, changes.orderedRows);
           }
+          pointRows.removeEmptySegments();
           deleteObsoleteFiles(db);
         });
   }
@@ -150,10 +184,12 @@ final class Generation {
         });
   }
 
-  private void ingestChanges(Checkpoint newCheckpoint, RowChanges changes)
+  private void ingestChanges(
+      Checkpoint newCheckpoint, SegmentManifest manifest, OrderedRowChanges changes)
       throws RocksDBException, IOException {
     try (TableFileWriter writer = new TableFileWriter(database)) {
       writer.putCheckpoint(newCheckpoint);
+      manifest.writeTo(writer);
       changes.writeTo(this::scan, writer);
       Path file = writer.finish();
       loadIntoPageCache(file);
@@ -161,10 +197,11 @@ final class Generation {
     }
   }
 
-  private void flushChanges(RocksDB db, Checkpoint newCheckpoint, RowChanges changes)
+  private void flushChanges(
+      RocksDB db, Checkpoint newCheckpoint, SegmentManifest manifest, OrderedRowChanges changes)
       throws RocksDBException {
     try (CheckpointBatch batch = new CheckpointBatch(database, columnFamily)) {
-      batch.writeCheckpoint(db, newCheckpoint, changes);
+      batch.writeCheckpoint(db, newCheckpoint, manifest, changes);
     }
     checkpoint = newCheckpoint;
   }
@@ -190,44 +227,36 @@ final class Generation {
   }
 
   /** Opens a snapshot, which holds a reference until it is closed. */
-  SnapshotReader openSnapshot() {
+  synchronized SnapshotReader openSnapshot() {
     return database.call(
         "open a snapshot",
         db -> {
-          ReadOptions options = database.registerResource(new ReadOptions().setFillCache(false));
-          RocksIterator iterator = database.registerResource(db.newIterator(columnFamily, options));
-          // An iterator pins one set of files, so its checkpoint row matches its other rows.
-          iterator.seekToFirst();
-          Row checkpointRow = readNextRow(iterator);
           referenceCount.incrementAndGet();
-          return new IteratorSnapshotReader(
-              checkpointRow == null
-                  ? Checkpoint.EMPTY
-                  : Checkpoint.readFrom(ByteBuffer.wrap(checkpointRow.value())),
-              options,
-              iterator);
+          return new GenerationSnapshotReader(
+              database,
+              checkpoint,
+              pointRows.openCursors(),
+              options -> openRowIterator(db, options),
+              this::release);
         });
+  }
+
+  /** Returns an iterator at the first row after the checkpoint row and the manifest. */
+  private RocksIterator openRowIterator(RocksDB db, ReadOptions options) {
+    RocksIterator iterator = db.newIterator(columnFamily, options);
+    iterator.seek(
+        hashSeed == null ? Arrays.copyOf(RowKeys.CHECKPOINT_KEY, 2) : RowKeys.FIRST_ORDERED_KEY);
+    return iterator;
   }
 
   private static void visitRows(RocksIterator iterator, byte[] startKey, RowVisitor visitor)
       throws RocksDBException {
     for (iterator.seek(startKey); iterator.isValid(); iterator.next()) {
-      byte[] key = iterator.key();
-      if (!Arrays.equals(key, RowKeys.CHECKPOINT_KEY) && !visitor.visitRow(key, iterator.value())) {
+      if (!visitor.visitRow(iterator.key(), iterator.value())) {
         return;
       }
     }
     iterator.status();
-  }
-
-  private static @Nullable Row readNextRow(RocksIterator iterator) throws RocksDBException {
-    if (!iterator.isValid()) {
-      iterator.status();
-      return null;
-    }
-    Row row = new Row(iterator.key(), iterator.value());
-    iterator.next();
-    return row;
   }
 
   private int countLevel0Files(RocksDB db) throws RocksDBException {
@@ -263,40 +292,6 @@ final class Generation {
   private static void loadIntoPageCache(Path file) throws IOException {
     try (InputStream input = Files.newInputStream(file)) {
       input.transferTo(OutputStream.nullOutputStream());
-    }
-  }
-
-  private final class IteratorSnapshotReader extends ChunkedSnapshotReader {
-    private final ReadOptions options;
-    private final RocksIterator iterator;
-    private boolean closed;
-
-    IteratorSnapshotReader(Checkpoint checkpoint, ReadOptions options, RocksIterator iterator) {
-      super(checkpoint);
-      this.options = options;
-      this.iterator = iterator;
-    }
-
-    @Override
-    @Nullable Row readRow() {
-      if (closed) {
-        throw new IllegalStateException("snapshot reader is closed");
-      }
-      return database.<@Nullable Row>call("read a snapshot", _ -> readNextRow(iterator));
-    }
-
-    @Override
-    public void close() {
-      if (!closed) {
-        closed = true;
-        database.runCleanup(
-            "close a snapshot",
-            _ -> {
-              database.closeResource(iterator);
-              database.closeResource(options);
-            });
-        release();
-      }
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.dockslip.storage.state;
 
 import java.nio.ByteBuffer;
+import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * itself: its rows outlive {@link #close}, so a restarted node can open the same instance.
  */
 public final class InMemoryStateStore implements StateStore {
+  private static final KeyHasher KEY_HASHER = new KeyHasher(0);
+
   private final Map<Integer, Generation> generations = new TreeMap<>();
 
   /** Returns an independent store with the current rows, as a backup of the disk would have. */
@@ -37,7 +40,7 @@ public final class InMemoryStateStore implements StateStore {
     NavigableMap<byte[], byte[]> stagedRows = new TreeMap<>(RowKeys.ORDER);
     return new ChunkedSnapshotWriter() {
       @Override
-      void stageRows(Checkpoint checkpoint, List<Row> rows) {
+      void stageRows(List<Row> rows) {
         rows.forEach(row -> stagedRows.put(row.key(), row.value()));
       }
 
@@ -91,7 +94,11 @@ public final class InMemoryStateStore implements StateStore {
 
     @Override
     public void scan(byte[] prefix, byte[] startKey, RowVisitor visitor) {
-      scanRows(getVersion().rows(), prefix, startKey, visitor);
+      scanRows(
+          getVersion().rows(),
+          prefix,
+          RowKeys.getGreaterKey(startKey, RowKeys.FIRST_ORDERED_KEY),
+          visitor);
     }
 
     @Override
@@ -100,12 +107,26 @@ public final class InMemoryStateStore implements StateStore {
     }
 
     @Override
+    public KeyHasher getKeyHasher() {
+      return KEY_HASHER;
+    }
+
+    @Override
+    public List<byte[]> listPointKeys(long position, int minCount) {
+      return getVersion().rows().headMap(RowKeys.FIRST_ORDERED_KEY).keySet().stream()
+          .filter(key -> KEY_HASHER.getPosition(key) >= position)
+          .toList();
+    }
+
+    @Override
     public void writeCheckpoint(Checkpoint checkpoint, RowChanges changes) {
       synchronized (generation) {
         Version stored = getVersion();
         checkpoint.checkNotBefore(stored.checkpoint());
         NavigableMap<byte[], byte[]> rows = new TreeMap<>(stored.rows());
-        changes.writeTo(
+        changes.checkNotReleased();
+        changes.pointRows.visitChanges(row -> applyPointRow(row, rows));
+        changes.orderedRows.writeTo(
             (prefix, startKey, visitor) -> scanRows(stored.rows(), prefix, startKey, visitor),
             new MapSink(rows));
         generation.version = new Version(checkpoint, rows);
@@ -144,6 +165,17 @@ public final class InMemoryStateStore implements StateStore {
         throw new IllegalStateException("partition store is closed");
       }
       return generation.version;
+    }
+
+    /** Also checks the promise on which {@link PointRowStore} relies. */
+    private static void applyPointRow(PointRow row, Map<byte[], byte[]> rows) {
+      byte[] key = row.copyKey();
+      byte[] value = row.copyValue();
+      byte[] previous = value == null ? rows.remove(key) : rows.put(key, value);
+      if (row.isStored() && previous == null) {
+        throw new IllegalStateException(
+            "row " + HexFormat.of().formatHex(key) + " is marked as stored, but is not");
+      }
     }
 
     private static void scanRows(

@@ -1,5 +1,6 @@
 package dev.dockslip.storage.state;
 
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,7 @@ final class RocksDbPartitionStore implements PartitionStore {
   public void scan(byte[] prefix, byte[] startKey, RowVisitor visitor) {
     retainGeneration();
     try {
-      generation.scan(prefix, startKey, visitor);
+      generation.scan(prefix, RowKeys.getGreaterKey(startKey, RowKeys.FIRST_ORDERED_KEY), visitor);
     } finally {
       generation.release();
     }
@@ -36,6 +37,21 @@ final class RocksDbPartitionStore implements PartitionStore {
   @Override
   public Checkpoint getCheckpoint() {
     return generation.getCheckpoint();
+  }
+
+  @Override
+  public KeyHasher getKeyHasher() {
+    return generation.getKeyHasher();
+  }
+
+  @Override
+  public List<byte[]> listPointKeys(long position, int minCount) {
+    retainGeneration();
+    try {
+      return generation.listPointKeys(position, minCount);
+    } finally {
+      generation.release();
+    }
   }
 
   @Override

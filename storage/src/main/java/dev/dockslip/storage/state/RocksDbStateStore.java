@@ -5,9 +5,12 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * A {@link StateStore} in one RocksDB instance, with a column family per partition.
+ * A {@link StateStore} in one RocksDB instance, with a column family per partition. Point rows are
+ * beside it, in a {@link PointRowStore} per partition.
  *
  * <p>Rows enter only by ingestion of sorted table files, so RocksDB's write-ahead log and memtables
  * stay empty, and each checkpoint or snapshot becomes durable in one atomic step together with its
@@ -17,6 +20,9 @@ import java.util.Map;
  * <p>Methods of the store and its handles throw {@link StateStoreException} if the disk fails.
  */
 public final class RocksDbStateStore implements StateStore {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RocksDbStateStore.class);
+  private static final int MIGRATION_CHUNK_BYTES = 1 << 20;
+
   private final Database database;
 
   /** Holds one reference to each generation. */
@@ -29,14 +35,15 @@ public final class RocksDbStateStore implements StateStore {
   }
 
   /**
-   * Opens the store in {@code directory}, or creates it.
+   * Opens the store in {@code directory}, or creates it. A store of format 1 is migrated.
    *
+   * @param hashSeed that of the {@link KeyHasher}: the same on all nodes of a cluster
    * @throws CorruptStateStoreException if its files are damaged or some are missing
    * @throws StateStoreException if it is in use, has an unknown format version or cannot be read
    */
-  public static RocksDbStateStore open(Path directory, StateStoreSettings settings) {
+  public static RocksDbStateStore open(Path directory, StateStoreSettings settings, long hashSeed) {
     RocksDbStateStore store =
-        new RocksDbStateStore(Database.open(new StoreDirectory(directory), settings));
+        new RocksDbStateStore(Database.open(new StoreDirectory(directory), settings, hashSeed));
     try {
       store.recoverGenerations();
     } catch (RuntimeException e) {
@@ -86,12 +93,29 @@ public final class RocksDbStateStore implements StateStore {
         generation.release();
       }
     }
+    List<Generation> current = List.copyOf(currentGenerations.values());
+    current.parallelStream().forEach(Generation::loadPointRows);
+    database.run("delete unused segments", _ -> database.segments.deleteUnopenedFiles());
+    current.stream().filter(Generation::needsMigration).forEach(this::migrateGeneration);
+  }
+
+  /** Installs a snapshot of {@code source} over it, which a crash leaves either done or undone. */
+  private void migrateGeneration(Generation source) {
+    LOGGER.info("Migrating the stored rows of partition {}", source.partition);
+    try (SnapshotReader reader = source.openSnapshot();
+        SnapshotWriter writer = createSnapshotWriter(source.partition)) {
+      for (byte[] chunk; (chunk = reader.readChunk(MIGRATION_CHUNK_BYTES)) != null; ) {
+        writer.writeChunk(chunk);
+      }
+      writer.install(reader.getCheckpoint()).close();
+    }
   }
 
   private synchronized PartitionStore installFiles(
       int partition, List<Path> files, Checkpoint checkpoint) {
     Generation generation = createGeneration(partition);
     generation.ingestFiles(files, checkpoint);
+    generation.loadPointRows();
     makeCurrent(generation);
     return new RocksDbPartitionStore(generation);
   }

@@ -1,36 +1,34 @@
 package dev.dockslip.storage.state;
 
+import static dev.dockslip.storage.state.PointRow.TOMBSTONE_LENGTH;
+
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Stores point rows in a few large byte arrays, which the garbage collector need not trace.
  *
  * <pre>
- * row:     | key length (4) | value length (4) | value capacity (4) | key | value | slack |
+ * row:     | key length (4) | value length (4) | value capacity (4) | flags (1) | key | value | slack |
  * address: | slab index (12 bits) | offset in the slab / 8 (20 bits) |
  * </pre>
  *
  * <p>Slabs start small, so that an almost empty arena is cheap, and grow quickly to a size that G1
- * and ZGC allocate outside the regions they evacuate. {@link #clear} keeps them for reuse. They
- * form a queue, whose indexes wrap around, and from which {@link #freeOldestSlabs} removes.
+ * and ZGC allocate outside the regions they evacuate. {@link #clear} keeps them for reuse.
  */
 final class RowArena {
-  /** The value length of a deleted row. */
-  static final int TOMBSTONE_LENGTH = -1;
-
-  /** The number of key bytes in a result of {@link #getKeyDigit}. */
-  static final int KEY_DIGIT_BYTES = 3;
 
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
   private static final int VALUE_LENGTH_OFFSET = 4;
   private static final int VALUE_CAPACITY_OFFSET = 8;
-  private static final int HEADER_BYTES = 12;
+  private static final int FLAGS_OFFSET = 12;
+  private static final int HEADER_BYTES = 13;
+
+  private static final byte STORED = 1;
+  private static final byte CHANGED = 1 << 1;
 
   private static final int CACHE_LINE_BYTES = 64;
   private static final int TOUCHED_LINE_COUNT = 7;
@@ -48,24 +46,25 @@ final class RowArena {
   private static final byte[] FREE_SLAB = {};
 
   private byte[][] slabs = {};
-  private int firstSlabIndex;
+
   private int usedSlabCount;
   private int position;
   private long usedBytes;
 
   /** Returns the address of a new tombstone with room for {@code minValueCapacity} bytes. */
-  int allocateRow(byte[] keySource, int keyOffset, int keyLength, int minValueCapacity) {
+  int allocateRow(byte[] key, int minValueCapacity, boolean isStored) {
     int rowBytes =
-        Math.ceilDiv(HEADER_BYTES + keyLength + minValueCapacity, 1 << ALIGNMENT_BITS)
+        Math.ceilDiv(HEADER_BYTES + key.length + minValueCapacity, 1 << ALIGNMENT_BITS)
             << ALIGNMENT_BITS;
     if (!hasRoomFor(rowBytes)) {
       startSlab(rowBytes);
     }
     byte[] slab = slabs[getLastSlabIndex()];
-    INT.set(slab, position, keyLength);
+    INT.set(slab, position, key.length);
     INT.set(slab, position + VALUE_LENGTH_OFFSET, TOMBSTONE_LENGTH);
-    INT.set(slab, position + VALUE_CAPACITY_OFFSET, rowBytes - HEADER_BYTES - keyLength);
-    System.arraycopy(keySource, keyOffset, slab, position + HEADER_BYTES, keyLength);
+    INT.set(slab, position + VALUE_CAPACITY_OFFSET, rowBytes - HEADER_BYTES - key.length);
+    slab[position + FLAGS_OFFSET] = isStored ? STORED : 0;
+    System.arraycopy(key, 0, slab, position + HEADER_BYTES, key.length);
     int address = (getLastSlabIndex() << OFFSET_BITS) | (position >>> ALIGNMENT_BITS);
     position += rowBytes;
     usedBytes += rowBytes;
@@ -74,7 +73,7 @@ final class RowArena {
 
   /**
    * Overwrites the value at {@code address}, or returns false if {@code length} exceeds the row's
-   * capacity. A length of {@link #TOMBSTONE_LENGTH} deletes the value.
+   * capacity. A length of {@link PointRow#TOMBSTONE_LENGTH} deletes the value.
    */
   boolean trySetValue(int address, byte[] source, int offset, int length) {
     byte[] slab = getSlab(address);
@@ -89,16 +88,24 @@ final class RowArena {
     return true;
   }
 
-  /** Returns a copy of the value at {@code address}, or null for a tombstone. */
-  byte @Nullable [] copyValue(int address) {
+  void markChanged(int address) {
+    getSlab(address)[getRowOffset(address) + FLAGS_OFFSET] |= CHANGED;
+  }
+
+  boolean isChanged(int address) {
+    return (getSlab(address)[getRowOffset(address) + FLAGS_OFFSET] & CHANGED) != 0;
+  }
+
+  PointRow getRow(int hash, int address) {
     byte[] slab = getSlab(address);
     int row = getRowOffset(address);
-    int length = (int) INT.get(slab, row + VALUE_LENGTH_OFFSET);
-    if (length == TOMBSTONE_LENGTH) {
-      return null;
-    }
-    int offset = getValueOffset(slab, row);
-    return Arrays.copyOfRange(slab, offset, offset + length);
+    return new PointRow(
+        hash,
+        slab,
+        row + HEADER_BYTES,
+        (int) INT.get(slab, row),
+        (int) INT.get(slab, row + VALUE_LENGTH_OFFSET),
+        (slab[row + FLAGS_OFFSET] & STORED) != 0);
   }
 
   /** Reads one byte of each of the first cache lines at {@code address}, and returns their sum. */
@@ -111,96 +118,20 @@ final class RowArena {
     return sum;
   }
 
-  boolean hasKey(int address, byte[] source, int offset, int length) {
+  boolean hasKey(int address, byte[] key) {
     byte[] slab = getSlab(address);
     int row = getRowOffset(address);
-    return Arrays.equals(
-        slab, row + HEADER_BYTES, getValueOffset(slab, row), source, offset, offset + length);
-  }
-
-  /**
-   * Returns the three key bytes from index {@code depth}, padded with zeros, followed by the number
-   * of them that exist. The unsigned order of these digits is the order of the keys.
-   */
-  int getKeyDigit(int address, int depth) {
-    byte[] slab = getSlab(address);
-    int row = getRowOffset(address);
-    int byteCount = Math.min((int) INT.get(slab, row) - depth, KEY_DIGIT_BYTES);
-    int digit = byteCount;
-    for (int index = 0; index < byteCount; index++) {
-      digit |= Byte.toUnsignedInt(slab[row + HEADER_BYTES + depth + index]) << (24 - 8 * index);
-    }
-    return digit;
-  }
-
-  /** Returns the length of the longest prefix that the keys of two different rows share. */
-  int getCommonPrefixLength(int firstAddress, int secondAddress) {
-    byte[] firstSlab = getSlab(firstAddress);
-    byte[] secondSlab = getSlab(secondAddress);
-    int firstRow = getRowOffset(firstAddress);
-    int secondRow = getRowOffset(secondAddress);
-    return Arrays.mismatch(
-        firstSlab,
-        firstRow + HEADER_BYTES,
-        getValueOffset(firstSlab, firstRow),
-        secondSlab,
-        secondRow + HEADER_BYTES,
-        getValueOffset(secondSlab, secondRow));
-  }
-
-  /** Passes the row at {@code address} to {@code sink}, without copying its value. */
-  void writeRow(int address, RowSink sink) {
-    byte[] slab = getSlab(address);
-    int row = getRowOffset(address);
-    int keyOffset = row + HEADER_BYTES;
-    int valueOffset = getValueOffset(slab, row);
-    int valueLength = (int) INT.get(slab, row + VALUE_LENGTH_OFFSET);
-    if (valueLength == TOMBSTONE_LENGTH) {
-      sink.deleteRow(Arrays.copyOfRange(slab, keyOffset, valueOffset));
-    } else {
-      sink.putRow(
-          ByteBuffer.wrap(slab, keyOffset, valueOffset - keyOffset),
-          ByteBuffer.wrap(slab, valueOffset, valueLength));
-    }
-  }
-
-  /** Puts the row or tombstone at {@code address} into {@code target}. */
-  void copyRow(int address, PointRowTable target) {
-    byte[] slab = getSlab(address);
-    int row = getRowOffset(address);
-    target.put(
-        slab,
-        row + HEADER_BYTES,
-        (int) INT.get(slab, row),
-        slab,
-        getValueOffset(slab, row),
-        (int) INT.get(slab, row + VALUE_LENGTH_OFFSET));
+    return Arrays.equals(slab, row + HEADER_BYTES, getValueOffset(slab, row), key, 0, key.length);
   }
 
   long getUsedBytes() {
     return usedBytes;
   }
 
-  /** Frees the oldest slabs, but not the last, while the rows exceed {@code maxBytes}. */
-  boolean freeOldestSlabs(long maxBytes) {
-    int initialSlabCount = usedSlabCount;
-    for (; usedBytes > maxBytes && usedSlabCount > 1; usedSlabCount--) {
-      usedBytes -= slabs[firstSlabIndex].length;
-      slabs[firstSlabIndex] = FREE_SLAB;
-      firstSlabIndex = (firstSlabIndex + 1) % MAX_SLAB_COUNT;
-    }
-    return usedSlabCount < initialSlabCount;
-  }
-
-  /** Returns whether {@link #freeOldestSlabs} has just removed the row at {@code address}. */
-  boolean isFreed(int address) {
-    return getSlab(address).length == 0;
-  }
-
   /** Removes all rows. Keeps the slabs that held them and frees the rest. */
   void clear() {
     slabs = Arrays.copyOf(slabs, usedSlabCount);
-    firstSlabIndex = 0;
+
     usedSlabCount = 0;
     usedBytes = 0;
   }
@@ -212,7 +143,7 @@ final class RowArena {
   }
 
   private int getLastSlabIndex() {
-    return (firstSlabIndex + usedSlabCount - 1) % MAX_SLAB_COUNT;
+    return usedSlabCount - 1;
   }
 
   private void startSlab(int rowBytes) {
@@ -224,7 +155,7 @@ final class RowArena {
     if (usedSlabCount > 0) {
       usedBytes += slabs[getLastSlabIndex()].length - position;
     }
-    int index = (firstSlabIndex + usedSlabCount) % MAX_SLAB_COUNT;
+    int index = usedSlabCount;
     int sizeBits = Math.min(MIN_SLAB_BITS + usedSlabCount * SLAB_GROWTH_BITS, MAX_SLAB_BITS);
     int slabBytes = Math.max((1 << sizeBits) - ARRAY_HEADER_BYTES, rowBytes);
     if (index == slabs.length) {

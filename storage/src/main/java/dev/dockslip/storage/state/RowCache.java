@@ -1,8 +1,13 @@
 package dev.dockslip.storage.state;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -16,37 +21,49 @@ import org.jspecify.annotations.Nullable;
  * in a hash table, and are never scanned or deleted by prefix. All other rows are ordered. A key
  * must not be empty or consist of that tag alone.
  *
- * <p>A read consults the active changes, the frozen changes, the {@link CleanRowCache} and then the
- * store. Point row tables rotate through these roles and are reused, so a cache in a steady state
- * allocates nothing for them and holds three tables at most.
+ * <p>A read consults the active changes, the frozen changes and then the store. Two point row
+ * tables alternate between the first two roles. The active one also takes the rows that are read,
+ * and the frozen one remains a read cache after its checkpoint, until it is cleared to become
+ * active again. A row therefore stays in memory while it is used once per checkpoint interval, and
+ * a cache in a steady state allocates nothing for its tables.
  */
 public final class RowCache implements RowReader {
   /** The first key byte of point rows. */
   public static final byte POINT_ROW_TAG = 0;
 
-  /** The most rows that one {@link #prefetchBatch} loads. */
+  /** The most rows that one {@link #prefetchRows} loads. */
   public static final int PREFETCH_BATCH_SIZE = 64;
 
-  private static final int POINT_LAYER_COUNT = 3;
+  /** The positions of {@link #listPointKeys} are below this. */
+  public static final long POSITION_COUNT = 1L << Integer.SIZE;
 
   private final int[] prefetchHashes = new int[PREFETCH_BATCH_SIZE];
-  private int prefetchCount;
+
   private final PartitionStore store;
+  private final long maxActiveBytes;
+  private final KeyHasher hasher;
   private final ScanCache storedRows;
   private RowChanges active = new RowChanges(new PointRowTable());
   private @Nullable RowChanges frozen;
-  private final CleanRowCache cleanRows = new CleanRowCache();
+  private PointRowTable previousPointRows = new PointRowTable();
 
   public RowCache(PartitionStore store) {
+    this(store, Long.MAX_VALUE);
+  }
+
+  /**
+   * Creates a cache that keeps the rows that it reads while it has under {@code maxActiveBytes}.
+   */
+  public RowCache(PartitionStore store, long maxActiveBytes) {
     this.store = store;
+    this.maxActiveBytes = maxActiveBytes;
+    hasher = store.getKeyHasher();
     storedRows = new ScanCache(store::scan);
   }
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    return RowKeys.isPointKey(key, 0, key.length)
-        ? getPointRow(key, store::get)
-        : getOrderedRow(key);
+    return RowKeys.isPointKey(key) ? getPointRow(key) : getOrderedRow(key);
   }
 
   @Override
@@ -56,64 +73,89 @@ public final class RowCache implements RowReader {
     active.orderedRows.layerOver(olderRows).scan(prefix, startKey, visitor);
   }
 
-  /** Announces that a row will be used soon. Only point rows count, up to the batch size. */
-  public void addToPrefetchBatch(byte[] source, int keyOffset, int keyLength) {
-    if (prefetchCount < PREFETCH_BATCH_SIZE && RowKeys.isPointKey(source, keyOffset, keyLength)) {
-      prefetchHashes[prefetchCount++] = PointRowTable.hashKey(source, keyOffset, keyLength);
+  /**
+   * Loads the first few point rows of {@code items} into the CPU cache, at a fraction of the cost
+   * of missing one by one.
+   */
+  public <T> void prefetchRows(List<T> items, Function<T, byte[]> keyGetter) {
+    int count = Math.min(items.size(), PREFETCH_BATCH_SIZE);
+    for (int index = 0; index < count; index++) {
+      prefetchHashes[index] = hasher.hashKey(keyGetter.apply(items.get(index)));
     }
+    previousPointRows.prefetchRows(
+        prefetchHashes, active.pointRows.prefetchRows(prefetchHashes, count));
   }
 
-  /**
-   * Loads the announced rows into the CPU cache, at a fraction of the cost of missing one by one.
-   *
-   * @param isForReading whether they will be read, and not only overwritten
-   */
-  public void prefetchBatch(boolean isForReading) {
-    int missingCount = active.pointRows.prefetchRows(prefetchHashes, prefetchCount);
-    for (int layer = 1; isForReading && layer < POINT_LAYER_COUNT; layer++) {
-      PointRowTable table = getPointLayer(layer);
-      if (table != null) {
-        missingCount = table.prefetchRows(prefetchHashes, missingCount);
+  /** Returns the reads of those point rows with {@code keys} that are not in memory, if any. */
+  public @Nullable RowLoad createLoad(List<byte[]> keys) {
+    List<byte[]> missingKeys = new ArrayList<>();
+    for (byte[] key : keys) {
+      int hash = hasher.hashKey(key);
+      if (!active.pointRows.containsHash(hash) && !previousPointRows.containsHash(hash)) {
+        missingKeys.add(key);
       }
     }
-    prefetchCount = 0;
+    return missingKeys.isEmpty() ? null : new RowLoad(store, missingKeys, active);
+  }
+
+  /** Keeps the rows of a load whose reads have all ended, unless they may have changed since. */
+  public void finishLoad(RowLoad load) {
+    if (load.hasFailed || !load.activeChanges.equals(active)) {
+      return;
+    }
+    for (int index = 0; index < load.values.length; index++) {
+      byte[] key = load.keys.get(index);
+      int hash = hasher.hashKey(key);
+      if (!active.pointRows.containsHash(hash)) {
+        keepUnchangedRow(hash, key, load.values[index]);
+      }
+    }
   }
 
   /**
-   * Brings a point row into memory for a later read.
-   *
-   * @return false, without reading, if the read cache holds {@code maxBytes} already
+   * Lists about {@code count} keys of point rows. The first page has {@code position} 0. A row that
+   * exists from the first page to the last is listed once, even if the pages come from different
+   * replicas.
    */
-  public boolean preloadRow(byte[] key, long maxBytes) {
-    if (cleanRows.getUsedBytes() >= maxBytes) {
-      return false;
+  public PointKeyPage listPointKeys(long position, int count) {
+    Objects.checkIndex(position, POSITION_COUNT);
+    Map<byte[], Boolean> existence =
+        new TreeMap<>(Comparator.comparingLong(hasher::getPosition).thenComparing(RowKeys.ORDER));
+    store.listPointKeys(position, count).forEach(key -> existence.put(key, true));
+    for (PointRowTable table : List.of(previousPointRows, active.pointRows)) {
+      table
+          .listRows(position, count)
+          .forEach(row -> existence.put(row.copyKey(), !row.isTombstone()));
     }
-    var _ = getPointRow(key, this::readIntoCleanRows);
-    return true;
+    // Each layer has listed all its keys up to this position.
+    long lastPosition =
+        existence.keySet().stream()
+            .skip(count - 1L)
+            .mapToLong(hasher::getPosition)
+            .findFirst()
+            .orElse(POSITION_COUNT - 1);
+    existence
+        .entrySet()
+        .removeIf(row -> !row.getValue() || hasher.getPosition(row.getKey()) > lastPosition);
+    return new PointKeyPage(List.copyOf(existence.keySet()), (lastPosition + 1) % POSITION_COUNT);
   }
 
   /** Sets a row. The cache may keep both arrays. */
   public void put(byte[] key, byte[] value) {
-    if (RowKeys.isPointKey(key, 0, key.length)) {
-      active.pointRows.put(key, 0, key.length, value, 0, value.length);
-      cleanRows.onRowPut();
+    if (RowKeys.isPointKey(key)) {
+      put(key, value, 0, value.length);
     } else {
       active.orderedRows.put(key, value, /* isAbsent= */ false);
     }
   }
 
-  /** Sets a row from two ranges of {@code source}, which the cache does not keep. */
-  public void put(byte[] source, int keyOffset, int keyLength, int valueOffset, int valueLength) {
-    Objects.checkFromIndexSize(keyOffset, keyLength, source.length);
-    Objects.checkFromIndexSize(valueOffset, valueLength, source.length);
-    if (RowKeys.isPointKey(source, keyOffset, keyLength)) {
-      active.pointRows.put(source, keyOffset, keyLength, source, valueOffset, valueLength);
-      cleanRows.onRowPut();
+  /** Sets a row to a range of {@code source}. The cache may keep only {@code key}. */
+  public void put(byte[] key, byte[] source, int offset, int length) {
+    Objects.checkFromIndexSize(offset, length, source.length);
+    if (RowKeys.isPointKey(key)) {
+      active.pointRows.put(hasher.hashKey(key), key, source, offset, length);
     } else {
-      active.orderedRows.put(
-          Arrays.copyOfRange(source, keyOffset, keyOffset + keyLength),
-          Arrays.copyOfRange(source, valueOffset, valueOffset + valueLength),
-          /* isAbsent= */ false);
+      put(key, Arrays.copyOfRange(source, offset, offset + length));
     }
   }
 
@@ -128,8 +170,8 @@ public final class RowCache implements RowReader {
 
   /** Deletes a row without reading it. The cache may keep {@code key}. */
   public void delete(byte[] key) {
-    if (RowKeys.isPointKey(key, 0, key.length)) {
-      active.pointRows.delete(key);
+    if (RowKeys.isPointKey(key)) {
+      active.pointRows.put(hasher.hashKey(key), key, key, 0, PointRow.TOMBSTONE_LENGTH);
     } else {
       active.orderedRows.delete(key);
     }
@@ -144,8 +186,8 @@ public final class RowCache implements RowReader {
     active.orderedRows.deletePrefix(prefix);
   }
 
-  /** Returns the memory that the changes since the last {@link #freezeChanges} occupy. */
-  public long getDirtyBytes() {
+  /** Returns the memory of the rows that were used since the last {@link #freezeChanges}. */
+  public long getActiveBytes() {
     return active.pointRows.getUsedBytes() + active.orderedRows.getUsedBytes();
   }
 
@@ -159,62 +201,38 @@ public final class RowCache implements RowReader {
       throw new IllegalStateException("the previous frozen changes have not been released");
     }
     frozen = active;
-    active = new RowChanges(cleanRows.takeSpareTable());
+    previousPointRows.clear();
+    active = new RowChanges(previousPointRows);
+    previousPointRows = frozen.pointRows;
     return frozen;
   }
 
-  /**
-   * Releases the frozen changes once they are checkpointed.
-   *
-   * @param keepForReads whether their point rows join the read cache; if not, that cache is dropped
-   */
-  public void releaseFrozenChanges(boolean keepForReads) {
+  /** Releases the frozen changes once they are checkpointed. */
+  public void releaseFrozenChanges() {
     if (frozen == null) {
       throw new IllegalStateException("there are no frozen changes to release");
     }
     frozen.release();
     storedRows.clear();
-    if (keepForReads) {
-      cleanRows.addTable(frozen.pointRows);
-    } else {
-      cleanRows.invalidate(frozen.pointRows);
-    }
     frozen = null;
   }
 
-  /** Sets the size above which the oldest checkpointed rows are evicted. */
-  public void setMaxCleanBytes(long maxCleanBytes) {
-    cleanRows.setMaxBytes(maxCleanBytes);
-  }
-
-  private byte @Nullable [] getPointRow(
-      byte[] key, Function<byte[], byte @Nullable []> missHandler) {
-    int hash = PointRowTable.hashKey(key, 0, key.length);
-    for (int layer = 0; layer < POINT_LAYER_COUNT; layer++) {
-      PointRowTable table = getPointLayer(layer);
-      long row = table == null ? PointRowTable.NOT_FOUND : table.findRow(key, hash);
-      if (table != null && row != PointRowTable.NOT_FOUND) {
-        return table.copyValue(row);
-      }
+  private byte @Nullable [] getPointRow(byte[] key) {
+    int hash = hasher.hashKey(key);
+    PointRow row = active.pointRows.findRow(hash, key);
+    if (row != null) {
+      return row.copyValue();
     }
-    return missHandler.apply(key);
-  }
-
-  private byte @Nullable [] readIntoCleanRows(byte[] key) {
-    byte[] value = store.get(key);
-    if (value != null) {
-      cleanRows.addRow(key, value);
-    }
+    row = previousPointRows.findRow(hash, key);
+    byte[] value = row != null ? row.copyValue() : store.get(key);
+    keepUnchangedRow(hash, key, value);
     return value;
   }
 
-  /** Returns a table of point rows, newest first. Nothing is merging while changes are frozen. */
-  private @Nullable PointRowTable getPointLayer(int layer) {
-    return switch (layer) {
-      case 0 -> active.pointRows;
-      case 1 -> frozen != null ? frozen.pointRows : cleanRows.getMergingTable();
-      default -> cleanRows.getMergedTable();
-    };
+  private void keepUnchangedRow(int hash, byte[] key, byte @Nullable [] value) {
+    if (getActiveBytes() < maxActiveBytes) {
+      active.pointRows.addUnchanged(hash, key, value);
+    }
   }
 
   private byte @Nullable [] getOrderedRow(byte[] key) {

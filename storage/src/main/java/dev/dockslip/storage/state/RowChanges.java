@@ -7,18 +7,11 @@ package dev.dockslip.storage.state;
 public final class RowChanges {
   final PointRowTable pointRows;
   final OrderedRowChanges orderedRows = new OrderedRowChanges();
+
   private volatile boolean released;
 
   RowChanges(PointRowTable emptyTable) {
     pointRows = emptyTable;
-  }
-
-  /** Passes the puts and deletions that update {@code storedRows} to {@code sink}. */
-  void writeTo(RowScanner storedRows, RowSink sink) {
-    checkNotReleased();
-    pointRows.writeTo(sink);
-    orderedRows.writeTo(storedRows, sink);
-    checkNotReleased();
   }
 
   /** Marks that {@link #pointRows} may be reused for other changes. */
@@ -26,7 +19,7 @@ public final class RowChanges {
     released = true;
   }
 
-  private void checkNotReleased() {
+  void checkNotReleased() {
     if (released) {
       throw new IllegalStateException("changes were released before their checkpoint was written");
     }

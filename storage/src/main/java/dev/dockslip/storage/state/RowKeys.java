@@ -11,18 +11,21 @@ final class RowKeys {
   /** The key under which a store may keep its checkpoint. It precedes every valid row key. */
   static final byte[] CHECKPOINT_KEY = {RowCache.POINT_ROW_TAG};
 
+  /** No ordered row has a lower key. */
+  static final byte[] FIRST_ORDERED_KEY = {RowCache.POINT_ROW_TAG + 1};
+
   private RowKeys() {}
 
   /**
-   * Returns whether the key in the given range of {@code source} belongs to a point row.
+   * Returns whether {@code key} belongs to a point row.
    *
    * @throws IllegalArgumentException if the key is empty or is {@link #CHECKPOINT_KEY}
    */
-  static boolean isPointKey(byte[] source, int offset, int length) {
-    if (length == 0 || (length == 1 && source[offset] == RowCache.POINT_ROW_TAG)) {
+  static boolean isPointKey(byte[] key) {
+    if (key.length == 0 || (key.length == 1 && key[0] == RowCache.POINT_ROW_TAG)) {
       throw new IllegalArgumentException("key must not be empty or consist of POINT_ROW_TAG alone");
     }
-    return source[offset] == RowCache.POINT_ROW_TAG;
+    return key[0] == RowCache.POINT_ROW_TAG;
   }
 
   static boolean startsWith(byte[] key, byte[] prefix) {

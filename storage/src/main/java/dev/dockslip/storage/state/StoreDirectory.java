@@ -20,17 +20,19 @@ import org.jspecify.annotations.Nullable;
  * FORMAT    the format version, written once the database exists
  * CORRUPT   present if the running store has found corruption, which it describes
  * rocksdb/  the database
+ * segments/ the point rows
  * scratch/  table files being written and the extracted native library; emptied on opening.
  *           INGESTION_FAILED there means that the manifest may name files that were never added
  * </pre>
  */
 final class StoreDirectory {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final String FORMAT_PREFIX = "dockslip state store format ";
   private static final Pattern FORMAT_PATTERN = Pattern.compile(FORMAT_PREFIX + "(\\d{1,9})\\s*");
 
   final Path root;
   final Path database;
+  final Path segments;
   final Path scratch;
   private final Path formatFile;
   private final Path corruptionFile;
@@ -40,6 +42,7 @@ final class StoreDirectory {
   StoreDirectory(Path root) {
     this.root = root.toAbsolutePath();
     database = this.root.resolve("rocksdb");
+    segments = this.root.resolve("segments");
     scratch = this.root.resolve("scratch");
     formatFile = this.root.resolve("FORMAT");
     corruptionFile = this.root.resolve("CORRUPT");
@@ -71,8 +74,12 @@ final class StoreDirectory {
     return false;
   }
 
+  /** Precedes any migration, so that an earlier release refuses a partly migrated store. */
   void writeFormatVersion() throws IOException {
-    writeDurably(formatFile, FORMAT_PREFIX + FORMAT_VERSION + "\n");
+    String text = FORMAT_PREFIX + FORMAT_VERSION + "\n";
+    if (Files.notExists(formatFile) || !readText(formatFile).equals(text)) {
+      writeDurably(formatFile, text);
+    }
   }
 
   /** Makes every later {@link #prepare} fail, because opening does not read every block. */
@@ -114,9 +121,9 @@ final class StoreDirectory {
       throw createCorruptionException("the FORMAT file holds no format version", null);
     }
     int version = Integer.parseInt(matcher.group(1));
-    if (version != FORMAT_VERSION) {
+    if (version > FORMAT_VERSION) {
       throw new StateStoreException(
-          "state store %s has format version %d, but this release supports only version %d"
+          "state store %s has format version %d, but this release reads versions up to %d"
               .formatted(root, version, FORMAT_VERSION),
           null);
     }

@@ -30,7 +30,7 @@ final class RocksDbCrashTest {
     Path temporaryDirectory = Files.createDirectory(directory.resolve("tmp"));
     SplittableRandom random = new SplittableRandom(1);
     for (int kill = 0; kill < KILL_COUNT; kill++) {
-      Process process = startWriter(storeDirectory, temporaryDirectory);
+      Process process = startProcess(Writer.class, storeDirectory, temporaryDirectory);
       long confirmedIndex = 0;
       try (BufferedReader output = process.inputReader(UTF_8)) {
         confirmedIndex = Long.parseLong(output.readLine());
@@ -41,7 +41,9 @@ final class RocksDbCrashTest {
         process.destroyForcibly().waitFor();
       }
 
-      try (StateStore store = RocksDbStateStore.open(storeDirectory, StateStoreSettings.DEFAULT);
+      try (StateStore store =
+              RocksDbStateStore.open(
+                  storeDirectory, StateStoreSettings.DEFAULT, /* hashSeed= */ 0);
           PartitionStore partition = store.openPartition(0)) {
         long index = partition.getCheckpoint().index();
         assertThat(index).isBetween(confirmedIndex, confirmedIndex + 1);
@@ -52,7 +54,7 @@ final class RocksDbCrashTest {
     }
   }
 
-  private static Process startWriter(Path storeDirectory, Path temporaryDirectory)
+  static Process startProcess(Class<?> mainClass, Path storeDirectory, Path temporaryDirectory)
       throws Exception {
     return new ProcessBuilder(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -60,7 +62,7 @@ final class RocksDbCrashTest {
             "-Djava.io.tmpdir=" + temporaryDirectory,
             "-cp",
             System.getProperty("java.class.path"),
-            Writer.class.getName(),
+            mainClass.getName(),
             storeDirectory.toString())
         .redirectError(ProcessBuilder.Redirect.INHERIT)
         .start();
@@ -80,7 +82,9 @@ final class RocksDbCrashTest {
     private Writer() {}
 
     public static void main(String[] arguments) {
-      StateStore store = RocksDbStateStore.open(Path.of(arguments[0]), StateStoreSettings.DEFAULT);
+      StateStore store =
+          RocksDbStateStore.open(
+              Path.of(arguments[0]), StateStoreSettings.DEFAULT, /* hashSeed= */ 0);
       while (!System.out.checkError()) {
         try (PartitionStore partition = store.openPartition(0)) {
           long index = partition.getCheckpoint().index() + 1;

@@ -35,11 +35,14 @@ import org.rocksdb.RocksDBException;
 final class RocksDbStateStoreTest extends StateStoreContractTest {
   private static final int MANY_FILES_COUNT = 20;
 
+  /** One table file has the ordered rows, and one the checkpoint and the manifest. */
+  private static final int SNAPSHOT_FILE_COUNT = 2;
+
   @TempDir Path directory;
 
   @Override
   StateStore openStore() {
-    return RocksDbStateStore.open(directory, new StateStoreSettings(1 << 20));
+    return RocksDbStateStore.open(directory, new StateStoreSettings(1 << 20), /* hashSeed= */ 0);
   }
 
   @ParameterizedTest
@@ -163,11 +166,11 @@ final class RocksDbStateStoreTest extends StateStoreContractTest {
 
   @Test
   void unknownFormatVersionIsRefusedButIsNotCorruption() throws IOException {
-    Files.writeString(writeRowsAndFindFile("FORMAT"), "dockslip state store format 2\n");
+    Files.writeString(writeRowsAndFindFile("FORMAT"), "dockslip state store format 99\n");
 
     assertThatThrownBy(this::openStore)
         .isExactlyInstanceOf(StateStoreException.class)
-        .hasMessageContaining("format version 2");
+        .hasMessageContaining("format version 99");
   }
 
   @Test
@@ -184,13 +187,13 @@ final class RocksDbStateStoreTest extends StateStoreContractTest {
   void reopeningDeletesReplacedRowsAndStagedSnapshots() throws Exception {
     writeRows(store.openPartition(0), 1, Map.of("old", ""));
     installRows(store, 0, 2, ROWS);
-    store.createSnapshotWriter(0).writeChunk(createChunks(3, ROWS).getFirst());
-    assertThat(findFiles("rocksdb/*.sst")).hasSize(2);
+    createChunks(3, ROWS).forEach(store.createSnapshotWriter(0)::writeChunk);
+    assertThat(findFiles("rocksdb/*.sst")).hasSize(1 + SNAPSHOT_FILE_COUNT);
     assertThat(findFiles("scratch/*")).hasSize(1);
     reopenStore();
 
     assertThat(findFiles("scratch/*")).isEmpty();
-    waitUntilTableFileCountIsAtMost(1);
+    waitUntilTableFileCountIsAtMost(SNAPSHOT_FILE_COUNT);
   }
 
   @Test
@@ -200,7 +203,7 @@ final class RocksDbStateStoreTest extends StateStoreContractTest {
     installRows(store, 0, 2, ROWS);
     old.close();
 
-    waitUntilTableFileCountIsAtMost(1);
+    waitUntilTableFileCountIsAtMost(SNAPSHOT_FILE_COUNT);
     assertThat(findFiles("scratch/*")).isEmpty();
   }
 
@@ -239,7 +242,7 @@ final class RocksDbStateStoreTest extends StateStoreContractTest {
     }
     reopenStore();
 
-    assertThat(findFiles("rocksdb/*.sst")).hasSize(2);
+    assertThat(findFiles("rocksdb/*.sst")).hasSize(SNAPSHOT_FILE_COUNT + 1);
     for (int index = 0; index < rowCount; index++) {
       assertThat(store.openPartition(0).get(toBytes("k%03d".formatted(index)))).isEqualTo(value);
     }
@@ -312,7 +315,8 @@ final class RocksDbStateStoreTest extends StateStoreContractTest {
   }
 
   private Database openDatabase() {
-    return Database.open(new StoreDirectory(directory), StateStoreSettings.DEFAULT);
+    return Database.open(
+        new StoreDirectory(directory), StateStoreSettings.DEFAULT, /* hashSeed= */ 0);
   }
 
   private Path writeRowsAndFindFile(String glob) throws IOException {
@@ -362,7 +366,7 @@ final class RocksDbStateStoreTest extends StateStoreContractTest {
     for (int index = 0; index < rowCount; index++) {
       byte[] value = new byte[valueLength];
       random.nextBytes(value);
-      rows.put(POINT + index, toText(value));
+      rows.put("k" + index, toText(value));
     }
     return rows;
   }

@@ -8,6 +8,7 @@ import static dev.dockslip.storage.state.TestRows.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -25,6 +26,7 @@ final class RowCacheModel {
   private NavigableMap<String, String> expectedStoredRows = new TreeMap<>();
   private NavigableMap<String, String> expectedFrozenRows;
   private RowChanges unwrittenChanges;
+  private RowLoad load;
   private long checkpointIndex;
 
   RowCacheModel(long seed, PartitionStore emptyStore) {
@@ -48,7 +50,11 @@ final class RowCacheModel {
         cache.deletePrefix(toBytes(prefix));
         expectedRows.keySet().removeIf(key -> key.startsWith(prefix));
       } else if (choice < 600) {
-        cache.preloadRow(toBytes(POINT + createText(1, 4)), Long.MAX_VALUE);
+        advanceLoad();
+      } else if (choice < 603) {
+        assertThat(TestRows.listPointKeys(cache, random.nextInt(1, 60)))
+            .as("seed %d", seed)
+            .containsExactlyInAnyOrderElementsOf(expectedRows.headMap("\1").keySet());
       } else if (choice < 830) {
         String key = createKey();
         assertThat(getValue(cache, key)).as("seed %d", seed).isEqualTo(expectedRows.get(key));
@@ -73,7 +79,7 @@ final class RowCacheModel {
       cache.put(toBytes(key), toBytes(value));
     } else {
       byte[] source = toBytes("x" + key + "y" + value + "z");
-      cache.put(source, 1, key.length(), key.length() + 2, value.length());
+      cache.put(toBytes(key), source, key.length() + 2, value.length());
       Arrays.fill(source, (byte) 1);
     }
     expectedRows.put(key, value);
@@ -103,14 +109,28 @@ final class RowCacheModel {
       expectedStoredRows = expectedFrozenRows;
       assertThat(readAllRows(store)).as("seed %d", seed).isEqualTo(expectedStoredRows);
     } else {
-      cache.setMaxCleanBytes(random.nextInt(4) == 0 ? 0 : Long.MAX_VALUE);
-      cache.releaseFrozenChanges(random.nextInt(4) != 0);
+
+      cache.releaseFrozenChanges();
       expectedFrozenRows = null;
     }
   }
 
+  /** Performs the next step of a load, so that writes and checkpoints fall between its reads. */
+  private void advanceLoad() {
+    if (load == null) {
+      load =
+          cache.createLoad(
+              List.of(toBytes(POINT + createText(1, 2)), toBytes(POINT + createText(1, 4))));
+    } else if (load.hasUnclaimedRows()) {
+      load.readNextRow();
+    } else {
+      cache.finishLoad(load);
+      load = null;
+    }
+  }
+
   private void dropCache() {
-    cache = new RowCache(store);
+    cache = new RowCache(store, random.nextBoolean() ? 2000 : Long.MAX_VALUE);
     expectedRows = new TreeMap<>(expectedStoredRows);
     expectedFrozenRows = null;
     unwrittenChanges = null;

@@ -37,7 +37,7 @@ final class RowCacheTest {
         cache.put(toBytes(POINT + index), toBytes(value));
         expectedRows.put(POINT + index, value);
       }
-      checkpointChanges(round % 4 != 3);
+      checkpointChanges();
       expectedRows.forEach((key, value) -> assertThat(getValue(cache, key)).isEqualTo(value));
     }
 
@@ -45,26 +45,50 @@ final class RowCacheTest {
   }
 
   @Test
-  void keptRowsAreReadWithoutTheStoreUntilACheckpointIsNotKept() {
-    cache.put(toBytes(POINT + "a"), toBytes("1"));
-    checkpointChanges(true);
-    RowChanges changes = cache.freezeChanges();
-    store.writeCheckpoint(new Checkpoint(2, 1), changes);
+  void rowsStayInMemoryWhileTheyAreUsedOncePerCheckpoint() {
+    cache.put(toBytes(POINT + "used"), toBytes("1"));
+    cache.put(toBytes(POINT + "unused"), toBytes("2"));
+    checkpointChanges();
+    assertThat(getValue(cache, POINT + "used")).isEqualTo("1");
+    checkpointChanges();
     store.close();
 
+    assertThat(getValue(cache, POINT + "used")).isEqualTo("1");
+    assertThatIllegalStateException().isThrownBy(() -> getValue(cache, POINT + "unused"));
+  }
+
+  @Test
+  void loadedRowsAndAbsencesAreReadWithoutTheStore() {
+    writeRows(store, 1, Map.of(POINT + "a", "1"));
+    List<byte[]> keys = List.of(toBytes(POINT + "a"), toBytes(POINT + "absent"));
+    RowLoad load = cache.createLoad(keys);
+    keys.forEach(_ -> load.readNextRow());
+    cache.finishLoad(load);
+    store.close();
+
+    assertThat(cache.createLoad(keys)).isNull();
     assertThat(getValue(cache, POINT + "a")).isEqualTo("1");
-    cache.releaseFrozenChanges(false);
+    assertThat(getValue(cache, POINT + "absent")).isNull();
+  }
+
+  @Test
+  void failedLoadIsNotTakenForAnAbsence() {
+    RowLoad load = cache.createLoad(List.of(toBytes(POINT + "a")));
+    store.close();
+    load.readNextRow();
+    cache.finishLoad(load);
+
     assertThatIllegalStateException().isThrownBy(() -> getValue(cache, POINT + "a"));
   }
 
   @Test
-  void preloadingStopsAtItsLimit() {
-    cache.put(toBytes(POINT + "a"), new byte[1000]);
-    cache.put(toBytes(POINT + "b"), new byte[1000]);
-    checkpointChanges(false);
+  void readsAreNotKeptBeyondTheLimit() {
+    RowCache limited = new RowCache(store, 1000);
+    for (int key = 0; key < 1000; key++) {
+      assertThat(getValue(limited, POINT + key)).isNull();
+    }
 
-    assertThat(cache.preloadRow(toBytes(POINT + "a"), 1000)).isTrue();
-    assertThat(cache.preloadRow(toBytes(POINT + "b"), 1000)).isFalse();
+    assertThat(limited.getActiveBytes()).isBetween(1000L, 1100L);
   }
 
   @Test
@@ -92,12 +116,12 @@ final class RowCacheTest {
   void overwritingWithSimilarSizesAddsNoDirtyBytes() {
     byte[] key = toBytes(POINT + "a");
     cache.put(key, new byte[400]);
-    long dirtyBytes = cache.getDirtyBytes();
+    long dirtyBytes = cache.getActiveBytes();
     for (int length = 390; length <= 410; length++) {
       cache.put(key, new byte[length]);
     }
 
-    assertThat(cache.getDirtyBytes()).isEqualTo(dirtyBytes).isBetween(400L, 500L);
+    assertThat(cache.getActiveBytes()).isEqualTo(dirtyBytes).isBetween(400L, 500L);
   }
 
   @Test
@@ -106,20 +130,20 @@ final class RowCacheTest {
       cache.put(toBytes(POINT + "a"), new byte[length]);
     }
 
-    assertThat(cache.getDirtyBytes()).isBetween(100_000L, 700_000L);
+    assertThat(cache.getActiveBytes()).isBetween(100_000L, 700_000L);
   }
 
   @Test
   void dirtyBytesFallWhenOrderedRowsAreDeleted() {
     cache.put(toBytes("q1"), new byte[50_000]);
     cache.put(toBytes("q2"), new byte[50_000]);
-    assertThat(cache.getDirtyBytes()).isBetween(100_000L, 101_000L);
+    assertThat(cache.getActiveBytes()).isBetween(100_000L, 101_000L);
     cache.delete(toBytes("q1"));
-    assertThat(cache.getDirtyBytes()).isBetween(50_000L, 51_000L);
+    assertThat(cache.getActiveBytes()).isBetween(50_000L, 51_000L);
     cache.deletePrefix(toBytes("q"));
-    assertThat(cache.getDirtyBytes()).isBetween(1L, 100L);
+    assertThat(cache.getActiveBytes()).isBetween(1L, 100L);
     cache.freezeChanges();
-    assertThat(cache.getDirtyBytes()).isZero();
+    assertThat(cache.getActiveBytes()).isZero();
   }
 
   @Test
@@ -130,22 +154,22 @@ final class RowCacheTest {
       assertThatIllegalArgumentException().isThrownBy(() -> cache.deletePrefix(key));
       assertThatIllegalArgumentException().isThrownBy(() -> cache.scan(key, key, (_, _) -> true));
     }
-    assertThatThrownBy(() -> cache.put(toBytes("ab"), 0, 1, 1, 2))
+    assertThatThrownBy(() -> cache.put(toBytes("a"), toBytes("ab"), 1, 2))
         .isInstanceOf(IndexOutOfBoundsException.class);
 
-    assertThat(cache.getDirtyBytes()).isZero();
+    assertThat(cache.getActiveBytes()).isZero();
   }
 
   @Test
   void freezingAndReleasingMustAlternate() {
-    assertThatIllegalStateException().isThrownBy(() -> cache.releaseFrozenChanges(false));
+    assertThatIllegalStateException().isThrownBy(() -> cache.releaseFrozenChanges());
     cache.freezeChanges();
     assertThatIllegalStateException().isThrownBy(cache::freezeChanges);
   }
 
-  private void checkpointChanges(boolean keepForReads) {
+  private void checkpointChanges() {
     store.writeCheckpoint(
         new Checkpoint(store.getCheckpoint().index() + 1, 1), cache.freezeChanges());
-    cache.releaseFrozenChanges(keepForReads);
+    cache.releaseFrozenChanges();
   }
 }

@@ -91,7 +91,7 @@ abstract class StateStoreContractTest {
     PartitionStore partition = store.openPartition(0);
     RowCache cache = new RowCache(partition);
     RowChanges changes = cache.freezeChanges();
-    cache.releaseFrozenChanges(false);
+    cache.releaseFrozenChanges();
 
     assertThatIllegalStateException()
         .isThrownBy(() -> partition.writeCheckpoint(new Checkpoint(1, 1), changes));
@@ -257,7 +257,7 @@ abstract class StateStoreContractTest {
         assertThat(scanRows(cache, "q", "", 9)).containsExactly(Map.entry("q" + round, value));
       } while (!write.isDone());
       write.join();
-      cache.releaseFrozenChanges(round % 3 != 0);
+      cache.releaseFrozenChanges();
     }
 
     assertThat(readAllRows(partition).values()).hasSize(keyCount + 1).containsOnly("round 30");

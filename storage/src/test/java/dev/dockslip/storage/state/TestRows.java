@@ -41,9 +41,21 @@ final class TestRows {
 
   static Map<String, String> readAllRows(PartitionStore store) {
     Map<String, String> rows = new LinkedHashMap<>();
+    listPointKeys(new RowCache(store), 50_000).forEach(key -> rows.put(key, getValue(store, key)));
     scanRows(store, "", "", Integer.MAX_VALUE)
         .forEach(row -> rows.put(row.getKey(), row.getValue()));
     return rows;
+  }
+
+  static List<String> listPointKeys(RowCache cache, int pageSize) {
+    List<String> keys = new ArrayList<>();
+    long position = 0;
+    do {
+      PointKeyPage page = cache.listPointKeys(position, pageSize);
+      page.keys().forEach(key -> keys.add(toText(key)));
+      position = page.nextPosition();
+    } while (position != 0);
+    return keys;
   }
 
   static void writeRows(PartitionStore store, long index, Map<String, String> rows) {

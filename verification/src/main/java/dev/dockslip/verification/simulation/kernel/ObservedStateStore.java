@@ -1,12 +1,14 @@
 package dev.dockslip.verification.simulation.kernel;
 
 import dev.dockslip.storage.state.Checkpoint;
+import dev.dockslip.storage.state.KeyHasher;
 import dev.dockslip.storage.state.PartitionStore;
 import dev.dockslip.storage.state.RowChanges;
 import dev.dockslip.storage.state.RowVisitor;
 import dev.dockslip.storage.state.SnapshotReader;
 import dev.dockslip.storage.state.SnapshotWriter;
 import dev.dockslip.storage.state.StateStore;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Counts checkpoints and snapshots, and cuts snapshots into small chunks. */
@@ -70,6 +72,16 @@ record ObservedStateStore(StateStore delegate, Simulator simulator, int maxChunk
     @Override
     public Checkpoint getCheckpoint() {
       return store.getCheckpoint();
+    }
+
+    @Override
+    public KeyHasher getKeyHasher() {
+      return store.getKeyHasher();
+    }
+
+    @Override
+    public List<byte[]> listPointKeys(long position, int minCount) {
+      return store.listPointKeys(position, minCount);
     }
 
     @Override

@@ -1,0 +1,79 @@
+package dev.dockslip.engine.journal;
+
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.MalformedDataException;
+import dev.dockslip.storage.state.RowCache;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** A committed entry of another leader, decompressed so that its rows can be loaded in advance. */
+public final class DecodedEntry {
+  private final byte[] operations;
+  private final List<byte[]> patchedKeys = new ArrayList<>();
+
+  public DecodedEntry(byte[] command) {
+    operations = EntryFormat.decompress(command);
+    for (EntryCursor cursor = new EntryCursor(operations); cursor.advance(); ) {
+      if (cursor.isPatch()) {
+        patchedKeys.add(cursor.copyKey());
+      }
+    }
+  }
+
+  public int getByteCount() {
+    return operations.length;
+  }
+
+  /** Returns the keys of the rows that {@link #applyTo} reads. */
+  public List<byte[]> getPatchedKeys() {
+    return patchedKeys;
+  }
+
+  /** Applies the row changes. {@code rows} must reflect exactly the preceding entries. */
+  public void applyTo(RowCache rows) {
+    ByteWriter scratch = new ByteWriter(0);
+    int patchCount = 0;
+    for (EntryCursor cursor = new EntryCursor(operations); cursor.advance(); ) {
+      switch (cursor.getOperation()) {
+        case EntryFormat.PATCH -> {
+          if (patchCount % RowCache.PREFETCH_BATCH_SIZE == 0) {
+            rows.prefetchRows(patchedKeys.subList(patchCount, patchedKeys.size()), key -> key);
+          }
+          applyPatch(rows, patchedKeys.get(patchCount++), cursor.readValue(), scratch.clear());
+        }
+        case EntryFormat.PUT -> rows.put(cursor.copyKey(), cursor.copyValue());
+        case EntryFormat.INSERT -> rows.insert(cursor.copyKey(), cursor.copyValue());
+        case EntryFormat.DELETE -> rows.delete(cursor.copyKey());
+        case EntryFormat.DELETE_PREFIX -> rows.deletePrefix(cursor.copyKey());
+        case EntryFormat.BEGIN_RECORD, EntryFormat.END_RECORD -> {}
+        default ->
+            throw new MalformedDataException(
+                "unknown log entry operation " + cursor.getOperation());
+      }
+    }
+  }
+
+  /** Stores the result of a patch. A row that it has left as it was needs no checkpoint. */
+  static void storePatchedRow(RowCache rows, byte[] key, SectionedRow before, SectionedRow after) {
+    int length = after.getLength();
+    if (length == 0) {
+      rows.delete(key);
+    } else if (!Arrays.equals(before.bytes(), 0, before.getLength(), after.bytes(), 0, length)) {
+      rows.put(key, after.bytes(), 0, length);
+    }
+  }
+
+  private static void applyPatch(RowCache rows, byte[] key, ByteReader patch, ByteWriter target) {
+    SectionedRow before = SectionedRow.of(rows.get(key));
+    ByteReader source = new ByteReader(before.bytes());
+    source.skip(patch.readVarintAsInt());
+    patch.transferTo(target, patch.readVarintAsInt());
+    while (patch.hasRemaining()) {
+      Delta.apply(patch, source, target);
+    }
+    Delta.checkConsumed(source);
+    storePatchedRow(rows, key, before, new SectionedRow(target.getBuffer(), target.getSize()));
+  }
+}

@@ -1,0 +1,155 @@
+package dev.dockslip.engine.journal;
+
+import dev.dockslip.protocol.ByteWriter;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/**
+ * Computes {@link Delta}s in linear time. After each mismatch, it advances through both strings at
+ * once to the nearest word that they share, so it hashes only the bytes that differ.
+ */
+final class DeltaEncoder {
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+  private static final int TABLE_BITS = 10;
+
+  /** Sampling ever fewer words keeps the first ones in the tables, however long a hunk is. */
+  private static final int SAMPLES_PER_DOUBLING = 32;
+
+  /** The offsets of recent words, by hash. A stale one fails the checks of {@link #findWord}. */
+  private final int[] sourceOffsets = new int[1 << TABLE_BITS];
+
+  private final int[] targetOffsets = new int[1 << TABLE_BITS];
+
+  /** The part of a byte string that the delta does not cover yet. */
+  private static final class Remainder {
+    final byte[] bytes;
+    int start;
+    int end;
+
+    Remainder(byte[] bytes, int start, int end) {
+      this.bytes = bytes;
+      this.start = start;
+      this.end = end;
+    }
+
+    int getLength() {
+      return end - start;
+    }
+
+    boolean hasWordAt(int distance) {
+      return distance >= 0 && distance + Long.BYTES <= getLength();
+    }
+
+    long getWordAt(int distance) {
+      return (long) WORD.get(bytes, start + distance);
+    }
+  }
+
+  /** Appends the delta of section {@code index} to {@code delta}. */
+  void writeDelta(SectionedRow sourceRow, SectionedRow targetRow, int index, ByteWriter delta) {
+    Remainder source = getSection(sourceRow, index);
+    Remainder target = getSection(targetRow, index);
+    int equalLength = skipCommonPrefix(source, target);
+    int suffixLength = trimCommonSuffix(source, target);
+    while (source.getLength() > 0 || target.getLength() > 0) {
+      writeHunk(source, target, delta.writeVarint(equalLength));
+      equalLength = skipCommonPrefix(source, target);
+    }
+    delta.writeVarint(equalLength + suffixLength).writeByte(0).writeByte(0);
+  }
+
+  private void writeHunk(Remainder source, Remainder target, ByteWriter delta) {
+    boolean canMatch = source.hasWordAt(0) && target.hasWordAt(0);
+    int lastDistance = Math.max(source.getLength(), target.getLength()) - Long.BYTES;
+    for (int distance = 0; canMatch && distance <= lastDistance; distance++) {
+      if ((distance & (Integer.highestOneBit((distance / SAMPLES_PER_DOUBLING) | 1) - 1)) == 0) {
+        addWord(source, distance, sourceOffsets);
+        addWord(target, distance, targetOffsets);
+      }
+      int sourceDistance = findWord(target, distance, source, sourceOffsets);
+      if (sourceDistance >= 0) {
+        writeReplacement(source, sourceDistance, target, distance, delta);
+        return;
+      }
+      int targetDistance = findWord(source, distance, target, targetOffsets);
+      if (targetDistance >= 0) {
+        writeReplacement(source, distance, target, targetDistance, delta);
+        return;
+      }
+    }
+    writeReplacement(source, source.getLength(), target, target.getLength(), delta);
+  }
+
+  private static void addWord(Remainder remainder, int distance, int[] offsets) {
+    if (remainder.hasWordAt(distance)) {
+      offsets[hashWord(remainder.getWordAt(distance))] = remainder.start + distance;
+    }
+  }
+
+  /** Returns where, up to {@code distance}, {@code other} has the word of {@code own}, or -1. */
+  private static int findWord(Remainder own, int distance, Remainder other, int[] otherOffsets) {
+    if (!own.hasWordAt(distance)) {
+      return -1;
+    }
+    long word = own.getWordAt(distance);
+    int found = otherOffsets[hashWord(word)] - other.start;
+    return found <= distance && other.hasWordAt(found) && other.getWordAt(found) == word
+        ? found
+        : -1;
+  }
+
+  private static int hashWord(long word) {
+    return (int) ((word * HASH_MULTIPLIER) >>> (Long.SIZE - TABLE_BITS));
+  }
+
+  private static void writeReplacement(
+      Remainder source, int sourceLength, Remainder target, int targetLength, ByteWriter delta) {
+    Remainder longer = sourceLength > targetLength ? source : target;
+    Remainder shorter = sourceLength > targetLength ? target : source;
+    int offset = delta.writeVarint(sourceLength).writeVarint(targetLength).getSize();
+    byte[] buffer =
+        delta
+            .writeRaw(longer.bytes, longer.start, Math.max(sourceLength, targetLength))
+            .getBuffer();
+    for (int index = 0; index < Math.min(sourceLength, targetLength); index++) {
+      buffer[offset + index] ^= shorter.bytes[shorter.start + index];
+    }
+    source.start += sourceLength;
+    target.start += targetLength;
+  }
+
+  private static int skipCommonPrefix(Remainder source, Remainder target) {
+    int mismatch =
+        Arrays.mismatch(
+            source.bytes, source.start, source.end, target.bytes, target.start, target.end);
+    int length = mismatch < 0 ? source.getLength() : mismatch;
+    source.start += length;
+    target.start += length;
+    return length;
+  }
+
+  private static int trimCommonSuffix(Remainder source, Remainder target) {
+    int maxLength = Math.min(source.getLength(), target.getLength());
+    int length = 0;
+    while (length + Long.BYTES <= maxLength
+        && source.getWordAt(source.getLength() - length - Long.BYTES)
+            == target.getWordAt(target.getLength() - length - Long.BYTES)) {
+      length += Long.BYTES;
+    }
+    while (length < maxLength
+        && source.bytes[source.end - length - 1] == target.bytes[target.end - length - 1]) {
+      length++;
+    }
+    source.end -= length;
+    target.end -= length;
+    return length;
+  }
+
+  private static Remainder getSection(SectionedRow row, int index) {
+    return new Remainder(row.bytes(), row.endOffsets()[index - 1], row.endOffsets()[index]);
+  }
+}

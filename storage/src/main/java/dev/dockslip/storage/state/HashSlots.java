@@ -1,0 +1,162 @@
+package dev.dockslip.storage.state;
+
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+import java.util.stream.LongStream;
+
+/**
+ * A linear-probing multimap from key hashes to 32-bit row references. A slot holds the hash above
+ * the reference, so a probe reads only rows with an equal hash, and a resize reads none. A hash's
+ * top bits select its home slot, so the slots are almost sorted by hash.
+ *
+ * <p>One thread writes. Others may call {@link #find} meanwhile, except during {@link #remove} and
+ * {@link #clear}.
+ */
+final class HashSlots {
+  /** An empty slot, and the result of a failed search. */
+  static final long NOT_FOUND = 0;
+
+  private static final int MIN_SLOT_COUNT = 16;
+  private static final double MAX_LOAD = 0.625;
+
+  private volatile long[] slots = new long[MIN_SLOT_COUNT];
+  private int size;
+
+  static long createSlot(int hash, int reference) {
+    return ((long) hash << Integer.SIZE) | Integer.toUnsignedLong(reference);
+  }
+
+  static int getHash(long slot) {
+    return (int) (slot >>> Integer.SIZE);
+  }
+
+  static int getReference(long slot) {
+    return (int) slot;
+  }
+
+  int getSize() {
+    return size;
+  }
+
+  /** Returns the first slot with {@code hash} whose reference matches, or {@link #NOT_FOUND}. */
+  long find(int hash, IntPredicate isMatch) {
+    long[] table = slots;
+    for (int index = getHomeIndex(table, hash); ; index = getNextIndex(table, index)) {
+      long slot = table[index];
+      if (slot == NOT_FOUND || (getHash(slot) == hash && isMatch.test(getReference(slot)))) {
+        return slot;
+      }
+    }
+  }
+
+  /** Reads the home slot of {@code hash}, which loads it into the CPU cache. */
+  long touchSlot(int hash) {
+    long[] table = slots;
+    return table[getHomeIndex(table, hash)];
+  }
+
+  /** Replaces {@code previous} with {@code slot} of the same hash, or adds it for NOT_FOUND. */
+  void replace(long previous, long slot) {
+    if (previous == NOT_FOUND) {
+      reserve(1);
+      size++;
+    }
+    long[] table = slots;
+    table[findIndex(table, getHash(slot), previous)] = slot;
+  }
+
+  /** Removes {@code slot}, and moves back the slots whose probe sequences passed it. */
+  void remove(long slot) {
+    long[] table = slots;
+    int index = findIndex(table, getHash(slot), slot);
+    table[index] = NOT_FOUND;
+    size--;
+    for (index = getNextIndex(table, index);
+        table[index] != NOT_FOUND;
+        index = getNextIndex(table, index)) {
+      long moved = table[index];
+      table[index] = NOT_FOUND;
+      table[findIndex(table, getHash(moved), NOT_FOUND)] = moved;
+    }
+  }
+
+  /**
+   * Grows for {@code count} more slots. Slots that arrive in hash order need this beforehand, or
+   * they overfill one region after another.
+   */
+  void reserve(int count) {
+    long[] table = slots;
+    int slotCount = table.length;
+    while (size + count > slotCount * MAX_LOAD) {
+      slotCount = Math.multiplyExact(slotCount, 2);
+    }
+    if (slotCount > table.length) {
+      long[] grown = new long[slotCount];
+      for (long slot : table) {
+        if (slot != NOT_FOUND) {
+          grown[findIndex(grown, getHash(slot), NOT_FOUND)] = slot;
+        }
+      }
+      slots = grown;
+    }
+  }
+
+  /** Removes all slots, and keeps about as much memory as they needed. */
+  void clear() {
+    int sufficientSlotCount = Math.max(Integer.highestOneBit(size) * 8, MIN_SLOT_COUNT);
+    if (slots.length > sufficientSlotCount) {
+      slots = new long[sufficientSlotCount];
+    } else {
+      Arrays.fill(slots, NOT_FOUND);
+    }
+    size = 0;
+  }
+
+  /** Returns the used slots, roughly in hash order. */
+  LongStream streamSlots() {
+    return Arrays.stream(slots).filter(slot -> slot != NOT_FOUND);
+  }
+
+  /**
+   * Returns, unsorted, the slots with the lowest unsigned hashes from {@code firstHash} on: at
+   * least {@code minCount} if there are as many, and with each slot all that have its hash.
+   */
+  long[] listSlots(long firstHash, int minCount) {
+    long[] table = slots;
+    LongStream.Builder found = LongStream.builder();
+    int count = 0;
+    for (int index = getHomeIndex(table, (int) firstHash); ; index++) {
+      long slot = table[index & (table.length - 1)];
+      if (slot == NOT_FOUND) {
+        if (count >= minCount || index >= table.length) {
+          return found.build().toArray();
+        }
+        continue;
+      }
+      boolean hasWrapped = getHomeIndex(table, getHash(slot)) > (index & (table.length - 1));
+      if (hasWrapped == (index >= table.length) && (slot >>> Integer.SIZE) >= firstHash) {
+        found.add(slot);
+        count++;
+      }
+    }
+  }
+
+  private static int findIndex(long[] table, int hash, long slot) {
+    int index = getHomeIndex(table, hash);
+    while (table[index] != slot) {
+      if (table[index] == NOT_FOUND) {
+        throw new IllegalStateException("slot %016x is not in the table".formatted(slot));
+      }
+      index = getNextIndex(table, index);
+    }
+    return index;
+  }
+
+  private static int getHomeIndex(long[] table, int hash) {
+    return hash >>> Integer.numberOfLeadingZeros(table.length - 1);
+  }
+
+  private static int getNextIndex(long[] table, int index) {
+    return (index + 1) & (table.length - 1);
+  }
+}
