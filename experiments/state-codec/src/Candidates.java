@@ -4,9 +4,11 @@ import com.esotericsoftware.kryo.Kryo;
 import com.esotericsoftware.kryo.io.Input;
 import com.esotericsoftware.kryo.io.Output;
 import com.esotericsoftware.kryo.serializers.CompatibleFieldSerializer;
+import com.esotericsoftware.kryo.serializers.DefaultSerializers;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.dockslip.api.Codec;
 import dev.dockslip.api.codec.VersionedCodec;
+import java.util.UUID;
 import org.apache.fory.Fory;
 import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.core.json.JsonFactory;
@@ -92,6 +94,7 @@ final class Candidates {
   private static <T> Codec<T> createKryo(Class<T> type, boolean storesNames) {
     Kryo kryo = new Kryo();
     kryo.setRegistrationRequired(false);
+    kryo.addDefaultSerializer(UUID.class, DefaultSerializers.UUIDSerializer.class);
     if (storesNames) {
       kryo.setDefaultSerializer(CompatibleFieldSerializer.class);
     }
