@@ -36,6 +36,8 @@ final class ConfigurationParser {
 
   private final SettingsReader reader;
   private final Path baseDirectory;
+  private final MemoryDefaults memoryDefaults =
+      new MemoryDefaults(Runtime.getRuntime().maxMemory());
 
   ConfigurationParser(SettingsReader reader, Path baseDirectory) {
     this.reader = reader;
@@ -76,7 +78,7 @@ final class ConfigurationParser {
             parseLogSettings(),
             new StateStoreSettings(
                 reader.readBytes(
-                    "state.cache-size", MEBIBYTE, StateStoreSettings.DEFAULT.blockCacheBytes())),
+                    "state.cache-size", MEBIBYTE, memoryDefaults.getBlockCacheBytes())),
             reader.readBytes("limits.min-free-disk", 0, DEFAULT_MIN_FREE_DISK_BYTES),
             reader
                 .readOptional(
@@ -165,13 +167,10 @@ final class ConfigurationParser {
 
   private NodeSettings parseNodeSettings() {
     NodeSettings defaults = NodeSettings.DEFAULT;
-    // With the leaders' read caches, rows occupy up to twice this much heap.
-    long dirtyBytes = Math.min(defaults.maxDirtyBytes(), Runtime.getRuntime().maxMemory() / 32 * 9);
-    long bufferBytes = Math.min(defaults.maxBufferBytes(), Runtime.getRuntime().maxMemory() / 4);
     return new NodeSettings(
-        reader.readBytes("limits.dirty-state", 1, dirtyBytes),
+        reader.readBytes("limits.dirty-state", 1, memoryDefaults.getRowBytes()),
         reader.readBytes("limits.queued-input", 1, defaults.maxQueuedInputBytes()),
-        reader.readBytes("limits.buffers", MEBIBYTE, bufferBytes),
+        reader.readBytes("limits.buffers", MEBIBYTE, memoryDefaults.getBufferBytes()),
         reader.readBytes("limits.backlog", 1, defaults.maxBacklogBytes()),
         reader.readDuration("timers.grace-period", Duration.ZERO, defaults.timerGracePeriod()),
         reader.readDuration("handlers.timeout", Duration.ofMillis(1), defaults.handlerTimeout()),
