@@ -35,6 +35,9 @@ final class Producer {
   /** Where outcomes of accepted inputs are sent. Not stored. */
   @Nullable Session session;
 
+  /** The inputs that this leader has accepted and not finished, or fewer. Not stored. */
+  long waitingInputCount;
+
   /** The results for the batch in progress. Not stored. */
   private List<InputResult> batchResults = new ArrayList<>();
 

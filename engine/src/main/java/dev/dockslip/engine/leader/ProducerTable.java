@@ -17,10 +17,12 @@ import dev.dockslip.protocol.message.InputResult;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +47,9 @@ final class ProducerTable implements InputOutcomes {
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
   private final Set<Producer> changedProducers = new LinkedHashSet<>();
 
+  /** Keeps the producers with waiting inputs, whose sessions an eviction would otherwise lose. */
+  private final Map<String, Producer> waitingProducers = new HashMap<>();
+
   /** The ids of the producers whose settled outcomes await deletion. */
   private final LinkedHashSet<String> settledProducerIds = new LinkedHashSet<>();
 
@@ -59,7 +64,7 @@ final class ProducerTable implements InputOutcomes {
   }
 
   Producer getProducer(String id) {
-    return cache.computeIfAbsent(id, _ -> decodeProducer(id, journal.get(createProducerKey(id))));
+    return cache.computeIfAbsent(id, this::loadProducer);
   }
 
   Producer decodeProducer(String id, byte @Nullable [] value) {
@@ -158,6 +163,9 @@ final class ProducerTable implements InputOutcomes {
       reportInBatch(event, result);
     } else if (!Producer.isOutbox(event.producerId())) {
       Producer producer = getProducer(event.producerId());
+      if (producer.waitingInputCount > 0 && --producer.waitingInputCount == 0) {
+        waitingProducers.remove(producer.id);
+      }
       if (result.status() == InputResult.Status.PROCESSED
           || event.position() <= producer.settledPosition
           || producer.epoch == 0) {
@@ -212,11 +220,17 @@ final class ProducerTable implements InputOutcomes {
       return false;
     }
     cache.remove(producer.id);
+    waitingProducers.remove(producer.id);
     changedProducers.remove(producer);
     settledProducerIds.remove(producer.id);
     journal.delete(createProducerKey(producer.id));
     results.deleteAllResults(producer);
     return true;
+  }
+
+  private Producer loadProducer(String id) {
+    Producer producer = waitingProducers.get(id);
+    return producer != null ? producer : decodeProducer(id, journal.get(createProducerKey(id)));
   }
 
   private void scheduleWrite(Producer producer) {
@@ -248,6 +262,9 @@ final class ProducerTable implements InputOutcomes {
 
       producer.addBatchResult(result);
       results.insertResult(producer, result);
+      if (result.status() == InputResult.Status.ACCEPTED && producer.waitingInputCount++ == 0) {
+        waitingProducers.put(producer.id, producer);
+      }
     }
   }
 

@@ -176,6 +176,18 @@ class LimitTest extends SimulatedScenario {
   }
 
   @Test
+  void producerIsToldOfALateOutcomeAfterItsEvictionFromTheCache() {
+    nodeSettings = nodeSettings.withMaxBufferBytes(16 << 10);
+    eventHandler = (context, event) -> context.call("call", PAYMENTS, event);
+    startCluster();
+
+    var outcome = submitEvent("key", "event");
+    runFor(Duration.ofSeconds(1));
+
+    assertThat(outcome).isDone();
+  }
+
+  @Test
   void oversizedResponseIsAmbiguousAndEndsInAPauseThatNamesIt() {
     paymentPolicy =
         ServicePolicy.DEFAULT
