@@ -78,6 +78,19 @@ paused and another key had been served:
 | Fills the heap inside the JDK | 1.4 | 5.2 | 27.2 |
 | Native crash | 1.2 | 1.3 | 1.6 |
 
+On `c7b7acf`, each of the 20 cases lost two nodes of a fresh cluster.
+
+The cost per event was measured with freight's GPS ping in the test kit, with a node's inlining options.
+Three pairs of JVMs ran, each pair at once on the same two busy cores. Median CPU time per event:
+
+| application | pair 1 | pair 2 | pair 3 |
+| --- | --- | --- | --- |
+| Loaded directly | 4.78 µs | 5.16 µs | 5.15 µs |
+| Isolated and rewritten | 4.80 µs | 5.12 µs | 5.71 µs |
+
+The noise exceeds the difference. An earlier, noisier series, whose codec wrapper was three frames deeper,
+had minima 0.1 to 0.4 µs above the direct ones. `GuardedThread` adds 2.3 ns per run and about 50 ns per batch.
+
 ## The scheduler
 
 - A replacement worker's lambda held the slow run for the thread's whole life, and through it the rows of

@@ -87,6 +87,6 @@ a first round of 50,000, at the same cost per call. At low rates only one thread
 
 ## Left open
 
-- The JVM cannot stop a thread. A handler that ignores its interrupt keeps a thread, and perhaps a
-  core, until the node restarts. Above 2,048 threads in handlers, none is replaced.
+- A blocked handler that ignores its interrupt keeps a thread until the node restarts. One that spins is
+  now stopped; see [containment](containment.md).
 - A handler that makes many slow state reads is detached only after 50 ticks, or 3 ms of CPU.

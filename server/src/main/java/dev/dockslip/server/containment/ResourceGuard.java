@@ -7,12 +7,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * The thread that samples an application's callbacks, and stops those that fill the heap or never
  * end. It also reports the callback in which the JVM has crashed.
  */
 final class ResourceGuard {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ResourceGuard.class);
   static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   /** A thread allocates at most about 40 MB in this time. */
@@ -27,6 +31,7 @@ final class ResourceGuard {
   private final Thread thread =
       Thread.ofPlatform().name("resource-guard").daemon().unstarted(this::sampleForever);
   private volatile boolean isIdle;
+  private boolean hasFailed;
 
   private ResourceGuard(Map<Long, GuardedThread> guardedThreads) {
     this.guardedThreads = guardedThreads;
@@ -53,6 +58,12 @@ final class ResourceGuard {
         takeSample();
       } catch (OutOfMemoryError _) {
         // A sample changes nothing that the next one relies on.
+      } catch (RuntimeException failure) {
+        LOGGER
+            .atLevel(hasFailed ? Level.DEBUG : Level.WARN)
+            .setCause(failure)
+            .log("A sample of the application's threads failed");
+        hasFailed = true;
       }
       isIdle = true;
       if (guardedThreads.isEmpty()) {

@@ -8,7 +8,9 @@ import dev.dockslip.verification.simulation.application.ScriptedApplication;
 import dev.dockslip.verification.simulation.checker.Checker;
 import dev.dockslip.verification.simulation.checker.CompletedRun;
 import dev.dockslip.verification.simulation.checker.Violation;
+import dev.dockslip.verification.simulation.fault.Deployments;
 import dev.dockslip.verification.simulation.fault.FaultInjector;
+import dev.dockslip.verification.simulation.fault.FaultType;
 import dev.dockslip.verification.simulation.history.History;
 import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
 import dev.dockslip.verification.simulation.kernel.SimulatedCluster;
@@ -74,12 +76,12 @@ public final class Simulation {
     var application = new ScriptedApplication(simulator, scripts, this::recordHandlerStart);
     var services =
         new SimulatedServices(simulator, history, configuration.maxServiceLatencyMillis());
+    var deployments =
+        new Deployments(
+            version -> application.createApplication(configuration.servicePolicy(), version));
     cluster =
         new SimulatedCluster(
-            simulator,
-            configuration.cluster(),
-            application.createApplication(configuration.servicePolicy()),
-            services);
+            simulator, configuration.cluster(), deployments.getFirstApplication(), services);
     health = new HealthMonitor(cluster);
     workload =
         new Workload(
@@ -90,7 +92,10 @@ public final class Simulation {
         new FaultInjector(
             cluster,
             workload.getHosts(),
-            workload::startFault,
+            type ->
+                type == FaultType.DEPLOYMENT
+                    ? deployments.startRollout(cluster)
+                    : workload.startFault(type),
             configuration.faultTypes(),
             configuration.meanFaultIntervalMillis());
   }

@@ -22,6 +22,7 @@ final class ScriptRun {
   private final Command command;
   private final Script script;
   private final String previousHead;
+  private final String version;
   private int callResultHash;
 
   ScriptRun(
@@ -29,12 +30,14 @@ final class ScriptRun {
       Context context,
       Command command,
       Script script,
-      String previousHead) {
+      String previousHead,
+      String version) {
     this.application = application;
     this.context = context;
     this.command = command;
     this.script = script;
     this.previousHead = previousHead;
+    this.version = version;
   }
 
   /** Runs all steps, and returns their {@link InvocationReport#results}. */
@@ -100,12 +103,13 @@ final class ScriptRun {
 
   /**
    * Returns a request that starts with {@code stepId} and a space, and depends on everything that a
-   * replay must reproduce. A script that may be redriven omits the state, which will have changed.
+   * replay must reproduce. A script that may be redriven omits the state and the version, which may
+   * have changed.
    */
   private String createRequest(String stepId) {
     return stepId
         + " head="
-        + (script.hasInjectedFailure() ? "" : previousHead)
+        + (script.hasInjectedFailure() ? "" : previousHead + " version=" + version)
         + " now="
         + context.now().toEpochMilli()
         + " random="

@@ -103,11 +103,12 @@ public final class ScriptedApplication {
     return List.copyOf(keys);
   }
 
-  public Application createApplication(ServicePolicy servicePolicy) {
+  public Application createApplication(ServicePolicy servicePolicy, String version) {
     Application.Builder builder =
         Application.builder()
-            .addKeyType(getKeyType(PAUSING_KEY_TYPE), new Handler(PAUSING_KEY_TYPE))
-            .addKeyType(getKeyType(DEAD_LETTERING_KEY_TYPE), new Handler(DEAD_LETTERING_KEY_TYPE))
+            .addKeyType(getKeyType(PAUSING_KEY_TYPE), new Handler(PAUSING_KEY_TYPE, version))
+            .addKeyType(
+                getKeyType(DEAD_LETTERING_KEY_TYPE), new Handler(DEAD_LETTERING_KEY_TYPE, version))
             .addOutput(REPORTS, AUDIT_SUBSCRIPTION)
             .addOutput(NOTES, AUDIT_SUBSCRIPTION, SINK_SUBSCRIPTION)
             .addOutput(Output.DEAD_LETTERS, AUDIT_SUBSCRIPTION);
@@ -162,9 +163,11 @@ public final class ScriptedApplication {
 
   private final class Handler implements KeyedHandler<Command> {
     private final String keyType;
+    private final String version;
 
-    Handler(String keyType) {
+    Handler(String keyType, String version) {
       this.keyType = keyType;
+      this.version = version;
     }
 
     @Override
@@ -210,7 +213,7 @@ public final class ScriptedApplication {
       StoredValue<String> head = context.state(getValue(HEAD_NAME));
       String previousHead = head.orElse(InvocationReport.ABSENT);
       List<String> results =
-          new ScriptRun(ScriptedApplication.this, context, command, script, previousHead)
+          new ScriptRun(ScriptedApplication.this, context, command, script, previousHead, version)
               .runSteps();
       if (!script.endsWithDeletion()) {
         context.state(getValue(HEAD_NAME)).set(command.id());

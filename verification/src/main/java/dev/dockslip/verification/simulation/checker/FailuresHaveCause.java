@@ -14,7 +14,8 @@ import java.util.regex.Pattern;
  */
 final class FailuresHaveCause implements Checker {
   private static final Pattern EXTERNAL_CAUSE =
-      Pattern.compile("paused by an operator$|reached its deadline|did not return within");
+      Pattern.compile(
+          "paused by an operator$|reached its deadline|did not return within|leaders were lost");
 
   @Override
   public void check(CompletedRun run, Consumer<String> violations) {
@@ -41,7 +42,20 @@ final class FailuresHaveCause implements Checker {
     return error.contains(ScriptedApplication.INJECTED_FAILURE);
   }
 
+  private static boolean hasTimedOut(CompletedRun run, History.Pause pause) {
+    return run.getHistory().pauses.stream()
+        .anyMatch(
+            earlier ->
+                earlier.key().equals(pause.key())
+                    && earlier.timeNanos() < pause.timeNanos()
+                    && earlier.error().contains("did not return within"));
+  }
+
   private static boolean isExplained(CompletedRun run, History.Pause pause) {
+    // A retry after a timeout uses the current version, whose calls may differ.
+    if (pause.error().contains("made the call and version") && hasTimedOut(run, pause)) {
+      return true;
+    }
     if (pause.error().contains("nondeterministic")) {
       return run.getHistory().handlerStarts.stream()
           .filter(start -> start.invocationId() == pause.invocationId())

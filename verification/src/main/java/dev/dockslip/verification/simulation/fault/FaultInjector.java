@@ -19,7 +19,7 @@ public final class FaultInjector {
   private static final double MIN_LONG_DURATION_MILLIS = 2_000;
   private static final double MAX_DURATION_MILLIS = 6_000;
 
-  /** Starts a fault outside the nodes and the network, and returns the action that ends it. */
+  /** Starts a fault that depends on the workload, and returns the action that ends it. */
   @FunctionalInterface
   public interface WorkloadFaults {
     Runnable startFault(FaultType type);
@@ -175,7 +175,8 @@ public final class FaultInjector {
                 node.start();
               });
       case LEADERSHIP_TRANSFER -> transferLeadership();
-      case SERVICE_OUTAGE,
+      case DEPLOYMENT,
+          SERVICE_OUTAGE,
           PRODUCER_CRASH,
           PRODUCER_TAKEOVER,
           CONSUMER_CRASH,

@@ -42,6 +42,8 @@ public enum FaultType {
   NODE_DRAIN,
   /** Hands over a node's leadership, and restarts it. */
   GRACEFUL_RESTART,
+  /** Restarts nodes in turn with an application version whose calls differ. */
+  DEPLOYMENT,
   /** Makes a service slow, throttle, fail, or execute calls and drop its responses. */
   SERVICE_OUTAGE,
   PRODUCER_CRASH,
