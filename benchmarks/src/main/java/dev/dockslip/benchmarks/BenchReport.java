@@ -1,10 +1,7 @@
 package dev.dockslip.benchmarks;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.annotation.JsonAnyGetter;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
-import dev.dockslip.api.Codec;
 import dev.dockslip.benchmarks.load.Measurement;
 import dev.dockslip.benchmarks.load.Rate;
 import dev.dockslip.benchmarks.load.RateResult;
@@ -15,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * The result of one rate. A run that fails verification has one report, without figures.
@@ -35,7 +33,6 @@ public record BenchReport(
     @JsonUnwrapped @Nullable ResourceUsage usage,
     long violationCount,
     List<String> violations) {
-  private static final Codec<BenchReport> CODEC = Codec.json(BenchReport.class);
 
   /** Returns one report for each of {@code results}, or one without figures after a violation. */
   public static List<BenchReport> createReports(
@@ -80,7 +77,7 @@ public record BenchReport(
   }
 
   public String formatJson() {
-    return new String(CODEC.encode(this), UTF_8);
+    return JsonMapper.shared().writeValueAsString(this);
   }
 
   String formatTable() {
