@@ -28,7 +28,7 @@ import java.util.function.IntFunction;
 public final class Admin {
   private static final long NO_INVOCATION = 0;
   private static final int NO_REFUSAL = 0;
-  private static final Duration STOP_POLL_INTERVAL = Duration.ofMillis(200);
+  static final Duration STOP_POLL_INTERVAL = Duration.ofMillis(200);
 
   private final Router router;
 
@@ -232,6 +232,20 @@ public final class Admin {
                     partitions,
                     (partition, pageToken) ->
                         new Request.DiscardEmits(partition, output, pageToken)));
+  }
+
+  /**
+   * Deletes the keys of a type that the application no longer has, and returns their count. Their
+   * state, timers, inputs and dead letters go with them, and their calls are stopped and dropped.
+   * Fails with {@code CONFLICT} while a leader's application, or another version of it, has the
+   * type.
+   */
+  public CompletableFuture<Long> purgeKeyType(String keyType) {
+    Limits.checkKey("keyType", keyType);
+    return PagedPurge.start(
+        router,
+        listPartitions(),
+        (partition, pageToken) -> new Request.PurgeKeyType(partition, keyType, pageToken));
   }
 
   /** Lets every partition make calls again after a forced recovery. */

@@ -71,9 +71,18 @@ final class PagedPurge {
               if (page.nextPageToken().length == 0) {
                 completion.complete(null);
               } else {
-                handlePage(partition, sendRequest(partition, page.nextPageToken()), completion);
+                handlePage(partition, requestNextPage(partition, page), completion);
               }
             });
+  }
+
+  private CompletableFuture<Response.Purged> requestNextPage(int partition, Response.Purged page) {
+    return page.waiting()
+        ? router
+            .getLoop()
+            .startDelay(Admin.STOP_POLL_INTERVAL)
+            .thenCompose(elapsed -> sendRequest(partition, page.nextPageToken()))
+        : sendRequest(partition, page.nextPageToken());
   }
 
   private CompletableFuture<Response.Purged> sendRequest(int partition, byte[] pageToken) {

@@ -124,7 +124,7 @@ public final class KeyData {
     return values.isEmpty() && inlineTimers.getCount() == 0 && !hasOwnRows;
   }
 
-  void clear() {
+  public void clear() {
     if (hasOwnRows) {
       rows.deletePrefix(Table.KEY_DATA.startKey(keyId).toByteArray());
     }

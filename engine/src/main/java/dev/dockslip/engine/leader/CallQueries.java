@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.dockslip.engine.invocation.CallRequest;
 import dev.dockslip.engine.journal.Journal;
+import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.protocol.ByteReader;
@@ -88,6 +89,10 @@ final class CallQueries {
                 .map(Response.OpenCall::callId))
         .distinct()
         .toList();
+  }
+
+  boolean hasQueuedCall(KeyId keyId) {
+    return !table.listRowKeys(keyId, 1).isEmpty();
   }
 
   /** Lists each queue's calls, oldest first, and then the unresolved calls. */

@@ -13,6 +13,8 @@ import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.Limits;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Request;
+import java.util.ArrayList;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,6 +63,22 @@ final class CallResults {
         row, keys.getOpenInvocation(row).withWaitTimeout(call.request().callId()));
     row.isWaitingForCall = false;
     keys.save(row);
+  }
+
+  /** Deletes one of the unresolved calls that {@code row} counts, without a result. */
+  StoredCall removeFirstUnresolvedCall(KeyRow row) {
+    byte[] prefix = Table.EXPIRED_CALL.startKey(row.id).toByteArray();
+    List<byte[]> rowKeys = new ArrayList<>();
+    journal.scan(
+        prefix,
+        prefix,
+        (key, _) -> {
+          rowKeys.add(key);
+          return false;
+        });
+
+    row.expiredCallCount--;
+    return StoredCall.readFrom(new ByteReader(journal.removeBacklog(rowKeys.getFirst())));
   }
 
   boolean isUnresolved(KeyId keyId, String callId) {

@@ -3,6 +3,7 @@ package dev.dockslip.engine.leader;
 import dev.dockslip.api.Application;
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.engine.journal.Table;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
@@ -72,7 +73,8 @@ final class CallTimeouts {
     return null;
   }
 
-  private void stopAttempts(byte[] rowKey) {
+  /** Like {@link #stopCall}, for a committed {@link Table#CALL} row. */
+  void stopAttempts(byte[] rowKey) {
     StoredCall call = table.get(rowKey);
     if (call.isStopped()) {
       finishStop(rowKey, call);

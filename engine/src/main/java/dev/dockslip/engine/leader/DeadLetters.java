@@ -12,8 +12,6 @@ import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.message.Emit;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Response;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -71,31 +69,17 @@ final class DeadLetters {
    */
   @Nullable PurgeCursor discardLetters(
       String keyType, String errorText, PurgeCursor cursor, PurgePage page) {
-    byte[] prefix = Table.DEAD_LETTER.getPrefix();
-    List<byte[]> selectedKeys = new ArrayList<>();
-    List<byte[]> nextKeys = new ArrayList<>();
-    journal.scan(
-        prefix,
-        Table.DEAD_LETTER.startKey().writeRaw(cursor.position()).toByteArray(),
-        (key, value) -> {
-          if (page.isFull()) {
-            nextKeys.add(Arrays.copyOfRange(key, prefix.length, key.length));
-            return false;
-          }
-
-          page.countRow(value.length);
-          Response.FailedInvocation letter = describeRow(key, value);
-          if (letter.invocationId() <= cursor.bound()
-              && (keyType.isEmpty() || letter.keyType().equals(keyType))
-              && letter.error().contains(errorText)) {
-            selectedKeys.add(key);
-          }
-          return true;
-        });
-
-    selectedKeys.forEach(journal::removeBacklog);
-    page.countDeleted(selectedKeys.size());
-    return nextKeys.isEmpty() ? null : cursor.withPosition(nextKeys.getFirst());
+    PurgePage.Slice slice = page.readRows(Table.DEAD_LETTER, cursor.position());
+    for (PurgePage.Row row : slice.rows()) {
+      Response.FailedInvocation letter = describeRow(row.key(), row.value());
+      if (letter.invocationId() <= cursor.bound()
+          && (keyType.isEmpty() || letter.keyType().equals(keyType))
+          && letter.error().contains(errorText)) {
+        journal.removeBacklog(row.key());
+        page.countDeleted(1);
+      }
+    }
+    return slice.nextPosition() == null ? null : cursor.withPosition(slice.nextPosition());
   }
 
   /** Summarizes a {@link Table#DEAD_LETTER} row. */

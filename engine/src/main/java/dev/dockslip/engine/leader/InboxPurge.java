@@ -38,7 +38,7 @@ final class InboxPurge {
     if (version == KeyCommands.checkCommandId(commandId)) {
       return null;
     }
-    if (cursor != null && cursor.version() != version) {
+    if (cursor != null && cursor.state() != version) {
       throw new RequestException(
           ErrorCode.CONFLICT,
           "another command on key " + keyId + " has interrupted the purge of its inbox");

@@ -106,11 +106,7 @@ final class KeyCommands {
               + row.id
               + " waits for a call that may have taken effect; it needs a result first, so stop and resolve the call");
     }
-    Execution detachedRun = runQueue.removeDetachedRun(row.id);
-    if (detachedRun != null) {
-      detachedRun.abandon();
-    }
-    runQueue.cancelBackoff(row.id);
+    runQueue.cancelRun(row.id);
     String error = row.describeError();
     row.isSuspended = false;
     row.isPausedByOperator = false;

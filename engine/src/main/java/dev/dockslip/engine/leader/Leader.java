@@ -110,6 +110,7 @@ public final class Leader {
             inboxQuota,
             new PartitionQuota(context, inboxQuota, streams));
     subscriptions = new Subscriptions(context, streams);
+    InboxPurge inboxPurge = new InboxPurge(keys, idempotencyKeys, this::getOutcomes);
     router =
         new RequestRouter(
             context,
@@ -120,7 +121,9 @@ public final class Leader {
             calls,
             new Purges(
                 context,
-                new InboxPurge(keys, idempotencyKeys, this::getOutcomes),
+                inboxPurge,
+                new KeyTypePurge(
+                    context, keys, runQueue, quarantine, calls, inboxPurge, deadLetters),
                 deadLetters,
                 streams),
             this::getStatus);

@@ -13,12 +13,12 @@ import org.jspecify.annotations.Nullable;
  * request only fixes the {@code bound}, so no delayed attempt deletes what has arrived since.
  *
  * @param bound the last sequence or id to delete
- * @param version that of the target when the purge started, or 0
+ * @param state the version of an inbox's key, the phase of a key type's purge, or 0
  * @param position where in its table the next page starts, or empty
  */
-record PurgeCursor(long bound, long version, byte[] position) {
-  static PurgeCursor create(long bound, long version) {
-    return new PurgeCursor(bound, version, RowWriter.EMPTY_VALUE);
+record PurgeCursor(long bound, long state, byte[] position) {
+  static PurgeCursor create(long bound, long state) {
+    return new PurgeCursor(bound, state, RowWriter.EMPTY_VALUE);
   }
 
   /** Returns null for the first request. */
@@ -35,10 +35,10 @@ record PurgeCursor(long bound, long version, byte[] position) {
   }
 
   PurgeCursor withPosition(byte[] newPosition) {
-    return new PurgeCursor(bound, version, newPosition);
+    return new PurgeCursor(bound, state, newPosition);
   }
 
   byte[] encode() {
-    return new ByteWriter().writeLong(bound).writeLong(version).writeBytes(position).toByteArray();
+    return new ByteWriter().writeLong(bound).writeLong(state).writeBytes(position).toByteArray();
   }
 }

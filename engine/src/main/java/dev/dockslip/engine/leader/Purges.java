@@ -10,12 +10,19 @@ import org.jspecify.annotations.Nullable;
 final class Purges {
   private final LeaderContext context;
   private final InboxPurge inboxes;
+  private final KeyTypePurge keyTypes;
   private final DeadLetters deadLetters;
   private final Streams streams;
 
-  Purges(LeaderContext context, InboxPurge inboxes, DeadLetters deadLetters, Streams streams) {
+  Purges(
+      LeaderContext context,
+      InboxPurge inboxes,
+      KeyTypePurge keyTypes,
+      DeadLetters deadLetters,
+      Streams streams) {
     this.context = context;
     this.inboxes = inboxes;
+    this.keyTypes = keyTypes;
     this.deadLetters = deadLetters;
     this.streams = streams;
   }
@@ -30,10 +37,11 @@ final class Purges {
             yield inboxes.purgeInbox(
                 new KeyId(purge.keyType(), purge.key()), purge.commandId(), cursor, page);
           }
+          case Request.PurgeKeyType purge -> keyTypes.purgeKeyType(purge.keyType(), cursor, page);
           case Request.DiscardDeadLetters discard ->
               cursor == null
                   ? PurgeCursor.create(
-                      context.journal().getHeader().lastInvocationId, /* version= */ 0)
+                      context.journal().getHeader().lastInvocationId, /* state= */ 0)
                   : deadLetters.discardLetters(
                       discard.keyType(), discard.errorText(), cursor, page);
           case Request.DiscardEmits discard -> discardEmits(discard.output(), cursor, page);
@@ -50,7 +58,7 @@ final class Purges {
               .formatted(outputName, output.getCursors().keySet().iterator().next()));
     }
     if (cursor == null) {
-      return PurgeCursor.create(output.getCommittedSequence(), /* version= */ 0);
+      return PurgeCursor.create(output.getCommittedSequence(), /* state= */ 0);
     }
 
     long previousSequence = output.getTrimmedSequence();

@@ -106,6 +106,15 @@ final class RunQueue {
     keys.remove(keyId);
   }
 
+  /** Abandons the key's detached run, if it has one, and ends its backoff. */
+  void cancelRun(KeyId keyId) {
+    Execution run = removeDetachedRun(keyId);
+    if (run != null) {
+      run.abandon();
+    }
+    cancelBackoff(keyId);
+  }
+
   void cancelBackoff(KeyId keyId) {
     backoffs.remove(keyId);
   }

@@ -71,11 +71,27 @@ final class OperatorFormats {
                   new Request.DiscardEmits(
                       reader.readVarintAsInt(), reader.readString(), reader.readBytes())),
           new MessageFormat<>(
+              47,
+              Request.PurgeKeyType.class,
+              (request, writer) ->
+                  writer
+                      .writeVarint(request.partition())
+                      .writeString(request.keyType())
+                      .writeBytes(request.pageToken()),
+              reader ->
+                  new Request.PurgeKeyType(
+                      reader.readVarintAsInt(), reader.readString(), reader.readBytes())),
+          new MessageFormat<>(
               162,
               Response.Purged.class,
               (response, writer) ->
-                  writer.writeVarint(response.deletedCount()).writeBytes(response.nextPageToken()),
-              reader -> new Response.Purged(reader.readVarint(), reader.readBytes())),
+                  writer
+                      .writeVarint(response.deletedCount())
+                      .writeBytes(response.nextPageToken())
+                      .writeBoolean(response.waiting()),
+              reader ->
+                  new Response.Purged(
+                      reader.readVarint(), reader.readBytes(), reader.readBoolean())),
           new MessageFormat<>(
               160,
               Response.CallStopped.class,

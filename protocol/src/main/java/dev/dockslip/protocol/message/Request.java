@@ -239,6 +239,9 @@ public sealed interface Request extends Message {
   record DiscardDeadLetters(int partition, String keyType, String errorText, byte[] pageToken)
       implements Purge {}
 
+  /** Deletes the keys and dead letters of a key type that the application no longer has. */
+  record PurgeKeyType(int partition, String keyType, byte[] pageToken) implements Purge {}
+
   /** Deletes the emits of an output that has no subscription. */
   record DiscardEmits(int partition, String output, byte[] pageToken) implements Purge {}
 

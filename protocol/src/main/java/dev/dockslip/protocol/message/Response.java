@@ -135,8 +135,13 @@ public sealed interface Response extends Message {
   /** No further attempt of the call starts. It is {@code resolvable} once none is in flight. */
   record CallStopped(boolean resolvable) implements Response {}
 
-  /** A page of a {@link Request.Purge}. {@code nextPageToken} is empty on the last one. */
-  record Purged(long deletedCount, byte[] nextPageToken) implements Response {}
+  /**
+   * A page of a {@link Request.Purge}.
+   *
+   * @param nextPageToken empty on the last page
+   * @param waiting whether the next request should be delayed, because attempts of calls must end
+   */
+  record Purged(long deletedCount, byte[] nextPageToken, boolean waiting) implements Response {}
 
   /** An encoded value state or map entry. */
   record NamedValue(String name, byte[] value) {}

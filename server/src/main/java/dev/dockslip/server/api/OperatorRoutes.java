@@ -52,6 +52,7 @@ final class OperatorRoutes {
         createKeyRoute("pause", Admin::pauseKey),
         createKeyRoute("retry", Admin::retryKey),
         startCommandRoute("inbox/purge").handleRequest(this::purgeInbox),
+        Route.post("/v1/key-types/{type}/purge", Role.ADMIN).handleRequest(this::purgeKeyType),
         Route.post("/v1/dead-letters/discard", Role.ADMIN)
             .acceptQuery("type", "error_contains")
             .handleRequest(this::discardDeadLetters),
@@ -119,6 +120,11 @@ final class OperatorRoutes {
             .getClient()
             .getAdmin()
             .discardDeadLetters(keyType, request.getParameter("error_contains", "")));
+  }
+
+  private CompletableFuture<ApiResponse> purgeKeyType(ApiRequest request) {
+    return ApiContext.confirmDeletion(
+        context.getClient().getAdmin().purgeKeyType(request.getParameter("type")));
   }
 
   private CompletableFuture<ApiResponse> stopCall(ApiRequest request) {

@@ -29,6 +29,7 @@ import picocli.CommandLine.Parameters;
       KeyCommands.RetryAll.class,
       KeyCommands.Skip.class,
       KeyCommands.PurgeInbox.class,
+      KeyCommands.PurgeType.class,
       KeyCommands.StopCall.class,
       KeyCommands.ResolveCall.class
     })
@@ -101,6 +102,19 @@ final class KeyCommands {
     @Override
     void execute(DockslipClient client) {
       awaitDeletion(client.getAdmin().purgeInbox(keyType, key), "inputs of " + describeKey());
+    }
+  }
+
+  @Command(
+      name = "purge-type",
+      description = "Delete the keys, calls and dead letters of a removed key type, for good.")
+  static final class PurgeType extends AdminCommand {
+    @Parameters(paramLabel = "TYPE", description = "A key type that no configured jar has.")
+    String keyType = "";
+
+    @Override
+    void execute(DockslipClient client) {
+      awaitDeletion(client.getAdmin().purgeKeyType(keyType), "keys of type " + keyType);
     }
   }
 

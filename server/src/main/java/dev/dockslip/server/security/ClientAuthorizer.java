@@ -52,6 +52,7 @@ final class ClientAuthorizer implements ConnectionListener {
           entry(Request.PurgeInbox.class, Role.ADMIN),
           entry(Request.DiscardDeadLetters.class, Role.ADMIN),
           entry(Request.DiscardEmits.class, Role.ADMIN),
+          entry(Request.PurgeKeyType.class, Role.ADMIN),
           entry(Request.StopCall.class, Role.ADMIN),
           entry(Request.ResolveCall.class, Role.ADMIN),
           entry(Request.EnableCalls.class, Role.ADMIN),

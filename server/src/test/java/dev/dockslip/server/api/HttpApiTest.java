@@ -294,6 +294,8 @@ class HttpApiTest {
                 .get("discarded_count")
                 .asInt())
         .isPositive();
+    node.post("/v1/key-types/script/purge", "").expectStatus(409);
+    node.post("/v1/key-types/removed/purge", "").expectStatus(200);
     node.post("/v1/outputs/notes/discard", "").expectStatus(409);
     node.post("/v1/outputs/missing/discard", "").expectStatus(404);
   }

@@ -262,6 +262,7 @@ class AdminCommandsTest {
         .contains("parcel");
     runCommand("key", "skip", "script", "key")
         .expectError("Missing required parameter", "INVOCATION");
+    runCommand("key", "purge-type", "script").expectError("has key type 'script'");
     runCommand("dead-letter", "list", "--limit", 0).expectError("--limit 0");
     CommandResult.runCommand("status", "--address", "no-port").expectError("host:port");
   }

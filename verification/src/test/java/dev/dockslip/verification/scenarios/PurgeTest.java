@@ -6,16 +6,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dockslip.api.Application;
 import dev.dockslip.api.Codec;
+import dev.dockslip.api.Context;
+import dev.dockslip.api.KeyType;
+import dev.dockslip.api.MapState;
 import dev.dockslip.api.Output;
 import dev.dockslip.api.TerminalException;
+import dev.dockslip.api.ValueState;
 import dev.dockslip.client.Admin;
 import dev.dockslip.client.Outcome;
+import dev.dockslip.client.Submission;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.protocol.message.InputResult;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +32,9 @@ import org.junit.jupiter.api.Test;
 /** Bulk deletions free what they name, page by page, and nothing that has arrived since. */
 class PurgeTest extends SimulatedScenario {
   private static final Output<String> LEGACY = new Output<>("legacy", Codec.utf8());
+  private static final KeyType<String> PARCELS = new KeyType<>("parcel", Codec.utf8());
+  private static final ValueState<String> LABEL = new ValueState<>("label", Codec.utf8());
+  private static final MapState<String> SCANS = new MapState<>("scans", Codec.utf8());
 
   @Test
   void purgedInputsFailAcrossAFailoverAndTheKeyContinues() {
@@ -77,15 +86,13 @@ class PurgeTest extends SimulatedScenario {
   void purgedSingleEventIsNotAppliedWhenItIsResent() {
     startCluster();
     fillInbox(List.of());
-    RawConnection connection = connectToLeader();
     var event = new Request.SubmitEvent(0, "item", "key", "id", "single".getBytes(UTF_8), 0);
-    connection.exchangeRequest(event);
+    submitSingleEvent(event);
 
     assertThat(purgeInbox()).isEqualTo(1);
     retryKey();
 
-    assertThat(((Response.Submitted) connection.exchangeRequest(event)).status())
-        .isEqualTo(InputResult.Status.FAILED);
+    assertThat(submitSingleEvent(event)).isEqualTo(InputResult.Status.FAILED);
     assertEmits("key");
   }
 
@@ -172,6 +179,91 @@ class PurgeTest extends SimulatedScenario {
         .hasMessageContaining("no output 'typo'");
   }
 
+  @Test
+  void removedKeyTypeIsPurgedWithEverythingThatItsKeysHold() {
+    partitionCount = 2;
+    application.addKeyType(PARCELS, PurgeTest::handleParcelEvent);
+    services.responder = _ -> null;
+    startCluster();
+
+    processEvents(createNames("key", 100), "kept");
+    List<String> parcels = createNames("key", 1_500);
+    awaitProcessed(parcels.stream().map(key -> submitParcelEvent(key, "store")).toList());
+    awaitResult(submitParcelEvent("key0", "reject"));
+    awaitResult(submitParcelEvent("key1", "notify"));
+    var waitingEvents =
+        IntStream.range(0, 1_200).mapToObj(_ -> submitParcelEvent("key2", "hold")).toList();
+    runFor(Duration.ofSeconds(1));
+    int partition = client.getPlacement().findPartition("key2").id();
+    var singleEvent =
+        new Request.SubmitEvent(partition, "parcel", "key2", "id", "hold".getBytes(UTF_8), 0);
+    assertThat(submitSingleEvent(singleEvent)).isEqualTo(InputResult.Status.ACCEPTED);
+    Admin admin = client.getAdmin();
+    assertThatThrownBy(() -> awaitResult(admin.purgeKeyType("parcel")))
+        .hasMessageContaining("has key type 'parcel'");
+
+    deployWithoutLegacyParts();
+    runFor(Duration.ofSeconds(20));
+    assertThat(readPartitionStatus().timerLagMillis()).isPositive();
+    // The producer ends when it resends inputs of the removed type.
+    assertThat(waitingEvents)
+        .allMatch(event -> event.resultNow().status() == Outcome.Status.ACCEPTED);
+    Instant startTime = getTrueTime();
+    var purge = admin.purgeKeyType("parcel");
+    runFor(Duration.ofMillis(100));
+    int attemptCount = services.getAttempts().size();
+    failOver();
+
+    assertThat(awaitResult(purge)).isEqualTo(parcels.size());
+    assertThat(Duration.between(startTime, getTrueTime()))
+        .as("all calls share one attempt timeout")
+        .isLessThan(textPolicy.timeout().multipliedBy(2));
+
+    assertThat(awaitResult(admin.listPausedKeys(1))).isEmpty();
+    assertThat(awaitResult(admin.listBlockedTimers(1))).isEmpty();
+    runFor(nodeSettings.timerGracePeriod());
+    assertThat(readStatuses()).allMatch(status -> status.timerLagMillis() == 0);
+    awaitResult(admin.discardEmits("dead-letters"));
+    assertBacklogIsEmpty();
+
+    deployApplication(application.build());
+    assertThat(submitSingleEvent(singleEvent)).isEqualTo(InputResult.Status.FAILED);
+    assertEmitsOfEach(createNames("key", 100), "kept");
+    assertThat(createNames("key", 100)).allMatch(key -> readCount(key) == 1);
+    assertThat(services.getAttempts()).hasSize(attemptCount);
+    for (String key : parcels) {
+      Response.KeyState state = awaitResult(client.getStateReader().readKey("parcel", key));
+      assertThat(state.values()).isEmpty();
+      assertThat(state.timers()).isEmpty();
+    }
+    assertThat(
+            awaitResult(client.getStateReader().readMapPage(PARCELS, "key0", SCANS, "", 1))
+                .entries())
+        .isEmpty();
+  }
+
+  private static void handleParcelEvent(Context context, String event) {
+    switch (event) {
+      case "store" -> {
+        context.state(LABEL).set("x".repeat(3_000));
+        context.state(SCANS).put("depot", event);
+        context
+            .timers()
+            .set(
+                "expiry",
+                context.key().endsWith("0") ? Duration.ofSeconds(15) : Duration.ofDays(1));
+      }
+      case "notify" ->
+          createNames("text", 700).forEach(text -> context.callAsync("text", TEXTS, text));
+      case "hold" -> context.call("hold", PAYMENTS, event);
+      default -> throw new TerminalException(event);
+    }
+  }
+
+  private CompletableFuture<Outcome> submitParcelEvent(String key, String event) {
+    return producer.trySubmit(Submission.of(PARCELS, key, event)).orElseThrow();
+  }
+
   private void deployWithoutLegacyParts() {
     Application version =
         Application.builder()
@@ -192,6 +284,12 @@ class PurgeTest extends SimulatedScenario {
     var outcomes = events.stream().map(event -> submitEvent("key", event)).toList();
     pollUntil("the events are accepted", () -> readKey("key").inboxSize() == events.size());
     return outcomes;
+  }
+
+  private InputResult.Status submitSingleEvent(Request.SubmitEvent event) {
+    return new RawConnection(cluster, cluster.findLeader(event.partition()).orElseThrow())
+        .exchangeRequest(event, Response.Submitted.class)
+        .status();
   }
 
   private long purgeInbox() {
