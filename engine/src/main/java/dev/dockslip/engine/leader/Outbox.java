@@ -36,6 +36,9 @@ final class Outbox {
   /** A key's messages in one outbox take at most this fraction of the backlog quota. */
   private static final int QUOTA_DIVISOR = 8;
 
+  /** Delivering a message takes about as long as delivering this many further bytes. */
+  private static final int MESSAGE_OVERHEAD_BYTES = 192;
+
   private final LeaderContext context;
   private final long id;
   private final int targetPartition;
@@ -47,8 +50,8 @@ final class Outbox {
   private long retryNanos;
   private boolean isTargetUnresponsive;
 
-  /** Whether the target has been unreachable since it last acknowledged messages. */
-  private boolean isStalled;
+  /** The unanswered batches since the last acknowledgement. A busy target can miss one. */
+ private int unansweredCount;
 
   Outbox(LeaderContext context, long id, EmitStream stream) {
     this.context = context;
@@ -76,8 +79,8 @@ final class Outbox {
    */
   long appendMessage(KeyId sender, Emit message) {
     int byteCount = stream.append(message);
-    senders.addMessage(stream.getLastSequence(), sender, byteCount);
-    return isStalled ? 0 : senders.estimateBytes(sender) / maxBytesPerSender;
+    senders.addMessage(stream.getLastSequence(), sender, byteCount + MESSAGE_OVERHEAD_BYTES);
+    return unansweredCount > 1 ? 0 : senders.estimateBytes(sender) / maxBytesPerSender;
   }
 
   long countUndeliveredMessages() {
@@ -143,7 +146,7 @@ final class Outbox {
       if (sequence > requireNonNull(stream.getCursors().get(SUBSCRIBER)).sequence()) {
         stream.advanceCursor(SUBSCRIBER, sequence);
         senders.removeMessagesUpTo(sequence);
-        isStalled = false;
+        unansweredCount = 0;
         targetNodeId = nodeId;
         isWaiting = false;
         sendMessages();
@@ -162,7 +165,7 @@ final class Outbox {
   void retryIfDue(long nowNanos) {
     if (isWaiting && nowNanos - retryNanos >= 0) {
       if (isTargetUnresponsive) {
-        isStalled = true;
+        unansweredCount++;
         List<Integer> replicas = getTargetReplicas();
         targetNodeId = replicas.get((replicas.indexOf(targetNodeId) + 1) % replicas.size());
       }
