@@ -51,7 +51,7 @@ final class Outbox {
   private boolean isTargetUnresponsive;
 
   /** The unanswered batches since the last acknowledgement. A busy target can miss one. */
- private int unansweredCount;
+  private int unansweredCount;
 
   Outbox(LeaderContext context, long id, EmitStream stream) {
     this.context = context;

@@ -3,6 +3,7 @@ package dev.dockslip.verification.simulation;
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.engine.NodeSettings;
 import dev.dockslip.engine.control.ClusterSettings;
+import dev.dockslip.engine.limit.EngineLimits;
 import dev.dockslip.storage.log.WriteAheadLog;
 import dev.dockslip.verification.simulation.fault.FaultType;
 import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
@@ -20,6 +21,8 @@ import java.util.List;
  *
  * @param meanFaultIntervalMillis the mean time between the starts of two faults
  * @param eventsPerSecond the mean rate of all producers together
+ * @param hasLargeSteps whether scripts may have large payloads and bursts. Without them, the entry
+ *     limit is tight
  */
 record RunConfiguration(
     ClusterConfiguration cluster,
@@ -29,11 +32,18 @@ record RunConfiguration(
     double meanFaultIntervalMillis,
     Duration faultDuration,
     int keyCount,
-    int eventsPerSecond) {
+    int eventsPerSecond,
+    boolean hasLargeSteps) {
+  /** Upper bounds on one step of the scripted application, with and without large payloads. */
+  private static final int MAX_LARGE_STEP_BYTES = 1 << 20;
+
+  private static final int MAX_SMALL_STEP_BYTES = 6 << 10;
+
   static RunConfiguration draw(Simulator simulator) {
     double faultShare = simulator.drawElement(List.of(0.1, 0.25, 0.25, 0.5, 1.0));
+    boolean hasLargeSteps = simulator.drawChance(0.6);
     return new RunConfiguration(
-        drawCluster(simulator),
+        drawCluster(simulator, drawLimits(simulator, hasLargeSteps)),
         new ServicePolicy(
                 Duration.ofMillis(300),
                 Duration.ofSeconds(simulator.drawElement(List.of(3, 86_400, 86_400))),
@@ -45,10 +55,32 @@ record RunConfiguration(
         simulator.drawElement(List.of(150.0, 400.0, 1_000.0)),
         Duration.ofSeconds(simulator.getRandom().nextInt(6, 15)),
         simulator.drawElement(List.of(2, 6, 12, 40)),
-        simulator.drawElement(List.of(10, 25, 50)));
+        simulator.drawElement(List.of(10, 25, 50)),
+        hasLargeSteps);
   }
 
-  private static ClusterConfiguration drawCluster(Simulator simulator) {
+  private static EngineLimits drawLimits(Simulator simulator, boolean hasLargeSteps) {
+    EngineLimits defaults = EngineLimits.DEFAULT;
+    int fullEntryBytes =
+        simulator.drawElement(List.of(256, 4 << 10, 32 << 10, defaults.fullEntryBytes()));
+    return new EngineLimits(
+        fullEntryBytes,
+        fullEntryBytes + (hasLargeSteps ? MAX_LARGE_STEP_BYTES : MAX_SMALL_STEP_BYTES),
+        drawLimit(simulator, 4, defaults.maxUncommittedEntryCount()),
+        drawLimit(simulator, 16, defaults.maxRoundStepCount()),
+        drawLimit(simulator, 2, defaults.maxDetachedRunCount()),
+        drawLimit(simulator, 1, hasLargeSteps ? defaults.pageRowCount() : 4),
+        drawLimit(simulator, 64, defaults.maxBlockBytes()),
+        drawLimit(simulator, 64, defaults.maxDetailBytes()),
+        drawLimit(simulator, 2, defaults.maxCallWindowCount()),
+        drawLimit(simulator, 128, defaults.maxUndeliveredBytesPerKey()));
+  }
+
+  private static int drawLimit(Simulator simulator, int smallLimit, int usualLimit) {
+    return simulator.drawChance(0.25) ? smallLimit : usualLimit;
+  }
+
+  private static ClusterConfiguration drawCluster(Simulator simulator, EngineLimits limits) {
     int replicaCount = simulator.drawElement(List.of(1, 3, 3, 3, 3, 3, 5, 5));
     int segmentBytes = simulator.drawElement(List.of(4 << 10, 16 << 10, 64 << 10));
     return new ClusterConfiguration(
@@ -63,11 +95,11 @@ record RunConfiguration(
         new NodeSettings(
             simulator.drawElement(List.of(8L << 10, 128L << 10, 1L << 20, 64L << 20)),
             simulator.drawElement(List.of(1L << 10, 4L << 20, 4L << 20)),
-            NodeSettings.DEFAULT.maxBufferBytes(),
+            simulator.drawElement(List.of(16L << 10, 256L << 10, 1L << 30, 1L << 30)),
             simulator.drawElement(List.of(8L << 10, 128L << 10, 1L << 30, 1L << 30)),
             Duration.ofMillis(simulator.drawElement(List.of(0, 1_000))),
             Duration.ofMillis(simulator.drawElement(List.of(50, 30_000, 30_000))),
-            NodeSettings.DEFAULT.limits()),
+            limits),
         new WriteAheadLog.Settings(
             segmentBytes,
             (long) segmentBytes * simulator.drawElement(List.of(2, 4, 16)),

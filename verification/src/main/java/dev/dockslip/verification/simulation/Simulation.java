@@ -72,7 +72,7 @@ public final class Simulation {
     configuration = RunConfiguration.draw(simulator);
     simulator.trace("simulation", configuration::toString);
     List<KeyId> keys = ScriptedApplication.createKeys(configuration.keyCount());
-    scripts = new ScriptGenerator(simulator.getRandom(), keys);
+    scripts = new ScriptGenerator(simulator.getRandom(), keys, configuration.hasLargeSteps());
     var application = new ScriptedApplication(simulator, scripts, this::recordHandlerStart);
     var services =
         new SimulatedServices(simulator, history, configuration.maxServiceLatencyMillis());

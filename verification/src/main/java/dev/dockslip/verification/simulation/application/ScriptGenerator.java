@@ -44,17 +44,17 @@ public final class ScriptGenerator {
   private final Map<String, Script> scripts = new HashMap<>();
 
   /** Creates a generator whose scripts send messages to {@code keys}. */
-  public ScriptGenerator(RandomGenerator random, List<KeyId> keys) {
+  public ScriptGenerator(RandomGenerator random, List<KeyId> keys, boolean hasLargeSteps) {
     this.seed = random.nextLong();
     this.keys = keys;
     for (Step.Kind kind : Step.Kind.values()) {
       int factor = kind == Step.Kind.READ_VALUE ? 1 : random.nextInt(4);
       weightedKinds.addAll(Collections.nCopies(factor * getBaseWeight(kind), kind));
     }
-    burstProbability = random.nextBoolean() ? 0.006 : 0;
-    largeValueProbability = random.nextBoolean() ? 0.05 : 0;
+    burstProbability = hasLargeSteps && random.nextInt(6) > 0 ? 0.006 : 0;
+    largeValueProbability = hasLargeSteps && random.nextInt(6) > 0 ? 0.05 : 0;
     undecodableProbability = random.nextBoolean() ? 0.01 : 0;
-    hasLargeEvents = random.nextInt(4) == 0;
+    hasLargeEvents = hasLargeSteps && random.nextInt(5) < 2;
   }
 
   /** Encodes an event. In some runs, a tenth of the events are padded to a large size. */

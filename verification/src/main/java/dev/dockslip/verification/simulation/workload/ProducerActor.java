@@ -6,6 +6,7 @@ import dev.dockslip.client.Outcome;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
+import dev.dockslip.protocol.Limits;
 import dev.dockslip.verification.simulation.application.Command;
 import dev.dockslip.verification.simulation.application.KeyId;
 import dev.dockslip.verification.simulation.application.Payloads;
@@ -96,7 +97,11 @@ final class ProducerActor {
   }
 
   private ProducerSettings drawSettings() {
-    return (mode == Mode.ANONYMOUS ? ProducerSettings.anonymous() : ProducerSettings.named(name))
+    // The longest name makes the few rows of a short run count toward the entry limit.
+    String longName = name + "-".repeat(Limits.MAX_KEY_BYTES - name.length());
+    return (mode == Mode.ANONYMOUS
+            ? ProducerSettings.anonymous()
+            : ProducerSettings.named(longName))
         .withAcknowledgement(
             simulator.drawChance(0.2)
                 ? ProducerSettings.Acknowledgement.ACCEPTED
