@@ -42,7 +42,8 @@ case "${1:-}" in
       "PARTITIONS=2 COMMIT_INTERVAL_MS=10 INPUT_LINGER_MS=5 RATES=1000"
     ;;
   fleet-kafka-streams)
-    run_kafka_fleet default-no-calls 280000 "PARTITIONS=12 MEMTABLE_MIB=64 COMMIT_INTERVAL_MS=1000"
+    FLEET_OPTIONS="--senders 2 ${FLEET_OPTIONS:-}" \
+      run_kafka_fleet default-no-calls 280000 "PARTITIONS=12 MEMTABLE_MIB=64 COMMIT_INTERVAL_MS=1000"
     ;;
   fleet-kafka-streams-fsync)
     REPLICA_FETCHERS=2 IO_THREADS=8 run_kafka_fleet fsync 170000 "PARTITIONS=128"
