@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -50,11 +51,7 @@ abstract class AdminCommand implements Runnable, CommandLine.IExitCodeGenerator 
 
   @Override
   public final void run() {
-    ClientConfiguration configuration =
-        findConfiguration()
-            .withSettings(
-                settings -> settings.withRequestTimeout(Duration.ofSeconds(timeoutSeconds)));
-    try (DockslipClient client = DockslipClient.connect(configuration)) {
+    try (DockslipClient client = connectClient()) {
       execute(client);
     }
   }
@@ -87,23 +84,40 @@ abstract class AdminCommand implements Runnable, CommandLine.IExitCodeGenerator 
         Map.of("discarded_count", count), List.of("Discarded " + count + " " + description));
   }
 
-  private ClientConfiguration findConfiguration() {
+  private DockslipClient connectClient() {
     if (directory == null) {
       return clientOptions
           .findConfiguration(addresses)
-          .orElseGet(() -> loadLocalCluster(Path.of(ClusterCommand.DEFAULT_DIRECTORY)));
+          .map(this::connectWithTimeout)
+          .orElseGet(() -> connectToLocalCluster(Path.of(ClusterCommand.DEFAULT_DIRECTORY)));
     }
     if (!addresses.isEmpty()) {
       throw new IllegalArgumentException("--address and --data-directory exclude each other");
     }
-    return loadLocalCluster(directory);
+    return connectToLocalCluster(directory);
   }
 
-  private static ClientConfiguration loadLocalCluster(Path directory) {
-    return new ClientConfiguration(
-        ClusterCommand.loadConfiguration(directory).placement().members().stream()
-            .map(Placement.Member::clientAddress)
-            .toList(),
-        ClientSettings.DEFAULTS);
+  /** While the directory's own cluster is down, another one can have its ports. */
+  private DockslipClient connectToLocalCluster(Path clusterDirectory) {
+    Placement placement = ClusterCommand.loadConfiguration(clusterDirectory).placement();
+    List<String> nodeAddresses =
+        placement.members().stream().map(Placement.Member::clientAddress).toList();
+    DockslipClient client =
+        connectWithTimeout(new ClientConfiguration(nodeAddresses, ClientSettings.DEFAULTS));
+
+    UUID clusterId = client.getPlacement().clusterId();
+    if (!clusterId.equals(placement.clusterId())) {
+      client.close();
+      throw new IllegalStateException(
+          "directory %s holds cluster %s, but cluster %s answers on its ports"
+              .formatted(clusterDirectory.toAbsolutePath(), placement.clusterId(), clusterId));
+    }
+    return client;
+  }
+
+  private DockslipClient connectWithTimeout(ClientConfiguration configuration) {
+    return DockslipClient.connect(
+        configuration.withSettings(
+            settings -> settings.withRequestTimeout(Duration.ofSeconds(timeoutSeconds))));
   }
 }

@@ -79,6 +79,28 @@ class ClusterCommandsTest {
   }
 
   @Test
+  void directoryDoesNotSelectAnotherClusterOnItsPorts(@TempDir Path otherDirectory)
+      throws IOException {
+    Path jar = createJar(ScriptedApplication.class.getName());
+    startCluster(jar).expectSuccess();
+    runCommand(
+            "cluster",
+            "up",
+            "--nodes",
+            2,
+            "--app",
+            jar,
+            "--base-port",
+            basePort,
+            "--data-directory",
+            otherDirectory)
+        .expectError("in use");
+
+    runCommand("dead-letter", "discard-all", "--data-directory", otherDirectory)
+        .expectError("holds cluster", "answers on its ports");
+  }
+
+  @Test
   void leavesProcessAloneThatReusesRegisteredId() {
     try (ChildProcess other =
         ChildProcess.start(List.of("sleep", "600"), Map.of(), directory.resolve("other.log"))) {
