@@ -5,8 +5,8 @@ import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link KeyHistory} at the end of recently read pages. Without it, the next page undoes all
- * newer records again. Thread-safe.
+ * The {@link KeyHistory} at both ends of recently read pages. Without it, the next page or a retry
+ * undoes all newer records again. Thread-safe.
  */
 final class HistoryCache {
   private static final int MAX_ENTRY_COUNT = 64;
@@ -16,15 +16,18 @@ final class HistoryCache {
 
   private final SequencedMap<JournalPosition, KeyHistory> histories = new LinkedHashMap<>();
 
+  /** Stores a copy of {@code history}. */
   synchronized void put(JournalPosition position, KeyHistory history) {
     while (histories.size() >= MAX_ENTRY_COUNT
         || histories.values().stream().mapToLong(KeyHistory::measureBytes).sum() > MAX_BYTES) {
       histories.pollFirstEntry();
     }
-    histories.put(position, history);
+    histories.put(position, new KeyHistory(history));
   }
 
-  synchronized @Nullable KeyHistory remove(JournalPosition position) {
-    return histories.remove(position);
+  /** Returns a copy of the history at {@code position}, or null. */
+  synchronized @Nullable KeyHistory get(JournalPosition position) {
+    KeyHistory history = histories.get(position);
+    return history == null ? null : new KeyHistory(history);
   }
 }

@@ -63,7 +63,7 @@ final class JournalScan implements LogScan {
         request.pageToken().length == 0
             ? head
             : JournalPosition.decodeToken(keyId, request.pageToken());
-    KeyHistory cached = historyCache.remove(pageStart);
+    KeyHistory cached = historyCache.get(pageStart);
     history = cached != null ? cached : new KeyHistory(row);
     boolean isDeleted =
         row.lastRecordIndex == 0 || pageStart.estimatedIndex() < row.firstRecordIndex;
@@ -142,8 +142,11 @@ final class JournalScan implements LogScan {
         return createPage(null, /* isTruncated= */ true);
       }
       if (records.size() == limit || pageBytes >= MAX_PAGE_BYTES) {
-        historyCache.put(position, new KeyHistory(history));
+        historyCache.put(position, history);
         return createPage(new NextPage(position, history.undo(logged)), /* isTruncated= */ false);
+      }
+      if (position.equals(pageStart) && !position.equals(scanStart)) {
+        historyCache.put(position, history);
       }
       StoredRecord record = history.undo(logged);
       if (!records.isEmpty() || position.equals(pageStart)) {

@@ -47,6 +47,12 @@ final class ReplicatedRows {
   /** The decompressed size of the entries whose rows a follower loads together. */
   private static final int MAX_DECODED_BYTES = 1 << 20;
 
+  /**
+   * Bounds the work that a restart repeats. A patch copies its whole row, however little it adds to
+   * the log and to the dirty bytes.
+   */
+  private static final int MAX_COPIES_PER_DIRTY_BYTE = 128;
+
   private final PartitionStore store;
   private final long maxDirtyBytes;
   private final Listener listener;
@@ -171,7 +177,9 @@ final class ReplicatedRows {
     if (!isWritingCheckpoint
         && frozenChanges == null
         && hasProgress
-        && (isRequested || cache.getActiveBytes() >= checkpointBytes)) {
+        && (isRequested
+            || cache.getActiveBytes() >= checkpointBytes
+            || cache.getCopiedBytes() / MAX_COPIES_PER_DIRTY_BYTE >= maxDirtyBytes)) {
       checkpointBytes = getHalfBytes();
       frozenChanges = cache.freezeChanges();
       frozenSpeculativeCount = speculativeEntryCount;

@@ -168,6 +168,23 @@ class JournalScanTest {
         .containsExactly(3L, 2L, 1L);
   }
 
+  @Test
+  void retriedPageRequestDoesNotUndoTheNewerRecordsAgain() {
+    Leader first = fixture.createLeader((_, _) -> {});
+    commitEvents(first, "key", 5, 1);
+    byte[] token = readPage(first, new byte[0], 2).nextPageToken();
+    Leader second = fixture.createLeader((_, _) -> {});
+    commitEvents(second, "key", 5, 1);
+    readPage(second, token, 1);
+
+    for (int retry = 0; retry < 2; retry++) {
+      fixture.requestJournal(second, "key", token, 1);
+      fixture.finishRound(second);
+      assertThat(fixture.startedScans.getLast().getNextIndex()).isEqualTo(3);
+      assertInvocationIds(readPage(second, token, 100), 1, 3);
+    }
+  }
+
   private static void deleteKeyIfEmpty(Context context, byte[] event) {
     if (event.length == 0) {
       context.deleteKey();

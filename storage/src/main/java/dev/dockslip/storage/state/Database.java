@@ -213,6 +213,7 @@ final class Database implements AutoCloseable {
         resources.forEach(AbstractNativeReference::close);
         rocksDb.close();
         options.close();
+        segments.close();
       }
     } finally {
       lifecycleLock.writeLock().unlock();

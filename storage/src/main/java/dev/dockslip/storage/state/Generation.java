@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,12 @@ final class Generation {
 
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private volatile Checkpoint checkpoint = Checkpoint.EMPTY;
+
+  /** False while no ordered row has been deleted since {@link #reclaimSpace}. */
+  private final AtomicBoolean mayHaveDeletedRows = new AtomicBoolean(true);
+
+  /** Whether {@link #pointRows} may be ahead of {@link #checkpoint}. Guarded by this. */
+  private boolean hasUnfinishedCheckpoint;
 
   private Generation(Database database, ColumnFamilyHandle columnFamily, String[] nameFields) {
     this.database = database;
@@ -159,16 +166,19 @@ final class Generation {
   synchronized void writeCheckpoint(Checkpoint newCheckpoint, RowChanges changes) {
     newCheckpoint.checkNotBefore(checkpoint);
     changes.checkNotReleased();
+    checkCheckpointFinished();
     database.run(
         "write a checkpoint",
         db -> {
           waitForCompaction(db);
+          hasUnfinishedCheckpoint = true;
           SegmentManifest manifest = pointRows.writeChanges(changes.pointRows);
           if (changes.orderedRows.needsRangeDeletion(this::scan, MAX_PREFIX_TOMBSTONE_COUNT)) {
             flushChanges(db, newCheckpoint, manifest, changes.orderedRows);
           } else {
             ingestChanges(newCheckpoint, manifest, changes.orderedRows);
           }
+          hasUnfinishedCheckpoint = false;
           pointRows.removeEmptySegments();
           deleteObsoleteFiles(db);
         });
@@ -178,10 +188,22 @@ final class Generation {
     database.run(
         "compact a partition",
         db -> {
-          database.options.raiseCompactionRate();
-          db.compactRange(columnFamily);
+          // A compaction rewrites all ordered rows, and needs space for them meanwhile.
+          if (mayHaveDeletedRows.getAndSet(false)) {
+            database.options.raiseCompactionRate();
+            db.compactRange(columnFamily);
+          }
           deleteObsoleteFiles(db);
         });
+  }
+
+  /** Patches are not idempotent, so rows must never be newer than their checkpoint. */
+  private void checkCheckpointFinished() {
+    if (hasUnfinishedCheckpoint) {
+      throw new StateStoreException(
+          "a checkpoint of partition " + partition + " has failed; the store must be reopened",
+          null);
+    }
   }
 
   private void ingestChanges(
@@ -190,10 +212,14 @@ final class Generation {
     try (TableFileWriter writer = new TableFileWriter(database)) {
       writer.putCheckpoint(newCheckpoint);
       manifest.writeTo(writer);
+      long manifestDeletionCount = writer.getDeletionCount();
       changes.writeTo(this::scan, writer);
       Path file = writer.finish();
       loadIntoPageCache(file);
       ingestFiles(List.of(file), newCheckpoint);
+      if (writer.getDeletionCount() > manifestDeletionCount) {
+        mayHaveDeletedRows.set(true);
+      }
     }
   }
 
@@ -203,6 +229,7 @@ final class Generation {
     try (CheckpointBatch batch = new CheckpointBatch(database, columnFamily)) {
       batch.writeCheckpoint(db, newCheckpoint, manifest, changes);
     }
+    mayHaveDeletedRows.set(true);
     checkpoint = newCheckpoint;
   }
 
@@ -228,6 +255,7 @@ final class Generation {
 
   /** Opens a snapshot, which holds a reference until it is closed. */
   synchronized SnapshotReader openSnapshot() {
+    checkCheckpointFinished();
     return database.call(
         "open a snapshot",
         db -> {

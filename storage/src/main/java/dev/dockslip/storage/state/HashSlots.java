@@ -19,6 +19,11 @@ final class HashSlots {
   private static final int MIN_SLOT_COUNT = 16;
   private static final double MAX_LOAD = 0.625;
 
+  /** Hashes that differ only in this many low bits form a stripe. */
+  private static final int STRIPE_BITS = 16;
+
+  private static final int STRIPE_MASK = (1 << STRIPE_BITS) - 1;
+
   private volatile long[] slots = new long[MIN_SLOT_COUNT];
   private int size;
 
@@ -32,6 +37,15 @@ final class HashSlots {
 
   static int getReference(long slot) {
     return (int) slot;
+  }
+
+  /**
+   * Converts a hash to its position in a listing, or back. Stripes are listed in bit-reversed
+   * order, so any part of a listing spreads evenly over the hashes. In hash order, the keys of a
+   * few pages would form one probe sequence in every table that takes them.
+   */
+  static long getPosition(int hash) {
+    return Integer.toUnsignedLong((Integer.reverse(hash) << STRIPE_BITS) | (hash & STRIPE_MASK));
   }
 
   int getSize() {
@@ -118,27 +132,31 @@ final class HashSlots {
   }
 
   /**
-   * Returns, unsorted, the slots with the lowest unsigned hashes from {@code firstHash} on: at
-   * least {@code minCount} if there are as many, and with each slot all that have its hash.
+   * Returns, unsorted, the slots with the lowest positions from {@code firstPosition} on: at least
+   * {@code minCount} if there are as many, and with each slot all later ones of its stripe.
    */
-  long[] listSlots(long firstHash, int minCount) {
+  long[] listSlots(long firstPosition, int minCount) {
     long[] table = slots;
+    int mask = table.length - 1;
     LongStream.Builder found = LongStream.builder();
     int count = 0;
-    for (int index = getHomeIndex(table, (int) firstHash); ; index++) {
-      long slot = table[index & (table.length - 1)];
-      if (slot == NOT_FOUND) {
-        if (count >= minCount || index >= table.length) {
-          return found.build().toArray();
+    for (long start = firstPosition, end;
+        start < RowCache.POSITION_COUNT && count < minCount;
+        start = end + 1) {
+      end = start | STRIPE_MASK;
+      int lastHomeIndex = getHomeIndex(table, (int) getPosition((int) end));
+      long slot;
+      for (int index = getHomeIndex(table, (int) getPosition((int) start));
+          (slot = table[index & mask]) != NOT_FOUND || index < lastHomeIndex;
+          index++) {
+        long position = getPosition(getHash(slot));
+        if (slot != NOT_FOUND && position >= start && position <= end) {
+          found.add(slot);
+          count++;
         }
-        continue;
-      }
-      boolean hasWrapped = getHomeIndex(table, getHash(slot)) > (index & (table.length - 1));
-      if (hasWrapped == (index >= table.length) && (slot >>> Integer.SIZE) >= firstHash) {
-        found.add(slot);
-        count++;
       }
     }
+    return found.build().toArray();
   }
 
   private static int findIndex(long[] table, int hash, long slot) {

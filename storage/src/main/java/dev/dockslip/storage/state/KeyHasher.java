@@ -25,6 +25,6 @@ public final class KeyHasher {
 
   /** Returns the position of {@code key} in a listing, which a few other keys may share. */
   long getPosition(byte[] key) {
-    return Integer.toUnsignedLong(hashKey(key));
+    return HashSlots.getPosition(hashKey(key));
   }
 }

@@ -107,8 +107,8 @@ final class PointRowTable {
   }
 
   /** Returns rows and tombstones, as {@link HashSlots#listSlots} selects them. */
-  List<PointRow> listRows(long firstHash, int minCount) {
-    return Arrays.stream(slots.listSlots(firstHash, minCount)).mapToObj(this::getRow).toList();
+  List<PointRow> listRows(long firstPosition, int minCount) {
+    return Arrays.stream(slots.listSlots(firstPosition, minCount)).mapToObj(this::getRow).toList();
   }
 
   /** Passes the changed rows to {@code visitor}, roughly in hash order. Modifies no row. */

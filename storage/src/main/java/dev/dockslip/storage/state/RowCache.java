@@ -3,10 +3,12 @@ package dev.dockslip.storage.state;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +48,7 @@ public final class RowCache implements RowReader {
   private RowChanges active = new RowChanges(new PointRowTable());
   private @Nullable RowChanges frozen;
   private PointRowTable previousPointRows = new PointRowTable();
+  private long copiedBytes;
 
   public RowCache(PartitionStore store) {
     this(store, Long.MAX_VALUE);
@@ -63,7 +66,12 @@ public final class RowCache implements RowReader {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    return RowKeys.isPointKey(key) ? getPointRow(key) : getOrderedRow(key);
+    if (!RowKeys.isPointKey(key)) {
+      return getOrderedRow(key);
+    }
+    byte[] value = getPointRow(key);
+    copiedBytes += value == null ? 0 : value.length;
+    return value;
   }
 
   @Override
@@ -89,13 +97,18 @@ public final class RowCache implements RowReader {
   /** Returns the reads of those point rows with {@code keys} that are not in memory, if any. */
   public @Nullable RowLoad createLoad(List<byte[]> keys) {
     List<byte[]> missingKeys = new ArrayList<>();
+    Set<Integer> missingHashes = new HashSet<>();
     for (byte[] key : keys) {
       int hash = hasher.hashKey(key);
-      if (!active.pointRows.containsHash(hash) && !previousPointRows.containsHash(hash)) {
+      if (!active.pointRows.containsHash(hash)
+          && !previousPointRows.containsHash(hash)
+          && missingHashes.add(hash)) {
         missingKeys.add(key);
       }
     }
-    return missingKeys.isEmpty() ? null : new RowLoad(store, missingKeys, active);
+    return missingKeys.isEmpty()
+        ? null
+        : new RowLoad(store, missingKeys, active, maxActiveBytes - getActiveBytes());
   }
 
   /** Keeps the rows of a load whose reads have all ended, unless they may have changed since. */
@@ -106,7 +119,7 @@ public final class RowCache implements RowReader {
     for (int index = 0; index < load.values.length; index++) {
       byte[] key = load.keys.get(index);
       int hash = hasher.hashKey(key);
-      if (!active.pointRows.containsHash(hash)) {
+      if (load.isRetained[index] && !active.pointRows.containsHash(hash)) {
         keepUnchangedRow(hash, key, load.values[index]);
       }
     }
@@ -154,6 +167,7 @@ public final class RowCache implements RowReader {
     Objects.checkFromIndexSize(offset, length, source.length);
     if (RowKeys.isPointKey(key)) {
       active.pointRows.put(hasher.hashKey(key), key, source, offset, length);
+      copiedBytes += length;
     } else {
       put(key, Arrays.copyOfRange(source, offset, offset + length));
     }
@@ -191,6 +205,11 @@ public final class RowCache implements RowReader {
     return active.pointRows.getUsedBytes() + active.orderedRows.getUsedBytes();
   }
 
+  /** Returns the size of all reads and writes of point rows since {@link #freezeChanges}. */
+  public long getCopiedBytes() {
+    return copiedBytes;
+  }
+
   /**
    * Returns the changes since the previous call, for another thread to pass to {@link
    * PartitionStore#writeCheckpoint}. They stay readable here. The previous frozen changes must have
@@ -201,6 +220,7 @@ public final class RowCache implements RowReader {
       throw new IllegalStateException("the previous frozen changes have not been released");
     }
     frozen = active;
+    copiedBytes = 0;
     previousPointRows.clear();
     active = new RowChanges(previousPointRows);
     previousPointRows = frozen.pointRows;

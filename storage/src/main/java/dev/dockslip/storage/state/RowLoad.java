@@ -2,12 +2,16 @@ package dev.dockslip.storage.state;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Reads of point rows that a {@link RowCache} lacks, for other threads than the cache's. */
 public final class RowLoad {
   final List<byte[]> keys;
   final byte[] @Nullable [] values;
+
+  /** Which of {@link #values} hold a result. The other reads have only filled the page cache. */
+  final boolean[] isRetained;
 
   /** The changes that were active at the start. The values hold only for as long as they are. */
   final RowChanges activeChanges;
@@ -16,12 +20,16 @@ public final class RowLoad {
 
   private final PartitionStore store;
   private final AtomicInteger nextIndex = new AtomicInteger();
+  private final AtomicLong remainingBytes;
 
-  RowLoad(PartitionStore store, List<byte[]> keys, RowChanges activeChanges) {
+  /** Retains values of at most {@code maxBytes}, because a key does not tell its row's size. */
+  RowLoad(PartitionStore store, List<byte[]> keys, RowChanges activeChanges, long maxBytes) {
     this.store = store;
     this.keys = keys;
     this.activeChanges = activeChanges;
     values = new byte[keys.size()][];
+    isRetained = new boolean[keys.size()];
+    remainingBytes = new AtomicLong(maxBytes);
   }
 
   /** Returns whether a row is left for {@link #readNextRow}. Thread-safe. */
@@ -37,7 +45,11 @@ public final class RowLoad {
     int index = nextIndex.getAndIncrement();
     try {
       if (index < keys.size()) {
-        values[index] = store.get(keys.get(index));
+        byte[] value = store.get(keys.get(index));
+        if (value == null || remainingBytes.addAndGet(-value.length) >= 0) {
+          values[index] = value;
+          isRetained[index] = true;
+        }
       }
     } catch (IllegalStateException | StateStoreException _) {
       hasFailed = true;

@@ -20,6 +20,8 @@ final class TableFileWriter implements RowSink, AutoCloseable {
   private ByteBuffer keyBuffer = ByteBuffer.allocateDirect(INITIAL_BUFFER_BYTES);
   private ByteBuffer valueBuffer = ByteBuffer.allocateDirect(INITIAL_BUFFER_BYTES);
 
+  private long deletionCount;
+
   /** This and all other methods must run inside a {@link Database} operation. */
   TableFileWriter(Database database) throws RocksDBException {
     this.database = database;
@@ -50,9 +52,14 @@ final class TableFileWriter implements RowSink, AutoCloseable {
   public void deleteRow(byte[] key) {
     try {
       writer.delete(key);
+      deletionCount++;
     } catch (RocksDBException e) {
       throw database.translateFailure(DESCRIPTION, e);
     }
+  }
+
+  long getDeletionCount() {
+    return deletionCount;
   }
 
   /** Completes and syncs the file, which must have a row, and returns its path. */

@@ -9,9 +9,11 @@ import static dev.dockslip.storage.state.TestRows.writeRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +25,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -210,6 +214,57 @@ final class PointRowStoreTest {
     assertThat(listSegments()).hasSize(1);
     reopenStore();
     assertThat(listSegments()).isEmpty();
+  }
+
+  @Test
+  void failedCheckpointLeaksIntoNoSnapshotOrLaterCheckpoint() throws IOException {
+    writeRows(partition, 1, Map.of(POINT + "a", "1"));
+    Path scratch = directory.resolve("scratch");
+    Path movedScratch = Files.move(scratch, directory.resolve("moved"));
+    assertThatThrownBy(() -> writeRows(partition, 2, Map.of(POINT + "a", "2")))
+        .isInstanceOf(StateStoreException.class);
+    Files.move(movedScratch, scratch);
+
+    assertThatThrownBy(partition::openSnapshot).isInstanceOf(StateStoreException.class);
+    assertThatThrownBy(() -> writeRows(partition, 3, Map.of(POINT + "b", "3")))
+        .isInstanceOf(StateStoreException.class);
+    reopenStore();
+    assertThat(partition.getCheckpoint().index()).isEqualTo(1);
+    assertThat(readAllRows(partition)).isEqualTo(Map.of(POINT + "a", "1"));
+    assertThat(listSegments()).hasSize(1);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void closedStoreHasNoOpenSegment() throws IOException {
+    writeRows(partition, 1, Map.of(POINT + "a", "1"));
+    File segment = listSegments().getFirst().toFile().getCanonicalFile();
+    assertThat(listOpenFiles()).contains(segment);
+
+    store.close();
+
+    assertThat(listOpenFiles()).doesNotContain(segment);
+  }
+
+  @Test
+  void reclamationRewritesNoTableFileUnlessRowsWereDeleted() throws IOException {
+    writeRows(partition, 1, Map.of("a", "1", POINT + "header", "1"));
+    partition.reclaimSpace();
+    writeRows(partition, 2, Map.of("b", "2", POINT + "header", "2"));
+    File database = directory.resolve("rocksdb").toFile();
+    String[] tableFiles = database.list((_, name) -> name.endsWith(".sst"));
+
+    partition.reclaimSpace();
+
+    assertThat(database.list()).contains(tableFiles);
+  }
+
+  private static List<File> listOpenFiles() throws IOException {
+    List<File> files = new ArrayList<>();
+    for (File descriptor : new File("/proc/self/fd").listFiles()) {
+      files.add(descriptor.getCanonicalFile());
+    }
+    return files;
   }
 
   private void assertCorruption() throws IOException {

@@ -11,9 +11,12 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class RowCacheTest {
@@ -69,6 +72,43 @@ final class RowCacheTest {
     assertThat(cache.createLoad(keys)).isNull();
     assertThat(getValue(cache, POINT + "a")).isEqualTo("1");
     assertThat(getValue(cache, POINT + "absent")).isNull();
+  }
+
+  @Test
+  void loadReadsARepeatedKeyOnce() {
+    RowLoad load = cache.createLoad(List.of(toBytes(POINT + "a"), toBytes(POINT + "a")));
+
+    load.readNextRow();
+
+    assertThat(load.hasUnclaimedRows()).isFalse();
+  }
+
+  @Test
+  void loadHoldsNoMoreValuesThanTheCacheCanKeep() {
+    Map<String, String> rows = new HashMap<>();
+    IntStream.range(0, 100).forEach(key -> rows.put(POINT + key, "v".repeat(1000)));
+    writeRows(store, 1, rows);
+    RowCache limited = new RowCache(store, 10_500);
+    RowLoad load = limited.createLoad(rows.keySet().stream().map(TestRows::toBytes).toList());
+
+    rows.forEach((_, _) -> load.readNextRow());
+    limited.finishLoad(load);
+
+    assertThat(Arrays.stream(load.values).filter(Objects::nonNull).count()).isEqualTo(10);
+    rows.forEach((key, value) -> assertThat(getValue(limited, key)).isEqualTo(value));
+  }
+
+  /** Keys of a narrow hash range would form one probe sequence in any table that takes them. */
+  @Test
+  void firstPageOfAListingSpreadsOverAllHashes() {
+    IntStream.range(0, 100_000).forEach(key -> cache.put(toBytes(POINT + key), new byte[0]));
+
+    int[] keyCounts = new int[16];
+    for (byte[] key : cache.listPointKeys(0, 1600).keys()) {
+      keyCounts[store.getKeyHasher().hashKey(key) >>> 28]++;
+    }
+
+    assertThat(Arrays.stream(keyCounts)).allMatch(count -> count > 50 && count < 150);
   }
 
   @Test
