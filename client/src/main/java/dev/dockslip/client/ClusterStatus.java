@@ -15,12 +15,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The state of a cluster's nodes and Raft groups, put together from the nodes' own reports.
  *
+ * @param formatVersion see {@link Placement#formatVersion}
  * @param nodes every member that has not been removed
  * @param groups the partitions, and then the control group
  * @param hotKeys the keys with the most handler runs, the hottest first
  */
 public record ClusterStatus(
     long placementVersion,
+    int formatVersion,
     List<NodeState> nodes,
     List<GroupState> groups,
     List<Response.HotKey> hotKeys) {
@@ -30,12 +32,14 @@ public record ClusterStatus(
    * One node.
    *
    * @param reachable whether the node answered
+   * @param maxFormatVersion the newest format that the node supports, or 0 if it did not answer
    * @param runsPerSecond the handler runs of the partitions that it leads
    * @param waitReasons what the node's replicas wait for, or why the node did not answer
    */
   public record NodeState(
       Placement.Member member,
       boolean reachable,
+      int maxFormatVersion,
       int replicaCount,
       int leaderCount,
       long runsPerSecond,
@@ -84,6 +88,7 @@ public record ClusterStatus(
     List<GroupState> partitions = groups.subList(0, placement.partitions().size());
     return new ClusterStatus(
         placement.version(),
+        placement.formatVersion(),
         placement.members().stream()
             .filter(member -> member.state() != Placement.MemberState.REMOVED)
             .map(
@@ -113,6 +118,7 @@ public record ClusterStatus(
     return new NodeState(
         member,
         report != null,
+        report == null ? 0 : report.maxFormatVersion(),
         (int)
             partitions.stream()
                 .filter(partition -> partition.assignment().replicas().contains(member.id()))

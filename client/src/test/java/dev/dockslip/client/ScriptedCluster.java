@@ -95,6 +95,7 @@ final class ScriptedCluster implements Network {
         new Placement(
             placement.clusterId(),
             placement.version() + 1,
+            placement.formatVersion(),
             placement.members().stream()
                 .map(
                     member ->
@@ -188,6 +189,7 @@ final class ScriptedCluster implements Network {
           new Placement(
               clusterId,
               placement.version(),
+              placement.formatVersion(),
               placement.members(),
               placement.partitions(),
               placement.controlGroup()),

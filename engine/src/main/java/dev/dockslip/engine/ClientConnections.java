@@ -80,10 +80,9 @@ final class ClientConnections implements ConnectionListener {
                         "the application has no output '" + watch.output() + "'"));
       }
     } catch (MalformedDataException exception) {
-      String message = "malformed frame: " + exception.getMessage();
-      LOGGER.warn("Closing a client connection after a {}", message);
-      new Caller(session, Frame.NOTIFICATION_ID)
-          .respond(new Response.Failure(ErrorCode.INVALID_REQUEST, message));
+      LOGGER.warn(
+          "Closing a client connection after a malformed frame: {}", exception.getMessage());
+      connection.send(FrameCodec.encodeRefusal(bytes, exception));
       session.markClosed();
       connection.close();
     }

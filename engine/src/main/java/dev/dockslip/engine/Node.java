@@ -86,6 +86,7 @@ public final class Node {
             nodeId,
             configuredPlacement,
             clusterSettings.seeds(),
+            clusterSettings.maxFormatVersion(),
             new ReplicationHost.Environment(
                 environment.eventLoop(),
                 environment.network(),
@@ -193,7 +194,7 @@ public final class Node {
   private NodeServices createServices() {
     Placement placement = partitions.getPlacement();
     // A node that is still being filled will end up with about the average number of replicas.
-    int replicaCount = placement.partitions().size() * placement.getGroup(0).getTarget().size();
+    int replicaCount = placement.partitions().size() * placement.getReplicaCount();
     long eligibleCount = placement.members().stream().filter(Placement.Member::isEligible).count();
     long partitionCount =
         Math.max(

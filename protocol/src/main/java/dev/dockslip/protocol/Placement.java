@@ -1,6 +1,7 @@
 package dev.dockslip.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -22,13 +23,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clusterId a random identity, chosen when the cluster is created
  * @param version 1 for the founding placement, and 0 on a node that has not received one yet
+ * @param formatVersion the formats that nodes store and send, which all members support; see {@link
+ *     FormatVersions}
  * @param members ordered by id
- * @param partitions ordered by {@code firstHash}, starting at 0; the id of each is its index
+ * @param partitions ordered by {@code firstHash}, starting at 0. Their ids are unique, but need not
+ *     be consecutive or ordered
  * @param controlGroup the Raft group that holds the placement; it has no keys
  */
 public record Placement(
     UUID clusterId,
     long version,
+    int formatVersion,
     List<Member> members,
     List<Partition> partitions,
     Partition controlGroup) {
@@ -37,6 +42,10 @@ public record Placement(
 
   private static final int MIN_CONTROL_GROUP_SIZE = 3;
   private static final Hasher64 HASHER = Hashing.xxh3_64();
+
+  public Placement {
+    partitions = partitions instanceof PartitionList ? partitions : new PartitionList(partitions);
+  }
 
   /** What an operator has decided about a node. The ordinal is stored. */
   public enum MemberState {
@@ -200,15 +209,21 @@ public record Placement(
     return new Placement(
         clusterId,
         1,
+        FormatVersions.MIN,
         List.copyOf(members),
-        List.copyOf(partitions),
+        partitions,
         new Partition(CONTROL_GROUP_ID, 0, List.copyOf(nodeIds.subList(0, controlGroupSize))));
   }
 
   /** Creates version 0, which has no partitions. */
   public static Placement createEmpty(UUID clusterId, List<Member> members) {
     return new Placement(
-        clusterId, 0, members, List.of(), new Partition(CONTROL_GROUP_ID, 0, List.of()));
+        clusterId,
+        0,
+        FormatVersions.MIN,
+        members,
+        List.of(),
+        new Partition(CONTROL_GROUP_ID, 0, List.of()));
   }
 
   /**
@@ -232,12 +247,19 @@ public record Placement(
 
   /** Returns the partition with {@code id}, or null if there is none. */
   public @Nullable Partition findPartitionById(int id) {
-    return id >= 0 && id < partitions.size() ? partitions.get(id) : null;
+    return ((PartitionList) partitions).findById(id);
   }
 
   /** Returns the partition or the control group with {@code id}, which must exist. */
   public Partition getGroup(int id) {
-    return id == CONTROL_GROUP_ID ? controlGroup : partitions.get(id);
+    return id == CONTROL_GROUP_ID
+        ? controlGroup
+        : requireNonNull(findPartitionById(id), () -> "no partition has id " + id);
+  }
+
+  /** Returns how many replicas each partition has once its move is complete. */
+  public int getReplicaCount() {
+    return partitions.get(0).getTarget().size();
   }
 
   /** Returns all Raft groups: the partitions, and then the control group. */
@@ -263,7 +285,8 @@ public record Placement(
     for (Member member : members) {
       updated.add(member.withAddressesOf(overrides.get(member.id())));
     }
-    return new Placement(clusterId, version, List.copyOf(updated), partitions, controlGroup);
+    return new Placement(
+        clusterId, version, formatVersion, List.copyOf(updated), partitions, controlGroup);
   }
 
   private static List<Integer> interleaveZones(List<Member> members) {

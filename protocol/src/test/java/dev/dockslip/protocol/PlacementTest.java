@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PlacementTest {
@@ -35,6 +36,7 @@ class PlacementTest {
         new Placement(
             new UUID(1, 2),
             1,
+            FormatVersions.MIN,
             MEMBERS,
             List.of(
                 new Placement.Partition(0, 0, List.of(1)),
@@ -46,8 +48,35 @@ class PlacementTest {
   }
 
   @Test
+  void findsPartitionsByIdWhateverTheirIndex() {
+    Placement placement = createPlacement(900, 0, 2);
+    assertThat(placement.findPartitionById(900)).isEqualTo(placement.partitions().get(0));
+    assertThat(placement.getGroup(0)).isEqualTo(placement.partitions().get(1));
+    assertThat(placement.findPartitionById(1)).isNull();
+  }
+
+  @Test
+  void rejectsDuplicateAndReservedPartitionIds() {
+    assertThatThrownBy(() -> createPlacement(4, 9, 4)).hasMessage("two partitions have id 4");
+    assertThatThrownBy(() -> createPlacement(Placement.CONTROL_GROUP_ID))
+        .hasMessage("partition id 65535 is not from 0 to 65534");
+  }
+
+  @Test
   void rejectsMoreReplicasThanMembers() {
     assertThatThrownBy(() -> Placement.createUniform(new UUID(1, 2), MEMBERS, 4, 5))
         .hasMessage("cannot place 4 partitions with 5 replicas on 3 nodes");
+  }
+
+  private static Placement createPlacement(int... partitionIds) {
+    return new Placement(
+        new UUID(1, 2),
+        1,
+        FormatVersions.MIN,
+        MEMBERS,
+        IntStream.range(0, partitionIds.length)
+            .mapToObj(index -> new Placement.Partition(partitionIds[index], index, List.of(1)))
+            .toList(),
+        new Placement.Partition(Placement.CONTROL_GROUP_ID, 0, List.of(1)));
   }
 }

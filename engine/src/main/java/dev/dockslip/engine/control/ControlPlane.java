@@ -106,6 +106,7 @@ public final class ControlPlane {
     return new Response.NodeStatus(
         self,
         replication.getPlacement().version(),
+        settings.maxFormatVersion(),
         getControllerId(),
         ledGroupsSupplier.get(),
         replication.listWaitReasons());

@@ -5,8 +5,6 @@ import dev.dockslip.engine.replication.ClockBounds;
 import dev.dockslip.engine.replication.Replica;
 import dev.dockslip.engine.replication.ReplicaListener;
 import dev.dockslip.engine.replication.ReplicationHost;
-import dev.dockslip.protocol.ByteReader;
-import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.PlacementFormat;
@@ -30,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * at most one proposal open, so each placement derives from its predecessor.
  */
 final class ControlStateMachine implements ReplicaListener {
-  private static final int FORMAT_VERSION = 1;
+
   private static final byte[] ROW_KEY = {1};
 
   private final Replica replica;
@@ -169,21 +167,12 @@ final class ControlStateMachine implements ReplicaListener {
               .eventLoop()
               .execute(() -> listAffectedNodes(previous, next).forEach(replication::sendPlacement));
         };
-    ByteWriter command = new ByteWriter().writeByte(FORMAT_VERSION);
-    PlacementFormat.writePlacement(next, command);
-    replica.propose(electedTerm, command.toByteArray());
+    replica.propose(electedTerm, PlacementFormat.encodePlacement(next));
   }
 
   private void applyCommand(byte[] command) {
-    ByteReader reader = new ByteReader(command);
-    int version = reader.readByte();
-    if (version != FORMAT_VERSION) {
-      throw new IllegalStateException(
-          "the control group's command has format version %d, expected %d"
-              .formatted(version, FORMAT_VERSION));
-    }
     appliedCommand = command;
-    appliedPlacement = PlacementFormat.readPlacement(reader);
+    appliedPlacement = PlacementFormat.decodePlacement(command, settings.maxFormatVersion());
     replication.offerPlacement(appliedPlacement);
     Runnable action = commitAction;
     commitAction = null;

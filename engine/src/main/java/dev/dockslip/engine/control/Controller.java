@@ -105,6 +105,9 @@ final class Controller {
     updateMembers(
         placement, draft, Math.min(minTimeNanos, nowNanos - settings.deadNodeTimeout().toNanos()));
     if (!draft.hasChanges()) {
+      raiseFormatVersion(placement, draft, minTimeNanos);
+    }
+    if (!draft.hasChanges()) {
       updatePlan(placement);
       moves.scheduleMoves(placement, draft, nowNanos, minTimeNanos);
     }
@@ -145,6 +148,24 @@ final class Controller {
         LOGGER.info("Node {} joins as {}", report.member().id(), report.member());
         draft.putMember(report.member().withState(MemberState.ACTIVE, false));
       }
+    }
+  }
+
+  /** A silent or dead member may return with any release, so it keeps the version where it is. */
+  private void raiseFormatVersion(Placement placement, PlacementDraft draft, long minTimeNanos) {
+    int commonVersion =
+        placement.members().stream()
+            .filter(member -> member.state() != MemberState.REMOVED)
+            .mapToInt(
+                member -> {
+                  ReportTable.NodeReport report = reports.findNodeReport(member.id(), minTimeNanos);
+                  return report == null ? placement.formatVersion() : report.maxFormatVersion();
+                })
+            .reduce(settings.maxFormatVersion(), Math::min);
+    if (commonVersion > placement.formatVersion()) {
+      LOGGER.info(
+          "All members support format version {}; the cluster changes to it", commonVersion);
+      draft.setFormatVersion(commonVersion);
     }
   }
 

@@ -10,9 +10,15 @@ final class PlacementDraft {
   private final Placement base;
   private final Map<Integer, Placement.Member> changedMembers = new TreeMap<>();
   private final Map<Integer, Placement.Partition> changedGroups = new TreeMap<>();
+  private int formatVersion;
 
   PlacementDraft(Placement base) {
     this.base = base;
+    formatVersion = base.formatVersion();
+  }
+
+  void setFormatVersion(int newFormatVersion) {
+    formatVersion = newFormatVersion;
   }
 
   void putMember(Placement.Member member) {
@@ -28,7 +34,9 @@ final class PlacementDraft {
   }
 
   boolean hasChanges() {
-    return !changedMembers.isEmpty() || !changedGroups.isEmpty();
+    return !changedMembers.isEmpty()
+        || !changedGroups.isEmpty()
+        || formatVersion != base.formatVersion();
   }
 
   Placement createPlacement() {
@@ -37,6 +45,7 @@ final class PlacementDraft {
     return new Placement(
         base.clusterId(),
         base.version() + 1,
+        formatVersion,
         List.copyOf(members.values()),
         base.partitions().stream()
             .map(group -> changedGroups.getOrDefault(group.id(), group))

@@ -63,7 +63,7 @@ final class ReplicaPlanner {
     zoneCount = Math.max(1, Set.copyOf(zonesByNodeId.values()).size());
     double average =
         (double) placement.partitions().size()
-            * placement.getGroup(0).getTarget().size()
+            * placement.getReplicaCount()
             / Math.max(1, zonesByNodeId.size());
     averageReplicaCount = (int) average;
     minReplicaCount = Math.min(averageReplicaCount, (int) Math.ceil(average * (1 - TOLERANCE)));

@@ -19,7 +19,8 @@ final class ReportTable {
   /** The weight of the latest measurement in a partition's moving average. */
   private static final double LOAD_SMOOTHING = 0.25;
 
-  record NodeReport(Placement.Member member, long placementVersion, long timeNanos) {}
+  record NodeReport(
+      Placement.Member member, long placementVersion, int maxFormatVersion, long timeNanos) {}
 
   /**
    * The latest report of a group's latest leader.
@@ -39,7 +40,10 @@ final class ReportTable {
 
   void addReport(Response.NodeStatus report, long nowNanos) {
     int nodeId = report.member().id();
-    nodes.put(nodeId, new NodeReport(report.member(), report.placementVersion(), nowNanos));
+    nodes.put(
+        nodeId,
+        new NodeReport(
+            report.member(), report.placementVersion(), report.maxFormatVersion(), nowNanos));
     for (Response.GroupStatus status : report.ledGroups()) {
       GroupReport previous = groups.get(status.group());
       if (previous == null) {

@@ -1,5 +1,6 @@
 package dev.dockslip.engine.replication;
 
+import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.raft.Entry;
 import dev.dockslip.raft.HardState;
@@ -48,7 +49,7 @@ public final class ForcedRecovery {
   public static Result recoverGroups(
       LogStore logStore, StateStore stateStore, int nodeId, Set<Integer> lostIds, Instant now) {
     NodeMetadata metadata = new NodeMetadata(logStore);
-    Placement placement = metadata.getPlacement();
+    Placement placement = metadata.getPlacement(FormatVersions.MAX);
     if (placement == null) {
       throw new IllegalStateException("the log of node " + nodeId + " holds no placement");
     }

@@ -3,8 +3,10 @@ package dev.dockslip.engine.replication;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.engine.replication.PeerMessage.Hello;
+import dev.dockslip.engine.replication.PeerMessage.PlacementUpdate;
 import dev.dockslip.protocol.MalformedDataException;
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.PlacementFormat;
 import dev.dockslip.storage.log.LogStore;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** What the partitions and peer links of one node share. */
 final class HostContext {
   final int nodeId;
+  final int maxFormatVersion;
 
   final ReplicationHost.Environment environment;
   final LogStore logStore;
@@ -56,10 +59,12 @@ final class HostContext {
   HostContext(
       int nodeId,
       Placement configuredPlacement,
+      int maxFormatVersion,
       ReplicationHost.Environment environment,
       PeerConnections.Acceptor acceptor,
       Consumer<Placement> placementChangeHandler) {
     this.nodeId = nodeId;
+    this.maxFormatVersion = maxFormatVersion;
     this.configuredPlacement = configuredPlacement;
     this.placementChangeHandler = placementChangeHandler;
     this.environment = environment;
@@ -72,9 +77,14 @@ final class HostContext {
     metadata.claimStore(configuredPlacement.clusterId(), nodeId);
     this.placement =
         Objects.requireNonNullElse(
-            metadata.getPlacement(),
+            metadata.getPlacement(maxFormatVersion),
             Placement.createEmpty(configuredPlacement.clusterId(), List.of()));
     this.bootHistory = new BootHistory(metadata, environment.random().nextLong(), startPosition);
+  }
+
+  /** Offers a peer's placement. One whose format is too new stops the node, and is not stored. */
+  void handlePlacementUpdate(PlacementUpdate update) {
+    offerPlacement(PlacementFormat.decodePlacement(update.encodedPlacement(), maxFormatVersion));
   }
 
   /** Adopts and stores {@code offered} if it is newer than the current placement. */
@@ -150,6 +160,7 @@ final class HostContext {
 
   Hello createHello(int peerId) {
     return new Hello(
+        placement.formatVersion(),
         placement.clusterId(),
         nodeId,
         peerId,

@@ -55,6 +55,11 @@ final class InboundConnections {
     if (hello.receiverId() == Hello.ANY_RECEIVER) {
       return PlacementFetcher.answerRequest(host, connection, hello);
     }
+    if (hello.formatVersion() > host.maxFormatVersion) {
+      throw new MalformedDataException(
+          "node %d has format version %d, but this release supports at most %d"
+              .formatted(hello.senderId(), hello.formatVersion(), host.maxFormatVersion));
+    }
     if (messages.getLast() instanceof SnapshotOffer offer) {
       PartitionReplica replica = host.findSharedReplica(offer.partition(), hello.senderId());
       return replica == null ? null : replica.acceptSnapshot(connection, offer);

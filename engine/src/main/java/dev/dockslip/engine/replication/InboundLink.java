@@ -84,7 +84,7 @@ final class InboundLink implements PeerConnections.Handler {
         }
       }
       case Application application -> applicationHandler.accept(application.payload());
-      case PlacementUpdate update -> host.offerPlacement(update.placement());
+      case PlacementUpdate update -> host.handlePlacementUpdate(update);
       case Ping ping -> {
         sendReply(new Pong(ping.timestamp(), host.environment.wallClockNanos().getAsLong()));
         sendPlacementIfNewer(ping.placementVersion());

@@ -1,5 +1,6 @@
 package dev.dockslip.engine.replication;
 
+import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.raft.HardState;
 import dev.dockslip.storage.log.LogStore;
@@ -42,7 +43,7 @@ public final class LogTrust {
       LogStore logStore, int nodeId, Placement configuredPlacement, Instant now) {
     NodeMetadata metadata = new NodeMetadata(logStore);
     metadata.claimStore(configuredPlacement.clusterId(), nodeId);
-    Placement placement = metadata.getPlacement();
+    Placement placement = metadata.getPlacement(FormatVersions.MAX);
     if (placement == null) {
       throw new IllegalStateException("the log of node " + nodeId + " holds no placement");
     }

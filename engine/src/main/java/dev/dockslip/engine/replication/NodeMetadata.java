@@ -77,13 +77,13 @@ final class NodeMetadata {
     }
   }
 
-  @Nullable Placement getPlacement() {
-    ByteReader stored = read(PLACEMENT);
-    return stored == null ? null : PlacementFormat.readPlacement(stored);
+  @Nullable Placement getPlacement(int maxFormatVersion) {
+    byte[] stored = logStore.getMetadata(PLACEMENT);
+    return stored == null ? null : PlacementFormat.decodePlacement(stored, maxFormatVersion);
   }
 
   void putPlacement(Placement placement) {
-    write(PLACEMENT, writer -> PlacementFormat.writePlacement(placement, writer));
+    logStore.putMetadata(PLACEMENT, PlacementFormat.encodePlacement(placement));
   }
 
   /** Returns the positions at which this node's recent boots started, oldest first. */

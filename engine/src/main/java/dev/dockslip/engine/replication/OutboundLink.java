@@ -226,7 +226,7 @@ final class OutboundLink implements PeerConnections.Handler {
           handleHelloResponse(response);
       case Pong pong when now - pong.timestamp() >= 0 ->
           host.clockEstimator.addSample(peerId, pong.timestamp(), pong.wallClockNanos(), now);
-      case PlacementUpdate update -> host.offerPlacement(update.placement());
+      case PlacementUpdate update -> host.handlePlacementUpdate(update);
       default -> throw message.createUnexpectedError();
     }
   }

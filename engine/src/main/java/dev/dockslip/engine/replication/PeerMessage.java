@@ -2,6 +2,7 @@ package dev.dockslip.engine.replication;
 
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.MalformedDataException;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.PlacementFormat;
@@ -24,9 +25,11 @@ import java.util.UUID;
  * </pre>
  */
 sealed interface PeerMessage {
-  int PROTOCOL_VERSION = 1;
 
-  /** The ordinal is sent. {@code HELLO} and its leading version field never change. */
+  /**
+   * The ordinal is sent. {@code HELLO} and {@code PLACEMENT_UPDATE} are the same in all later
+   * formats.
+   */
   enum Tag {
     HELLO,
     HELLO_RESPONSE,
@@ -45,15 +48,30 @@ sealed interface PeerMessage {
     private static final Tag[] VALUES = values();
   }
 
-  /** Opens a connection. */
-  record Hello(UUID clusterId, int senderId, int receiverId, long bootId, long placementVersion)
+  /**
+   * Opens a connection.
+   *
+   * @param formatVersion that of the sender's placement, not the newest that it supports, so that
+   *     an upgraded node still connects to the others
+   */
+  record Hello(
+      int formatVersion,
+      UUID clusterId,
+      int senderId,
+      int receiverId,
+      long bootId,
+      long placementVersion)
       implements PeerMessage {
     /** The {@code receiverId} of a connection that only asks for a newer placement. */
     static final int ANY_RECEIVER = 0;
   }
 
   /** Passes a placement to a node whose own is older. Either side of a link may send it. */
-  record PlacementUpdate(Placement placement) implements PeerMessage {}
+  record PlacementUpdate(byte[] encodedPlacement) implements PeerMessage {
+    PlacementUpdate(Placement placement) {
+      this(PlacementFormat.encodePlacement(placement));
+    }
+  }
 
   /** Accepts a link, and reports what the acceptor remembers of the dialer's disk. */
   record HelloResponse(long bootId, long placementVersion, DiskPosition rememberedPosition)
@@ -101,7 +119,7 @@ sealed interface PeerMessage {
   /**
    * Returns all messages of {@code frame}, so that none of a malformed frame takes effect.
    *
-   * @throws MalformedDataException if the frame is malformed or has another protocol version
+   * @throws MalformedDataException if the frame is malformed or is in a format that is too old
    */
   static List<PeerMessage> decodeFrame(byte[] frame) {
     ByteReader reader = new ByteReader(frame);
@@ -122,7 +140,7 @@ sealed interface PeerMessage {
       case Hello hello ->
           writer
               .writeEnum(Tag.HELLO)
-              .writeVarint(PROTOCOL_VERSION)
+              .writeVarint(hello.formatVersion())
               .writeLong(hello.clusterId().getMostSignificantBits())
               .writeLong(hello.clusterId().getLeastSignificantBits())
               .writeVarint(hello.senderId())
@@ -130,8 +148,7 @@ sealed interface PeerMessage {
               .writeLong(hello.bootId())
               .writeVarint(hello.placementVersion());
       case PlacementUpdate update ->
-          PlacementFormat.writePlacement(
-              update.placement(), writer.writeEnum(Tag.PLACEMENT_UPDATE));
+          writer.writeEnum(Tag.PLACEMENT_UPDATE).writeBytes(update.encodedPlacement());
       case HelloResponse response ->
           response
               .rememberedPosition()
@@ -183,7 +200,7 @@ sealed interface PeerMessage {
       case PING -> new Ping(reader.readLong(), reader.readVarint());
       case PONG -> new Pong(reader.readLong(), reader.readLong());
       case SNAPSHOT_OFFER -> readOffer(reader);
-      case PLACEMENT_UPDATE -> new PlacementUpdate(PlacementFormat.readPlacement(reader));
+      case PLACEMENT_UPDATE -> new PlacementUpdate(reader.readBytes());
       case JOURNAL_CHUNK -> new JournalChunk(RaftMessageCodec.readCommittedEntries(reader));
       case SNAPSHOT_CHUNK -> new SnapshotChunk(reader.readBytes());
       case SNAPSHOT_END -> new SnapshotEnd();
@@ -192,12 +209,14 @@ sealed interface PeerMessage {
   }
 
   private static Hello readHello(ByteReader reader) {
-    long version = reader.readVarint();
-    if (version != PROTOCOL_VERSION) {
+    int formatVersion = reader.readVarintAsInt();
+    if (formatVersion < FormatVersions.MIN) {
       throw new MalformedDataException(
-          "peer protocol version is %d, expected %d".formatted(version, PROTOCOL_VERSION));
+          "the peer has format version %d, but this release requires at least %d; upgrade the peer"
+              .formatted(formatVersion, FormatVersions.MIN));
     }
     return new Hello(
+        formatVersion,
         new UUID(reader.readLong(), reader.readLong()),
         reader.readVarintAsInt(),
         reader.readVarintAsInt(),

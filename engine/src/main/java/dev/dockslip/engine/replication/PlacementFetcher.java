@@ -42,7 +42,7 @@ final class PlacementFetcher implements PeerConnections.Handler {
       throw message.createUnexpectedError();
     }
     host.connections.close(connection);
-    host.offerPlacement(update.placement());
+    host.handlePlacementUpdate(update);
   }
 
   @Override

@@ -79,12 +79,14 @@ public final class ReplicationHost {
    * @param configuredPlacement names the cluster; its members are seeds as well, and their
    *     addresses override those of later placements
    * @param seeds the peer addresses of further members
-   * @throws IllegalStateException if the store belongs to another node or cluster
+   * @throws IllegalStateException if the store belongs to another node or cluster, or its placement
+   *     has a format version above {@code maxFormatVersion}
    */
   public ReplicationHost(
       int nodeId,
       Placement configuredPlacement,
       List<String> seeds,
+      int maxFormatVersion,
       Environment environment,
       HostListener listener) {
     this.listener = listener;
@@ -92,7 +94,12 @@ public final class ReplicationHost {
     logStore.setListener(new LogListener());
     host =
         new HostContext(
-            nodeId, configuredPlacement, environment, this::acceptConnection, this::applyPlacement);
+            nodeId,
+            configuredPlacement,
+            maxFormatVersion,
+            environment,
+            this::acceptConnection,
+            this::applyPlacement);
     localReplicas = new LocalReplicas(host, listener);
     diskMonitor = new DiskMonitor(logStore);
     inboundConnections = new InboundConnections(host, listener);
@@ -251,6 +258,10 @@ public final class ReplicationHost {
   }
 
   private void applyPlacement(Placement previous) {
+    if (host.placement.formatVersion() > previous.formatVersion()) {
+      // On every link, the new version precedes the first message in its format.
+      host.outboundLinks.values().forEach(OutboundLink::sendPlacement);
+    }
     listener.onPlacementChanged(host.placement);
     localReplicas.applyPlacement(previous);
     host.updateReplicationPeers()

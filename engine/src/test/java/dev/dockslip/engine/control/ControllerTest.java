@@ -305,6 +305,7 @@ final class ControllerTest {
           new Response.NodeStatus(
               Placements.createMember(id),
               placement.version(),
+              placement.formatVersion(),
               0,
               ledGroups.getOrDefault(id, List.of()),
               List.of()));

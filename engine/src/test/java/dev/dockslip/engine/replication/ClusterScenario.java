@@ -3,6 +3,7 @@ package dev.dockslip.engine.replication;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.dockslip.engine.limit.MemoryBudgets;
+import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.transport.Connection;
 import dev.dockslip.protocol.transport.ConnectionListener;
@@ -127,6 +128,7 @@ abstract class ClusterScenario {
               id,
               placement,
               List.of(),
+              FormatVersions.MAX,
               new ReplicationHost.Environment(
                   clock,
                   this,

@@ -7,6 +7,7 @@ import dev.dockslip.engine.replication.PeerMessage.Hello;
 import dev.dockslip.engine.replication.PeerMessage.SnapshotChunk;
 import dev.dockslip.engine.replication.PeerMessage.SnapshotEnd;
 import dev.dockslip.engine.replication.PeerMessage.SnapshotOffer;
+import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.MalformedDataException;
 import dev.dockslip.protocol.transport.Connection;
 import dev.dockslip.protocol.transport.ConnectionListener;
@@ -75,19 +76,20 @@ final class PeerProtocolTest extends ClusterScenario {
   void invalidFrameClosesOnlyItsConnection() {
     startCluster(3, 1);
     UUID clusterId = placement.clusterId();
-    byte[] otherVersion = PeerMessage.encodeFrame(new Hello(clusterId, 2, 1, 0, 1));
-    otherVersion[1]++;
+
     List<byte[]> frames =
         List.of(
             new byte[0],
             new byte[] {99},
-            otherVersion,
+            PeerMessage.encodeFrame(new Hello(FormatVersions.MIN - 1, clusterId, 2, 1, 0, 1)),
+            PeerMessage.encodeFrame(new Hello(FormatVersions.MAX + 1, clusterId, 2, 1, 0, 1)),
             PeerMessage.encodeFrame(new PeerMessage.Ping(1, 1)),
-            PeerMessage.encodeFrame(new Hello(new UUID(3, 4), 2, 1, 0, 1)),
-            PeerMessage.encodeFrame(new Hello(clusterId, 1, 1, 0, 1)),
-            PeerMessage.encodeFrame(new Hello(clusterId, 2, 3, 0, 1)),
+            PeerMessage.encodeFrame(new Hello(FormatVersions.MIN, new UUID(3, 4), 2, 1, 0, 1)),
+            PeerMessage.encodeFrame(new Hello(FormatVersions.MIN, clusterId, 1, 1, 0, 1)),
+            PeerMessage.encodeFrame(new Hello(FormatVersions.MIN, clusterId, 2, 3, 0, 1)),
             PeerMessage.encodeFrame(
-                new Hello(clusterId, 2, 1, 0, 1), new SnapshotOffer(5, 1, new Checkpoint(9, 1))));
+                new Hello(FormatVersions.MIN, clusterId, 2, 1, 0, 1),
+                new SnapshotOffer(5, 1, new Checkpoint(9, 1))));
     for (byte[] frame : frames) {
       assertConnectionCloses(1, frame);
     }
@@ -102,7 +104,7 @@ final class PeerProtocolTest extends ClusterScenario {
     startCluster(3, 1);
     byte[] offer =
         PeerMessage.encodeFrame(
-            new Hello(placement.clusterId(), 1, 2, 0, 1),
+            new Hello(FormatVersions.MIN, placement.clusterId(), 1, 2, 0, 1),
             new SnapshotOffer(0, 1, new Checkpoint(9, 1)));
     assertConnectionCloses(
         2, offer, PeerMessage.encodeFrame(new SnapshotChunk(new byte[40]), new SnapshotEnd()));

@@ -93,6 +93,7 @@ final class SnapshotTest extends ClusterScenario {
             new Placement(
                 placement.clusterId(),
                 placement.version() + 1,
+                placement.formatVersion(),
                 placement.members(),
                 List.of(moved),
                 placement.controlGroup()));

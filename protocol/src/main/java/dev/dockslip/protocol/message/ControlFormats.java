@@ -43,6 +43,7 @@ final class ControlFormats {
     PlacementFormat.writeMember(status.member(), writer);
     writer
         .writeVarint(status.placementVersion())
+        .writeVarint(status.maxFormatVersion())
         .writeVarint(status.controllerId())
         .writeList(status.ledGroups(), ControlFormats::writeGroupStatus)
         .writeList(status.waitReasons(), (reason, target) -> target.writeString(reason));
@@ -52,6 +53,7 @@ final class ControlFormats {
     return new Response.NodeStatus(
         PlacementFormat.readMember(reader),
         reader.readVarint(),
+        reader.readVarintAsInt(),
         reader.readVarintAsInt(),
         reader.readList(ControlFormats::readGroupStatus),
         reader.readList(ByteReader::readString));

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Changing the fields of a released message requires a new tag or version.
  */
 public final class FrameCodec {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final int TAG_COUNT = 256;
   private static final int DEFAULT_CAPACITY = 64;
 
@@ -57,6 +57,27 @@ public final class FrameCodec {
     writer.writeByte(VERSION).writeByte(format.tag()).writeVarint(frame.requestId());
     format.writeFields(message, writer);
     return writer.toByteArray();
+  }
+
+  /**
+   * Returns the notification that {@code refusedFrame} is malformed. {@link Response.Failure} has
+   * the same encoding in all versions, so a client of an older one gets it in its own.
+   */
+  public static byte[] encodeRefusal(byte[] refusedFrame, MalformedDataException cause) {
+    boolean isOlder = refusedFrame.length > 0 && refusedFrame[0] > 0 && refusedFrame[0] < VERSION;
+    String message =
+        isOlder
+            ? "the client has protocol version %d, but the node requires %d; upgrade the client"
+                .formatted(refusedFrame[0], VERSION)
+            : "malformed frame: " + cause.getMessage();
+    byte[] refusal =
+        encode(
+            new Frame(
+                Frame.NOTIFICATION_ID, new Response.Failure(ErrorCode.INVALID_REQUEST, message)));
+    if (isOlder) {
+      refusal[0] = refusedFrame[0];
+    }
+    return refusal;
   }
 
   /**

@@ -2,19 +2,40 @@ package dev.dockslip.protocol.message;
 
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.MalformedDataException;
 import dev.dockslip.protocol.Placement;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 
-/**
- * The encoding of a {@link Placement}. The enclosing frame or record carries the format version.
- */
+/** The encoding of a {@link Placement}. In every release, it starts with the format version. */
 public final class PlacementFormat {
   private PlacementFormat() {}
 
-  public static void writePlacement(Placement placement, ByteWriter writer) {
+  public static byte[] encodePlacement(Placement placement) {
+    ByteWriter writer = new ByteWriter();
+    writePlacement(placement, writer);
+    return writer.toByteArray();
+  }
+
+  /**
+   * Decodes a placement for a node that supports the formats up to {@code maxFormatVersion}.
+   *
+   * @throws IllegalStateException if the cluster's format is newer
+   */
+  public static Placement decodePlacement(byte[] bytes, int maxFormatVersion) {
+    int formatVersion = readFormatVersion(new ByteReader(bytes));
+    if (formatVersion > maxFormatVersion) {
+      throw new IllegalStateException(
+          "the cluster has format version %d, but this release supports at most %d; start this node with a newer release"
+              .formatted(formatVersion, maxFormatVersion));
+    }
+    return readPlacement(new ByteReader(bytes));
+  }
+
+  static void writePlacement(Placement placement, ByteWriter writer) {
     writer
+        .writeVarint(placement.formatVersion())
         .writeLong(placement.clusterId().getMostSignificantBits())
         .writeLong(placement.clusterId().getLeastSignificantBits())
         .writeVarint(placement.version())
@@ -23,13 +44,19 @@ public final class PlacementFormat {
     writePartition(placement.controlGroup(), writer);
   }
 
-  public static Placement readPlacement(ByteReader reader) {
-    return new Placement(
-        new UUID(reader.readLong(), reader.readLong()),
-        reader.readVarint(),
-        reader.readList(PlacementFormat::readMember),
-        reader.readList(PlacementFormat::readPartition),
-        readPartition(reader));
+  static Placement readPlacement(ByteReader reader) {
+    int formatVersion = readFormatVersion(reader);
+    try {
+      return new Placement(
+          new UUID(reader.readLong(), reader.readLong()),
+          reader.readVarint(),
+          formatVersion,
+          reader.readList(PlacementFormat::readMember),
+          reader.readList(PlacementFormat::readPartition),
+          readPartition(reader));
+    } catch (IllegalArgumentException cause) {
+      throw new MalformedDataException("placement is malformed: " + cause.getMessage());
+    }
   }
 
   /** Writes {@code member}. Its dead flag is the lowest bit of the count of replaced addresses. */
@@ -63,6 +90,12 @@ public final class PlacementFormat {
 
   static List<Integer> readNodeIds(ByteReader reader) {
     return reader.readList(ByteReader::readVarintAsInt);
+  }
+
+  /** Format 1 becomes 2 when it is opened, because that upgrade restarts all nodes together. */
+  private static int readFormatVersion(ByteReader reader) {
+    int formatVersion = reader.readVarintAsInt();
+    return formatVersion == 1 ? 2 : formatVersion;
   }
 
   private static void writePartition(Placement.Partition partition, ByteWriter writer) {

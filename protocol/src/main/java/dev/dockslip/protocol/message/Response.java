@@ -245,6 +245,7 @@ public sealed interface Response extends Message {
    * A node's report on itself, for operators and for the control group's leader.
    *
    * @param member the node's configured addresses and zone
+   * @param maxFormatVersion the newest format that the node supports
    * @param controllerId the node believed to lead the control group, or 0
    * @param ledGroups one element per group that the node leads
    * @param waitReasons what the node's replicas wait for, as text for operators
@@ -252,6 +253,7 @@ public sealed interface Response extends Message {
   record NodeStatus(
       Placement.Member member,
       long placementVersion,
+      int maxFormatVersion,
       int controllerId,
       List<GroupStatus> ledGroups,
       List<String> waitReasons)

@@ -1,5 +1,6 @@
 package dev.dockslip.protocol.message;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -64,10 +65,21 @@ class FrameCodecTest {
 
   @Test
   void namesAnUnknownVersionOrTag() {
-    assertThatThrownBy(() -> FrameCodec.decode(new byte[] {2, 1, 1}))
-        .hasMessage("frame has protocol version 2; expected 1");
-    assertThatThrownBy(() -> FrameCodec.decode(new byte[] {1, 0, 1}))
+    assertThatThrownBy(() -> FrameCodec.decode(new byte[] {3, 1, 1}))
+        .hasMessage("frame has protocol version 3; expected 2");
+    assertThatThrownBy(() -> FrameCodec.decode(new byte[] {2, 0, 1}))
         .hasMessage("unknown message tag 0");
+  }
+
+  @Test
+  void refusesAnOlderClientInItsOwnVersion() {
+    byte[] request = {1, 1, 1};
+    MalformedDataException cause =
+        (MalformedDataException) catchThrowable(() -> FrameCodec.decode(request));
+    String message =
+        "the client has protocol version 1, but the node requires 2; upgrade the client";
+    assertThat(HexFormat.of().formatHex(FrameCodec.encodeRefusal(request, cause)))
+        .isEqualTo("018100" + "054e" + HexFormat.of().formatHex(message.getBytes(UTF_8)) + "0000");
   }
 
   @Test
@@ -77,7 +89,7 @@ class FrameCodecTest {
     byte[] bytes = FrameCodec.encode(new Frame(7, new Request.Produce(3, "p", 2, 5, 4, inputs)));
 
     assertThat(HexFormat.of().formatHex(bytes))
-        .isEqualTo("010507" + "0301700205040002" + "01000161016b010900" + "0200016c0000");
+        .isEqualTo("020507" + "0301700205040002" + "01000161016b010900" + "0200016c0000");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.dockslip.protocol.message;
 
+import dev.dockslip.protocol.FormatVersions;
+import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.TraceContext;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -46,6 +48,9 @@ final class MessageGenerator {
           : new TraceContext(
               "00-%032x-%016x-01".formatted(random.nextLong(), random.nextLong()), "a=b");
     }
+    if (rawType.equals(Placement.class)) {
+      return createPlacement();
+    }
     if (rawType.isRecord()) {
       return createRecord(rawType);
     }
@@ -85,6 +90,34 @@ final class MessageGenerator {
     } catch (ReflectiveOperationException exception) {
       throw new IllegalStateException("cannot construct " + type, exception);
     }
+  }
+
+  private Placement createPlacement() {
+    return new Placement(
+        (UUID) createValue(UUID.class),
+        createLong(),
+        random.nextInt(FormatVersions.MIN, 1000),
+        Stream.generate(() -> (Placement.Member) createRecord(Placement.Member.class))
+            .limit(random.nextInt(5))
+            .toList(),
+        random
+            .ints(random.nextInt(5), 0, Placement.CONTROL_GROUP_ID)
+            .distinct()
+            .mapToObj(this::createPartition)
+            .toList(),
+        createPartition(Placement.CONTROL_GROUP_ID));
+  }
+
+  private Placement.Partition createPartition(int id) {
+    Placement.Partition other = (Placement.Partition) createRecord(Placement.Partition.class);
+    return new Placement.Partition(
+        id,
+        other.firstHash(),
+        other.replicas(),
+        other.joining(),
+        other.leaving(),
+        other.generation(),
+        other.founders());
   }
 
   private long createLong() {

@@ -51,17 +51,19 @@ final class StatusCommand extends AdminCommand {
             partitions.stream().map(StatusCommand::createRow).toList()));
     lines.addAll(
         OutputFormat.formatTable(
-            List.of("NODE", "ZONE", "ADDRESS", "STATE", "REPLICAS", "LEADERS", "RUNS/S"),
+            List.of(
+                "NODE", "ZONE", "ADDRESS", "STATE", "REPLICAS", "LEADERS", "RUNS/S", "MAX FORMAT"),
             result.nodes().stream().map(StatusCommand::createNodeRow).toList()));
     for (ClusterStatus.NodeState node : result.nodes()) {
       node.waitReasons().forEach(reason -> lines.add("Node " + node.member().id() + ": " + reason));
     }
     lines.add(
-        "Control group: nodes %s, leader %s, placement version %d"
+        "Control group: nodes %s, leader %s, placement version %d, format version %d"
             .formatted(
                 result.controlGroup(),
                 result.controllerId() == 0 ? "none" : result.controllerId(),
-                result.placementVersion()));
+                result.placementVersion(),
+                result.formatVersion()));
     lines.add("Under-replicated partitions: " + result.underReplicatedPartitions());
     lines.add("Moving partitions: " + result.movingPartitions());
     if (!result.partitionsWithCallsSuspended().isEmpty()) {
@@ -139,6 +141,7 @@ final class StatusCommand extends AdminCommand {
         state,
         node.replicaCount(),
         node.leaderCount(),
-        node.runsPerSecond());
+        node.runsPerSecond(),
+        node.reachable() ? node.maxFormatVersion() : "-");
   }
 }

@@ -107,8 +107,9 @@ final class ClientAuthorizer implements ConnectionListener {
     try {
       header = FrameCodec.decodeHeader(frame);
     } catch (MalformedDataException exception) {
-      closeWithFailure(
-          connection, ErrorCode.INVALID_REQUEST, "malformed frame: " + exception.getMessage());
+      LOGGER.info("Refusing the {}: {}", connection, exception.getMessage());
+      connection.send(FrameCodec.encodeRefusal(frame, exception));
+      connection.close();
       return;
     }
     Role role = REQUIRED_ROLES.getOrDefault(header.type(), Role.ADMIN);

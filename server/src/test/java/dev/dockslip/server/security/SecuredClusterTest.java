@@ -19,6 +19,7 @@ import dev.dockslip.client.netty.NettyEventLoop;
 import dev.dockslip.client.netty.NettyNetwork;
 import dev.dockslip.client.netty.TlsContexts;
 import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.FrameCodec;
@@ -312,7 +313,7 @@ class SecuredClusterTest {
   /** Sends the first message of the peer protocol, and returns the answer. */
   private byte[] sendHelloAsNode3(NettyNetwork network) {
     UUID clusterId = firstNode.placement().clusterId();
-    ByteWriter hello = new ByteWriter().writeByte(0).writeVarint(1);
+    ByteWriter hello = new ByteWriter().writeByte(0).writeVarint(FormatVersions.MIN);
     hello
         .writeLong(clusterId.getMostSignificantBits())
         .writeLong(clusterId.getLeastSignificantBits());

@@ -39,6 +39,9 @@ record RunConfiguration(
 
   private static final int MAX_SMALL_STEP_BYTES = 6 << 10;
 
+  /** Sparse and unordered, so that code which takes an id for an index fails. */
+  private static final List<Integer> PARTITION_IDS = List.of(40_000, 7, 65_534, 0, 301);
+
   static RunConfiguration draw(Simulator simulator) {
     double faultShare = simulator.drawElement(List.of(0.1, 0.25, 0.25, 0.5, 1.0));
     boolean hasLargeSteps = simulator.drawChance(0.6);
@@ -91,7 +94,7 @@ record RunConfiguration(
             Duration.ofSeconds(simulator.drawElement(List.of(3, 120))),
             Duration.ofMillis(simulator.drawElement(List.of(0, 2_000, 15_000)))),
         replicaCount,
-        simulator.drawElement(List.of(1, 2, 2, 3, 3, 5)),
+        PARTITION_IDS.subList(0, simulator.drawElement(List.of(1, 2, 2, 3, 3, 5))),
         new NodeSettings(
             simulator.drawElement(List.of(8L << 10, 128L << 10, 1L << 20, 64L << 20)),
             simulator.drawElement(List.of(1L << 10, 4L << 20, 4L << 20)),

@@ -106,6 +106,10 @@ abstract class SimulatedScenario {
     nodeSettings = nodeSettings.withTimerGracePeriod(gracePeriod);
   }
 
+  ClusterConfiguration createConfiguration() {
+    return ClusterConfiguration.createDefault(foundingNodeCount, partitionCount);
+  }
+
   void startCluster() {
     application
         .addKeyType(ITEMS, new Handler())
@@ -115,9 +119,7 @@ abstract class SimulatedScenario {
     cluster =
         new SimulatedCluster(
             simulator,
-            ClusterConfiguration.createDefault(foundingNodeCount, partitionCount)
-                .withJoiningNodes(joiningNodeCount)
-                .withNodeSettings(nodeSettings),
+            createConfiguration().withJoiningNodes(joiningNodeCount).withNodeSettings(nodeSettings),
             application.build(),
             services);
     waitUntilReady();

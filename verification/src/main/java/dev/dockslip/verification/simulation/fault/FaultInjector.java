@@ -135,7 +135,7 @@ public final class FaultInjector {
   /** Prefers leaders, whose faults matter most. */
   private SimulatedNode drawNode() {
     SimulatedNode anyNode = simulator.drawElement(cluster.getNodes());
-    int partition = simulator.getRandom().nextInt(cluster.getConfiguration().partitionCount());
+    int partition = simulator.drawElement(cluster.getConfiguration().partitionIds());
     return simulator.drawChance(0.5) ? cluster.findLeader(partition).orElse(anyNode) : anyNode;
   }
 

@@ -3,12 +3,15 @@ package dev.dockslip.verification.simulation.kernel;
 import dev.dockslip.engine.NodeSettings;
 import dev.dockslip.engine.control.ClusterSettings;
 import dev.dockslip.storage.log.WriteAheadLog;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The shape and timing of a simulated cluster.
  *
  * @param nodeCount the founding nodes
  * @param joiningNodeCount further nodes, which join through a seed
+ * @param partitionIds the ids of the partitions, in the order of their hash ranges
  * @param maxDiskLatencyMillis the upper bound of one write, fsync or background task
  * @param snapshotChunkBytes the upper bound of a snapshot chunk, so that small states need many
  */
@@ -17,7 +20,7 @@ public record ClusterConfiguration(
     int joiningNodeCount,
     ClusterSettings clusterSettings,
     int replicaCount,
-    int partitionCount,
+    List<Integer> partitionIds,
     NodeSettings nodeSettings,
     WriteAheadLog.Settings logSettings,
     SimulatedNetwork.Settings networkSettings,
@@ -26,12 +29,16 @@ public record ClusterConfiguration(
     int snapshotChunkBytes) {
   /** Returns a fast cluster with three replicas, default limits and a small log. */
   public static ClusterConfiguration createDefault(int nodeCount, int partitionCount) {
+    return createDefault(nodeCount, IntStream.range(0, partitionCount).boxed().toList());
+  }
+
+  public static ClusterConfiguration createDefault(int nodeCount, List<Integer> partitionIds) {
     return new ClusterConfiguration(
         nodeCount,
         0,
         ClusterSettings.DEFAULT,
         3,
-        partitionCount,
+        partitionIds,
         NodeSettings.DEFAULT,
         new WriteAheadLog.Settings(64 << 10, 1 << 20, 256 << 10),
         SimulatedNetwork.Settings.DEFAULT,
@@ -46,7 +53,7 @@ public record ClusterConfiguration(
         joiningNodeCount,
         clusterSettings,
         replicaCount,
-        partitionCount,
+        partitionIds,
         settings,
         logSettings,
         networkSettings,
@@ -61,7 +68,7 @@ public record ClusterConfiguration(
         count,
         clusterSettings,
         replicaCount,
-        partitionCount,
+        partitionIds,
         nodeSettings,
         logSettings,
         networkSettings,

@@ -40,12 +40,13 @@ public final class SimulatedCluster {
     for (int id = 1; id <= configuration.nodeCount(); id++) {
       members.add(createMember(id));
     }
-    this.placement =
+    Placement uniform =
         Placement.createUniform(
             new UUID(simulator.getRandom().nextLong(), simulator.getRandom().nextLong()),
             members,
-            configuration.partitionCount(),
+            configuration.partitionIds().size(),
             configuration.replicaCount());
+    this.placement = replacePartitionIds(uniform, configuration.partitionIds());
     members.forEach(member -> nodes.add(new SimulatedNode(this, member)));
     nodes.forEach(SimulatedNode::bootstrap);
     for (int count = 0; count < configuration.joiningNodeCount(); count++) {
@@ -128,6 +129,22 @@ public final class SimulatedCluster {
 
   ServiceTransport getServices() {
     return services;
+  }
+
+  private static Placement replacePartitionIds(Placement uniform, List<Integer> ids) {
+    List<Placement.Partition> partitions = new ArrayList<>();
+    for (int index = 0; index < ids.size(); index++) {
+      Placement.Partition partition = uniform.partitions().get(index);
+      partitions.add(
+          new Placement.Partition(ids.get(index), partition.firstHash(), partition.replicas()));
+    }
+    return new Placement(
+        uniform.clusterId(),
+        uniform.version(),
+        uniform.formatVersion(),
+        uniform.members(),
+        partitions,
+        uniform.controlGroup());
   }
 
   private static Placement.Member createMember(int id) {

@@ -10,6 +10,7 @@ import dev.dockslip.engine.replication.ForcedRecovery;
 import dev.dockslip.engine.replication.LogTrust;
 import dev.dockslip.engine.replication.PartitionStatus;
 import dev.dockslip.engine.replication.ReplicationHost;
+import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.FrameCodec;
 import dev.dockslip.storage.log.LogStore;
@@ -41,6 +42,7 @@ public final class SimulatedNode {
   private int startCount;
   private long maxStoppedPlacementVersion;
   private Application application;
+  private int maxFormatVersion = FormatVersions.MAX;
   private long clockOffsetNanos;
   private long diskStalledUntilNanos;
   private boolean isDiskSpaceLow;
@@ -132,6 +134,11 @@ public final class SimulatedNode {
   /** Sets the application that the node runs from its next start on. */
   public void setApplication(Application newApplication) {
     application = newApplication;
+  }
+
+  /** Models another release, from the node's next start on. */
+  public void setMaxFormatVersion(int version) {
+    maxFormatVersion = version;
   }
 
   public void setDiskSpaceLow(boolean isLow) {
@@ -287,7 +294,10 @@ public final class SimulatedNode {
             application,
             configuration.nodeSettings(),
             new ClusterSettings(
-                seeds, clusterSettings.deadNodeTimeout(), clusterSettings.rebalanceDelay()),
+                seeds,
+                clusterSettings.deadNodeTimeout(),
+                clusterSettings.rebalanceDelay(),
+                maxFormatVersion),
             environment);
     node = newNode;
     newNode.start();

@@ -1,0 +1,15 @@
+package dev.dockslip.protocol;
+
+/**
+ * The values of {@link Placement#formatVersion} at which this release can run. The version covers
+ * what nodes store and send each other. docs/formats.md has the rules for adding one.
+ */
+public final class FormatVersions {
+  /** The oldest version. A new cluster starts at it, since its founders' releases may differ. */
+  public static final int MIN = 2;
+
+  /** The newest version. */
+  public static final int MAX = 2;
+
+  private FormatVersions() {}
+}
