@@ -13,7 +13,10 @@ enum Kind {
   DOUBLE,
   /** Value: seconds as a long, and nanoseconds as an int. */
   INSTANT,
-  /** Schema: a count, and per property a name and a schema. Value: those of the properties. */
+  /**
+   * Schema: a count, and per property a {@link PackedNames name} and a schema. Value: those of the
+   * properties.
+   */
   OBJECT,
   STRING,
   /** Value: a string whose chars are the bytes. */

@@ -61,7 +61,7 @@ final class ObjectLayout implements Layout {
       for (ClassShape.Property property : shape.properties()) {
         Field field = property.field();
         Layout layout = layouts.apply(property.type());
-        schemaWriter.writeString(property.name());
+        PackedNames.writeName(schemaWriter, property.name());
         if (property.omitsNull() && !Classes.wrapsNull(property.type())) {
           schemaWriter.writeKind(Kind.OMITTABLE);
         }

@@ -20,8 +20,12 @@ final class PackedReader {
     this.bytes = bytes;
   }
 
+  int readUnsignedByte() {
+    return Byte.toUnsignedInt(bytes[offset++]);
+  }
+
   Kind readKind() {
-    return KINDS[bytes[offset++]];
+    return KINDS[readUnsignedByte()];
   }
 
   boolean readBoolean() {

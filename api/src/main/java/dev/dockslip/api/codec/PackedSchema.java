@@ -35,7 +35,7 @@ record PackedSchema(Kind kind, List<String> names, List<PackedSchema> children, 
     switch (kind) {
       case OBJECT -> {
         for (int count = reader.readCount(); count > 0; count--) {
-          names.add(requireNonNull(reader.readString()));
+          names.add(PackedNames.readName(reader));
           children.add(readSchema(reader, depth + 1));
         }
       }

@@ -56,10 +56,10 @@ class PackedStateTest {
 
   /** Stored data: never change it. */
   private static final String EVERY_KIND_HEX =
-      "f85001010b060d03610003620103630203640303650403660c0b0503670c0703680c0703690c08036a0c"
-          + "0d0a036b0c0e0f036c0c100b40747970650f6f6d69747465640c070101feffffff0300000000000000cd"
-          + "cccc3d00000000000000800105000000000000000600000003e904ac2003ff03152231323a30303a3030"
-          + "22030378010909312e3530095061696406010b63656e7473010700000000";
+      "f85001010b060de00300e10301e20302e30303e40304e5030c0b05e6030c07e7030c07e8030c08e9030c"
+          + "0d0aea030c0e0feb030c100b40747970658ea139c9f80c070101feffffff0300000000000000cdcccc3d"
+          + "00000000000000800105000000000000000600000003e904ac2003ff03152231323a30303a3030220303"
+          + "78010909312e35300950616964060182b4293f010700000000";
 
   @Test
   void formatIsFixed() {
@@ -224,6 +224,19 @@ class PackedStateTest {
         .hasToString(tree.toString());
     assertThatThrownBy(() -> codec.encode(tree))
         .hasMessageContainingAll("JsonNode.count", "LongNode");
+  }
+
+  @Test
+  void propertyNameMayHaveAnyChar() {
+    for (int code = 0; code <= Character.MAX_VALUE; code++) {
+      String name = "x".repeat(code % 9) + (char) code + "_Z";
+      PackedWriter writer = new PackedWriter(0);
+      PackedNames.writeName(writer, name);
+      PackedReader reader = new PackedReader(writer.toByteArray());
+
+      assertThat(PackedNames.readName(reader)).isEqualTo(name);
+      reader.checkEnd();
+    }
   }
 
   @Test
