@@ -116,6 +116,7 @@ It now uses the defaults. [Exact values](exact-values.md) has the design.
 | An untyped decimal was rounded | Jackson reads every untyped fraction as a double | `UntypedNumbers` | `ExactValuesTest` |
 | The keys 1.5 and 1.50 merged | Maps were sorted by copying them into a `TreeMap` | Sort a list of the entries | `ExactValuesTest` |
 | A deterministic handler paused after a failover | Incomparable elements were written, and all sets decoded, in hash order, and an enum's hash is its identity | `CanonicalOrder`, `DecodedContainers`; `Format1Requests` for open calls | `ExactValuesClusterTest`, `StableOrderTest`, `DefaultCodecTest` |
+| HTTP could not read a migrated map (found by reading) | The route declared the map as version 1 | `readEncodedMapPage` | `DefaultCodecTest` |
 | `Codec.json` threw on Java 17 | Blackbird 3.3 refuses to register there | Register it from Java 25 on | none: CI has one JDK |
 
 ## Contexts, journals and disk space

@@ -43,7 +43,13 @@ It compiles random records, classes and sealed interfaces over the JDK's types. 
 - Jackson's `DelegatingSerializer` throws for any `@JsonFormat` on a wrapped map.
 - Errors for a long number and for an unsupported key type had no path.
 
+## A wrong guess
+
+Programs were assumed to use `Codec.json` only for what they read back. Our own benchmark printed its report
+with it, and failed until it got a plain `JsonMapper`. The changelog names that step.
+
 ## Not detected
 
 A library's collection with behavior of its own that extends no concrete class of the JDK; an access-ordered
 or identity map behind a wrapper; a record constructor that reorders its argument in place; the payload of a NaN.
+An HTTP request omits, as before, a private field without a getter if its class has getters without fields.
