@@ -143,6 +143,7 @@ It now uses the defaults. [Exact values](exact-values.md) has the design.
 | The timer lag was 0 while a due timer waited behind a call or a pause | A busy key had no hint, and the lag was read from the hints. No checker compared the metric with the timers | A stored index of [blocked timers](open-calls.md) | `TimerLagTest` |
 | A failing or oversized call showed no error, and could not be resolved for 21.6 hours | Attempts existed only on the event loop, and only the deadline ended them | Calls are listed with their attempts, and can be stopped. Handlers can bound their wait | `OpenCallTest`, `BoundedWaitTest` |
 | A removed output's emits and a removed key type's keys could not be deleted | Commands were checked against the current application, and a removed output exists only on the partitions that used it | [Paged purges](purges.md) | `PurgeTest` |
+| After a failed `cluster up`, commands with its `--data-directory` changed another cluster | The directory supplied only addresses, and that cluster had the ports | The cluster id must match too | `ClusterCommandsTest.directoryDoesNotSelectAnotherClusterOnItsPorts` |
 | A double click on Retry resumed another key | The first click's outcome moved the rows under the pointer | The outcome moves nothing, and a button must have been pointed at | `ConsoleTest.repeatedClickOnRetryResumesNoOtherKey` |
 | The console said Healthy while input was refused | The partition's status did not carry the admission check's result | It does, from the same method | `ConsoleTest.overviewIsNotHealthyWhileAPartitionRefusesInput` |
 

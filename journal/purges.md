@@ -34,6 +34,12 @@ effect. Purged events do not become dead letters, since those count toward the s
 A key type's calls are stopped like any other, and its keys go only when no attempt is in flight.
 Dropping the rows at once would have needed a second way to end a call, for results without a key.
 
+## Measured
+
+One run of three local nodes, on 32 cores at a load average of 100, including the
+command's start: `key purge-inbox` deleted 30,000 events in 1.6 s, and `key purge-type` deleted
+200,001 keys in 3.3 s.
+
 ## A mistake
 
 The client first found an output's partitions from their status. That needs the role `consume`, so a
