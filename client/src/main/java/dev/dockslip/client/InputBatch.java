@@ -51,7 +51,7 @@ final class InputBatch {
   }
 
   Request.Produce startAttempt(
-      int partition, ProducerIdentity identity, long settledPosition, boolean allowsRefusedInputs) {
+      int partition, ProducerIdentity identity, long settledPosition, long answeredPosition, boolean allowsRefusedInputs) {
     inFlight = true;
     unrefusedAttemptCount++;
     List<Input> wireInputs = new ArrayList<>(inputs.size());
@@ -63,8 +63,7 @@ final class InputBatch {
         identity.name(),
         identity.epoch(),
         previousPosition,
-        settledPosition,
-        allowsRefusedInputs,
+        settledPosition, answeredPosition, allowsRefusedInputs,
         wireInputs);
   }
 

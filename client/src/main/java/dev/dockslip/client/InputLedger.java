@@ -168,9 +168,20 @@ final class InputLedger {
   }
 
   @Nullable PendingInput findOldestUnanswered() {
+    InputBatch batch = findOldestUnansweredBatch();
+    return batch == null ? null : batch.getInputs().get(0);
+  }
+
+  /** Returns a position up to which every batch has been answered. */
+  long getAnsweredPosition() {
+    InputBatch batch = findOldestUnansweredBatch();
+    return batch == null ? lastBatchedPosition : batch.getPreviousPosition();
+  }
+
+  @Nullable InputBatch findOldestUnansweredBatch() {
     for (InputBatch batch : batches) {
       if (!batch.isQuery()) {
-        return batch.getInputs().get(0);
+        return batch;
       }
     }
     return null;

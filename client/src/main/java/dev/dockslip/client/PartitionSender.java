@@ -40,6 +40,12 @@ final class PartitionSender implements Route.Observer {
    */
   private static final long QUERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /**
+   * How long batches are sent one at a time after a full inbox has refused an input. The partition
+   * takes no batch that was sent without knowledge of every earlier refusal.
+   */
+  private static final long SERIAL_SENDING_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private enum State {
     UNOPENED,
     OPENING,
@@ -61,7 +67,7 @@ final class PartitionSender implements Route.Observer {
   private boolean isLingering;
   private boolean hasLingered;
   private long lastSendTimeNanos;
-  private long lastQueryTimeNanos;
+  private long lastQueryTimeNanos; private long pipeliningTimeNanos;
 
   /** Set from a refusal until the resend. */
   private boolean backingOff;
@@ -80,9 +86,9 @@ final class PartitionSender implements Route.Observer {
         new InputLedger(
             session.getSettings().acknowledgement(),
             byteCount -> buffer.releaseBytes(queue, byteCount),
-            session::recordRefusal);
+            this::handleRefusal);
     backoff = Backoff.createForOverload(loop.getRandom());
-    lastQueryTimeNanos = loop.getNanoTime();
+    lastQueryTimeNanos = loop.getNanoTime(); pipeliningTimeNanos = lastQueryTimeNanos;
     Long lastPosition = session.getIdentity().lastPositions().get(route.getPartition());
     if (lastPosition != null) {
       ledger.resumeAt(lastPosition);
@@ -175,17 +181,17 @@ final class PartitionSender implements Route.Observer {
       return;
     }
     backingOff = false;
-    int queryCount = 0;
+    boolean isSerial = loop.getNanoTime() - pipeliningTimeNanos < 0; int queryCount = 0;
     for (InputBatch batch : ledger.getBatches()) {
       if (inFlightCount == MAX_IN_FLIGHT_COUNT) {
         return;
       }
-      boolean mustWait = batch.isQuery() && ++queryCount > MAX_IN_FLIGHT_QUERY_COUNT;
+      boolean mustWait = batch.isQuery() ? ++queryCount > MAX_IN_FLIGHT_QUERY_COUNT : isSerial && !batch.equals(ledger.findOldestUnansweredBatch());
       if (!batch.isInFlight() && !mustWait) {
         sendBatch(batch);
       }
     }
-    while (inFlightCount < MAX_IN_FLIGHT_COUNT) {
+    while (inFlightCount < MAX_IN_FLIGHT_COUNT && (!isSerial || ledger.findOldestUnansweredBatch() == null)) {
       List<PendingInput> inputs =
           buffer.takeInputs(
               queue, hasLingered ? 0 : (long) inFlightCount * PIPELINE_STEP_BYTES, MAX_BATCH_BYTES);
@@ -249,7 +255,7 @@ final class PartitionSender implements Route.Observer {
         batch.startAttempt(
             route.getPartition(),
             session.getIdentity(),
-            session.getSettledPosition(),
+            session.getSettledPosition(), ledger.getAnsweredPosition(),
             session.allowsRefusedInputs());
     route.send(request, response -> handleResponse(batch, request, previousAccepted, response));
   }
@@ -281,6 +287,11 @@ final class PartitionSender implements Route.Observer {
       }
     }
     session.fail(DockslipException.fromResponse(request, response));
+  }
+
+  private void handleRefusal(Outcome outcome) {
+    pipeliningTimeNanos = loop.getNanoTime() + SERIAL_SENDING_NANOS;
+    session.recordRefusal(outcome);
   }
 
   private void scheduleResend(Response.Failure failure) {

@@ -124,15 +124,15 @@ final class InputAdmission {
     KeyId keyId = head.keyIds().get(inputIndex);
     Input input = inputs.get(inputIndex++);
     if (input.position() <= producer.lastPosition) {
-      producers.reportDuplicate(producer, input.position());
+      producers.reportDuplicate(producer, keyId, input.position());
       return null;
     }
     producer.lastPosition = input.position();
     KeyRow row = keys.load(keyId);
     Trigger.Event event =
         new Trigger.Event(producer.id, input.position(), input.payload(), input.traceContext());
-    if (inboxQuota.isFull(row) && ((Request.Produce) head.request()).allowsRefusedInputs()) {
-      producers.reportRefused(event);
+    if ((inboxQuota.isFull(row) || producers.hasRefusedInBatch(keyId)) && ((Request.Produce) head.request()).allowsRefusedInputs()) {
+      producers.reportRefused(keyId, event);
       return null;
     }
     Execution run = starter.startEvent(row, event, head.arrivalTime());

@@ -32,7 +32,10 @@ final class Producer {
   /** The final outcomes up to here are deleted. It follows {@link #settledPosition} in pages. */
   long deletedPosition;
 
-  /** Where outcomes of accepted inputs are sent. Not stored. */
+  /** The highest position that a full inbox has refused. */
+ long lastRefusedPosition;
+
+/** Where outcomes of accepted inputs are sent. Not stored. */
   @Nullable Session session;
 
   /** The inputs that this leader has accepted and not finished, or fewer. Not stored. */
@@ -61,7 +64,7 @@ final class Producer {
       lastPosition = reader.readVarint();
       settledPosition = reader.readVarint();
       lastResultPosition = reader.readVarint();
-      deletedPosition = reader.hasRemaining() ? reader.readVarint() : settledPosition;
+      deletedPosition = reader.hasRemaining() ? reader.readVarint() : settledPosition; lastRefusedPosition = reader.hasRemaining() ? reader.readVarint() : 0;
     }
   }
 
@@ -135,7 +138,7 @@ final class Producer {
         .writeVarint(lastPosition)
         .writeVarint(settledPosition)
         .writeVarint(lastResultPosition)
-        .writeVarint(deletedPosition)
+        .writeVarint(deletedPosition).writeVarint(lastRefusedPosition)
         .toByteArray();
   }
 }

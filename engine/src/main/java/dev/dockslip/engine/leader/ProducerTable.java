@@ -1,5 +1,6 @@
 package dev.dockslip.engine.leader;
 
+import java.util.HashSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -55,6 +56,9 @@ final class ProducerTable implements InputOutcomes {
 
   /** The producer of the batch in progress, which is neither evicted nor expired. */
   private @Nullable Producer batchProducer;
+
+/** The keys that have refused an input of that batch. */
+private final Set<KeyId> refusingKeys = new HashSet<>();
 
   ProducerTable(LeaderContext context) {
     this.context = context;
@@ -118,7 +122,7 @@ final class ProducerTable implements InputOutcomes {
                   context.partition(),
                   producer.lastPosition));
     }
-    if (session.isOpen()) {
+    checkRefusalsAreKnown(producer, batch); if (session.isOpen()) {
       producer.session = session;
     }
     producer.settledPosition = Math.max(producer.settledPosition, batch.settledPosition());
@@ -130,14 +134,14 @@ final class ProducerTable implements InputOutcomes {
 
   void endBatch(Producer producer) {
     markChanged(producer);
-    batchProducer = null;
+    batchProducer = null; refusingKeys.clear();
   }
 
   /** Adds the current outcome of an input that was sent again to the batch's results. */
-  void reportDuplicate(Producer producer, long position) {
+  void reportDuplicate(Producer producer, KeyId keyId, long position) {
     InputResult result = results.findResult(producer, position);
     if (result != null) {
-      producer.addBatchResult(result);
+      producer.addBatchResult(result); if (result.status() == InputResult.Status.REFUSED) { refusingKeys.add(keyId); }
     }
   }
 
@@ -148,8 +152,15 @@ final class ProducerTable implements InputOutcomes {
         new InputResult(event.position(), InputResult.Status.ACCEPTED, RowWriter.EMPTY_VALUE));
   }
 
+  /** Returns whether the key has refused an input of this batch, and so must refuse the rest. */
+  boolean hasRefusedInBatch(KeyId keyId) {
+    return refusingKeys.contains(keyId);
+  }
+
   /** Consumes the position of the input being admitted, without applying it. */
-  void reportRefused(Trigger.Event event) {
+  void reportRefused(KeyId keyId, Trigger.Event event) {
+    refusingKeys.add(keyId);
+    getProducer(event.producerId()).lastRefusedPosition = event.position();
     context.host().getMetrics().countRefusal(ErrorCode.OVERLOADED);
     reportInBatch(
         event,
@@ -226,6 +237,18 @@ final class ProducerTable implements InputOutcomes {
     journal.delete(createProducerKey(producer.id));
     results.deleteAllResults(producer);
     return true;
+  }
+
+  /** Keeps an input from overtaking a refused one before the producer could react to that. */
+  private static void checkRefusalsAreKnown(Producer producer, Request.Produce batch) {
+    if (batch.answeredPosition() < producer.lastRefusedPosition
+        && producer.lastRefusedPosition <= batch.previousPosition()
+        && batch.inputs().stream().anyMatch(input -> input.position() > producer.lastPosition)) {
+      throw new RequestException(
+          ErrorCode.OVERLOADED,
+          "producer '%s' sent a batch before it knew that a full inbox had refused position %d"
+              .formatted(batch.producer(), producer.lastRefusedPosition));
+    }
   }
 
   private Producer loadProducer(String id) {

@@ -43,7 +43,7 @@ final class ProduceFormat {
         .writeString(produce.producer())
         .writeVarint(produce.epoch())
         .writeVarint(produce.previousPosition())
-        .writeVarint(produce.settledPosition())
+        .writeVarint(produce.settledPosition()).writeVarint(produce.answeredPosition())
         .writeBoolean(produce.allowsRefusedInputs())
         .writeVarint(produce.inputs().size());
     List<String> keyTypes = new ArrayList<>();
@@ -68,11 +68,11 @@ final class ProduceFormat {
     String producer = reader.readString();
     long epoch = reader.readVarint();
     long previousPosition = reader.readVarint();
-    long settledPosition = reader.readVarint();
+    long settledPosition = reader.readVarint(); long answeredPosition = reader.readVarint();
     boolean allowsRefusedInputs = reader.readBoolean();
     List<Input> inputs = reader.readList(new InputReader(previousPosition)::readInput);
     return new Request.Produce(
-        partition, producer, epoch, previousPosition, settledPosition, allowsRefusedInputs, inputs);
+        partition, producer, epoch, previousPosition, settledPosition, answeredPosition, allowsRefusedInputs, inputs);
   }
 
   /** The decoding state that the inputs of one batch share. */

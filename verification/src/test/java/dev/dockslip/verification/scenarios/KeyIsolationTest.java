@@ -1,5 +1,6 @@
 package dev.dockslip.verification.scenarios;
 
+import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -78,6 +79,25 @@ class KeyIsolationTest extends SimulatedScenario {
     expectedEmits.addFirst("a");
     expectedEmits.addLast("last");
     assertEmits("hub", expectedEmits);
+  }
+
+  @Test
+  void noInputOvertakesARefusedOneBeforeItsProducerKnowsOfTheRefusal() {
+    limitBacklog(QUOTA_BYTES);
+    startCluster();
+    pauseHub();
+    cluster.getNetwork().blockLink(findLeader().getHost(), CLIENT_HOST);
+    var outcomes = submitToHub(createNames(PADDING, 200));
+    runFor(Duration.ofMillis(200));
+    client = connectClient(new SimulatedClient(cluster, "operator"));
+    retryHub();
+    pollUntil("the inbox is empty", () -> readKey("hub").inboxSize() == 0);
+
+    var _ = submitEvent("hub", "later");
+    runFor(Duration.ofSeconds(1));
+
+    assertThat(outcomes.getLast()).isNotDone();
+    assertThat(consumer.getEmits("hub")).hasSizeBetween(100, 199).doesNotContain("later");
   }
 
   @Test

@@ -47,7 +47,7 @@ final class SimulationTest {
             "control.members_set_removed",
             "disk.opened_corrupt",
             "event.outcome_not_applied",
-            "event.outcome_unknown",
+            "event.outcome_unknown", "event.refused_by_inbox",
             "invocation.discarded_runs",
             "invocation.replays_after_failover",
             "operator.redrive",
