@@ -193,6 +193,23 @@ Now they refuse a duplicate in progress, and one is at-most-once. See [call outc
 | Four blocked runs of a CPU-heavy key type stopped its other keys | `ThreadedWorkerSchedulerTest` | Only CPU time freed a slot of their pool | Blocking frees it too |
 | 1,024 timed-out runs that ignored their interrupt stopped every slow key | `ThreadedWorkerSchedulerTest` | Abandoned runs kept their slots | Abandonment frees them |
 
+## Bounds
+
+[Entries](entry-bounds.md) and [one key's backlog](key-backlogs.md) have the designs.
+
+| symptom | test | root cause | fix |
+| --- | --- | --- | --- |
+| Two nodes stopped when a producer's settled position jumped | `EntrySizeTest` | One request deleted all settled results | Pages, with a stored position |
+| The same when 300 detached runs ended together | `EntrySizeTest` | Open stream blocks did not count toward the entry | Deferred writes reserve their bytes |
+| Expired producers accumulated | `EntrySizeTest` | One page was scanned a minute | The scan continues while it finds any |
+| A checkpoint took 11 s after a large prefix was deleted | `RocksDbStateStoreTest` | A tombstone per row | A range tombstone |
+| A paused key blocked its producer | `KeyIsolationTest` | Accepted inputs kept their buffer until the timeout | They complete early above half of it |
+| One inbox or message loop closed its partition | `KeyIsolationTest` | There was no bound per key | Full inboxes refuse; senders are throttled and paused |
+| That refusal blamed a subscription | `KeyIsolationTest` | It always named the largest lag | The backlog is counted by table |
+| Memory limits grew with the partition count | `MemoryBudgetsTest`, `LimitTest` | Constants per partition | Budgets per node |
+| Outcomes took 10 s with many producers | the simulator's `Progress`; `LimitTest` | Eviction from the cache lost a producer's session | Producers with waiting inputs are kept |
+| An input overtook a refused one unnoticed; never released | the simulator's `InputsInOrder`; `KeyIsolationTest` | Batches are pipelined past a refusal | A batch states which answers its sender had |
+
 ## Review of changes to the tests
 
 The reviewer wrote none of the changes. The corrections of `HealthMonitor`, of a fault's duration and of `TcpProxy` are the reviewer's own.

@@ -61,7 +61,7 @@ RocksDB's `ExternalSstFileIngestionJob` links each file, syncs it, syncs the dir
 ### Surprises
 - The same trace shows `POSIX_FADV_DONTNEED` on the finished file, and the Java API cannot turn it off. Gets would go to the disk, so the checkpoint thread reads the file back once. Its cost is in the figures above.
 - A test found nine obsolete files that stayed on disk after compaction, in 23 of 25 runs with back-to-back checkpoints. RocksDB does not look for obsolete files again when an overlapping ingestion ends. Each checkpoint now triggers that search.
-- The Java `SstFileWriter` has no range deletion. A deleted prefix becomes one tombstone per stored row, which keeps a checkpoint in one file.
+- The Java `SstFileWriter` has no range deletion. A deleted prefix becomes one tombstone per stored row, which keeps a checkpoint in one file. [Large prefixes](entry-bounds.md#large-prefixes) later got range tombstones.
 - A one-row scan costs 11 to 16 µs, because it seeks in every level-0 file. The cache now remembers where a prefix has no more stored rows, and a scan of a queue's tail takes 0.06 to 0.33 µs.
 
 ## Background work

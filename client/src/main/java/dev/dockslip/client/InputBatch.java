@@ -51,7 +51,11 @@ final class InputBatch {
   }
 
   Request.Produce startAttempt(
-      int partition, ProducerIdentity identity, long settledPosition, long answeredPosition, boolean allowsRefusedInputs) {
+      int partition,
+      ProducerIdentity identity,
+      long settledPosition,
+      long answeredPosition,
+      boolean allowsRefusedInputs) {
     inFlight = true;
     unrefusedAttemptCount++;
     List<Input> wireInputs = new ArrayList<>(inputs.size());
@@ -63,7 +67,9 @@ final class InputBatch {
         identity.name(),
         identity.epoch(),
         previousPosition,
-        settledPosition, answeredPosition, allowsRefusedInputs,
+        settledPosition,
+        answeredPosition,
+        allowsRefusedInputs,
         wireInputs);
   }
 

@@ -67,7 +67,8 @@ final class PartitionSender implements Route.Observer {
   private boolean isLingering;
   private boolean hasLingered;
   private long lastSendTimeNanos;
-  private long lastQueryTimeNanos; private long pipeliningTimeNanos;
+  private long lastQueryTimeNanos;
+  private long pipeliningTimeNanos;
 
   /** Set from a refusal until the resend. */
   private boolean backingOff;
@@ -88,7 +89,8 @@ final class PartitionSender implements Route.Observer {
             byteCount -> buffer.releaseBytes(queue, byteCount),
             this::handleRefusal);
     backoff = Backoff.createForOverload(loop.getRandom());
-    lastQueryTimeNanos = loop.getNanoTime(); pipeliningTimeNanos = lastQueryTimeNanos;
+    lastQueryTimeNanos = loop.getNanoTime();
+    pipeliningTimeNanos = lastQueryTimeNanos;
     Long lastPosition = session.getIdentity().lastPositions().get(route.getPartition());
     if (lastPosition != null) {
       ledger.resumeAt(lastPosition);
@@ -181,17 +183,22 @@ final class PartitionSender implements Route.Observer {
       return;
     }
     backingOff = false;
-    boolean isSerial = loop.getNanoTime() - pipeliningTimeNanos < 0; int queryCount = 0;
+    boolean isSerial = loop.getNanoTime() - pipeliningTimeNanos < 0;
+    int queryCount = 0;
     for (InputBatch batch : ledger.getBatches()) {
       if (inFlightCount == MAX_IN_FLIGHT_COUNT) {
         return;
       }
-      boolean mustWait = batch.isQuery() ? ++queryCount > MAX_IN_FLIGHT_QUERY_COUNT : isSerial && !batch.equals(ledger.findOldestUnansweredBatch());
+      boolean mustWait =
+          batch.isQuery()
+              ? ++queryCount > MAX_IN_FLIGHT_QUERY_COUNT
+              : isSerial && !batch.equals(ledger.findOldestUnansweredBatch());
       if (!batch.isInFlight() && !mustWait) {
         sendBatch(batch);
       }
     }
-    while (inFlightCount < MAX_IN_FLIGHT_COUNT && (!isSerial || ledger.findOldestUnansweredBatch() == null)) {
+    while (inFlightCount < MAX_IN_FLIGHT_COUNT
+        && (!isSerial || ledger.findOldestUnansweredBatch() == null)) {
       List<PendingInput> inputs =
           buffer.takeInputs(
               queue, hasLingered ? 0 : (long) inFlightCount * PIPELINE_STEP_BYTES, MAX_BATCH_BYTES);
@@ -255,7 +262,8 @@ final class PartitionSender implements Route.Observer {
         batch.startAttempt(
             route.getPartition(),
             session.getIdentity(),
-            session.getSettledPosition(), ledger.getAnsweredPosition(),
+            session.getSettledPosition(),
+            ledger.getAnsweredPosition(),
             session.allowsRefusedInputs());
     route.send(request, response -> handleResponse(batch, request, previousAccepted, response));
   }

@@ -131,7 +131,8 @@ final class InputAdmission {
     KeyRow row = keys.load(keyId);
     Trigger.Event event =
         new Trigger.Event(producer.id, input.position(), input.payload(), input.traceContext());
-    if ((inboxQuota.isFull(row) || producers.hasRefusedInBatch(keyId)) && ((Request.Produce) head.request()).allowsRefusedInputs()) {
+    if ((inboxQuota.isFull(row) || producers.hasRefusedInBatch(keyId))
+        && ((Request.Produce) head.request()).allowsRefusedInputs()) {
       producers.reportRefused(keyId, event);
       return null;
     }

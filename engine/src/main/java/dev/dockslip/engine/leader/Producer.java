@@ -33,9 +33,9 @@ final class Producer {
   long deletedPosition;
 
   /** The highest position that a full inbox has refused. */
- long lastRefusedPosition;
+  long lastRefusedPosition;
 
-/** Where outcomes of accepted inputs are sent. Not stored. */
+  /** Where outcomes of accepted inputs are sent. Not stored. */
   @Nullable Session session;
 
   /** The inputs that this leader has accepted and not finished, or fewer. Not stored. */
@@ -64,7 +64,8 @@ final class Producer {
       lastPosition = reader.readVarint();
       settledPosition = reader.readVarint();
       lastResultPosition = reader.readVarint();
-      deletedPosition = reader.hasRemaining() ? reader.readVarint() : settledPosition; lastRefusedPosition = reader.hasRemaining() ? reader.readVarint() : 0;
+      deletedPosition = reader.hasRemaining() ? reader.readVarint() : settledPosition;
+      lastRefusedPosition = reader.hasRemaining() ? reader.readVarint() : 0;
     }
   }
 
@@ -138,7 +139,8 @@ final class Producer {
         .writeVarint(lastPosition)
         .writeVarint(settledPosition)
         .writeVarint(lastResultPosition)
-        .writeVarint(deletedPosition).writeVarint(lastRefusedPosition)
+        .writeVarint(deletedPosition)
+        .writeVarint(lastRefusedPosition)
         .toByteArray();
   }
 }

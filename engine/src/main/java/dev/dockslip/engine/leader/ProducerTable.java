@@ -1,6 +1,5 @@
 package dev.dockslip.engine.leader;
 
-import java.util.HashSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -19,6 +18,7 @@ import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -57,8 +57,8 @@ final class ProducerTable implements InputOutcomes {
   /** The producer of the batch in progress, which is neither evicted nor expired. */
   private @Nullable Producer batchProducer;
 
-/** The keys that have refused an input of that batch. */
-private final Set<KeyId> refusingKeys = new HashSet<>();
+  /** The keys that have refused an input of that batch. */
+  private final Set<KeyId> refusingKeys = new HashSet<>();
 
   ProducerTable(LeaderContext context) {
     this.context = context;
@@ -122,7 +122,8 @@ private final Set<KeyId> refusingKeys = new HashSet<>();
                   context.partition(),
                   producer.lastPosition));
     }
-    checkRefusalsAreKnown(producer, batch); if (session.isOpen()) {
+    checkRefusalsAreKnown(producer, batch);
+    if (session.isOpen()) {
       producer.session = session;
     }
     producer.settledPosition = Math.max(producer.settledPosition, batch.settledPosition());
@@ -134,14 +135,18 @@ private final Set<KeyId> refusingKeys = new HashSet<>();
 
   void endBatch(Producer producer) {
     markChanged(producer);
-    batchProducer = null; refusingKeys.clear();
+    batchProducer = null;
+    refusingKeys.clear();
   }
 
   /** Adds the current outcome of an input that was sent again to the batch's results. */
   void reportDuplicate(Producer producer, KeyId keyId, long position) {
     InputResult result = results.findResult(producer, position);
     if (result != null) {
-      producer.addBatchResult(result); if (result.status() == InputResult.Status.REFUSED) { refusingKeys.add(keyId); }
+      producer.addBatchResult(result);
+      if (result.status() == InputResult.Status.REFUSED) {
+        refusingKeys.add(keyId);
+      }
     }
   }
 

@@ -43,7 +43,8 @@ final class ProduceFormat {
         .writeString(produce.producer())
         .writeVarint(produce.epoch())
         .writeVarint(produce.previousPosition())
-        .writeVarint(produce.settledPosition()).writeVarint(produce.answeredPosition())
+        .writeVarint(produce.settledPosition())
+        .writeVarint(produce.answeredPosition())
         .writeBoolean(produce.allowsRefusedInputs())
         .writeVarint(produce.inputs().size());
     List<String> keyTypes = new ArrayList<>();
@@ -68,11 +69,19 @@ final class ProduceFormat {
     String producer = reader.readString();
     long epoch = reader.readVarint();
     long previousPosition = reader.readVarint();
-    long settledPosition = reader.readVarint(); long answeredPosition = reader.readVarint();
+    long settledPosition = reader.readVarint();
+    long answeredPosition = reader.readVarint();
     boolean allowsRefusedInputs = reader.readBoolean();
     List<Input> inputs = reader.readList(new InputReader(previousPosition)::readInput);
     return new Request.Produce(
-        partition, producer, epoch, previousPosition, settledPosition, answeredPosition, allowsRefusedInputs, inputs);
+        partition,
+        producer,
+        epoch,
+        previousPosition,
+        settledPosition,
+        answeredPosition,
+        allowsRefusedInputs,
+        inputs);
   }
 
   /** The decoding state that the inputs of one batch share. */

@@ -77,8 +77,9 @@ public sealed interface Request extends Message {
    *     {@code inputs}; the batch is refused unless that one has been accepted
    * @param settledPosition every input of this producer up to here, on all partitions, has been
    *     accepted, and the producer needs no further outcome for it
-   * @param answeredPosition the producer has received the answers to its batches for this partition up to here
- * @param allowsRefusedInputs whether the inputs of a key with a full inbox are refused one by
+   * @param answeredPosition the producer has received the answers to its batches for this partition
+   *     up to here
+   * @param allowsRefusedInputs whether the inputs of a key with a full inbox are refused one by
    *     one, instead of the whole batch
    */
   record Produce(
@@ -86,7 +87,9 @@ public sealed interface Request extends Message {
       String producer,
       long epoch,
       long previousPosition,
-      long settledPosition, long answeredPosition, boolean allowsRefusedInputs,
+      long settledPosition,
+      long answeredPosition,
+      boolean allowsRefusedInputs,
       List<Input> inputs)
       implements ToPartition {
     /** Creates a batch that is accepted or refused as a whole. */
@@ -97,7 +100,15 @@ public sealed interface Request extends Message {
         long previousPosition,
         long settledPosition,
         List<Input> inputs) {
-      this(partition, producer, epoch, previousPosition, settledPosition, /* answeredPosition= */ previousPosition, /* allowsRefusedInputs= */ false, inputs);
+      this(
+          partition,
+          producer,
+          epoch,
+          previousPosition,
+          settledPosition,
+          /* answeredPosition= */ previousPosition,
+          /* allowsRefusedInputs= */ false,
+          inputs);
     }
   }
 

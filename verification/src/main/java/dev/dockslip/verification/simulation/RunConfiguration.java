@@ -70,7 +70,8 @@ record RunConfiguration(
         fullEntryBytes,
         fullEntryBytes + (hasLargeSteps ? MAX_LARGE_STEP_BYTES : MAX_SMALL_STEP_BYTES),
         // Four of the smallest entries per commit would be less than the offered load.
- drawLimit(simulator, fullEntryBytes < 4 << 10 ? 16 : 4, defaults.maxUncommittedEntryCount()),
+        drawLimit(
+            simulator, fullEntryBytes < 4 << 10 ? 16 : 4, defaults.maxUncommittedEntryCount()),
         drawLimit(simulator, 16, defaults.maxRoundStepCount()),
         drawLimit(simulator, 2, defaults.maxDetachedRunCount()),
         drawLimit(simulator, 1, hasLargeSteps ? defaults.pageRowCount() : 4),

@@ -1,6 +1,5 @@
 package dev.dockslip.verification.scenarios;
 
-import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +11,7 @@ import dev.dockslip.client.Submission;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
