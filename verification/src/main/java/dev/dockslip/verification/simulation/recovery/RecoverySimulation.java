@@ -79,6 +79,9 @@ public final class RecoverySimulation {
       violations.add(
           new Violation(RECOVERY_COMPLETES, timeout.getMessage() + cluster.describeNodes()));
     }
+    catch (IllegalStateException refusal) {
+      simulator.reportFatalError("operator", refusal);
+    }
     if (!simulator.getFatalErrors().isEmpty()) {
       return List.of(new Violation(RECOVERY_COMPLETES, simulator.getFatalErrors().getFirst()));
     }

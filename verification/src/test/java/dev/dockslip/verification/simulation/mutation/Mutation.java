@@ -68,7 +68,7 @@ enum Mutation {
       Rewrite.skip("engine.partition.ReplicatedRows.discardSpeculation", "PUTFIELD cache"),
       "NoFatalError"),
   DIVERGENT_REPLAY_ACCEPTED(
-      Rewrite.replaceResult("engine.invocation.CallReplay.matchCall", "equals", 1),
+      Rewrite.replaceResult("engine.invocation.CallReplay.matchCall", "matchesBody", 1),
       "CallResultsStable"),
   REPLAY_CHANGES_TIME(
       Rewrite.addToResult("engine.invocation.Invocation.endWait", "GETFIELD time", 1),
@@ -91,6 +91,18 @@ enum Mutation {
   LATER_INPUT_OVERTAKES_TIMER(
       Rewrite.replaceResult("engine.leader.InvocationStarter.startWaitingInput", "arrivalTime", 0L),
       "TimersOrderedWithInputs"),
+  RECOVERY_IDS_COUNTED(
+      Rewrite.replaceResult("engine.replication.RecoveryIds.createFirstTerm", "toSeconds", 0L),
+      "IdsNeverReused"),
+  CALLS_CONTINUE_AFTER_RECOVERY(
+      Rewrite.skip("engine.journal.PartitionHeader.recordRecovery", "PUTFIELD areCallsSuspended"),
+      "CallsSuspended"),
+  OUTBOX_REUSED_AFTER_RECOVERY(
+      Rewrite.replaceResult("engine.leader.Streams.getOutbox", "GETFIELD recoveryId", 0),
+      "RetainedEffectsExactlyOnce"),
+  OLD_COPIES_OUTVOTE_NEWEST(
+      Rewrite.replaceResult("raft.NewestLogPoll.findBlockingVoters", "isRequired", 0),
+      "RecoveryCompletes"),
   BACKOFF_NEVER_ENDS(Rewrite.skip("engine.leader.RunQueue.endBackoffs", "add"), "Progress");
 
   final Rewrite rewrite;
