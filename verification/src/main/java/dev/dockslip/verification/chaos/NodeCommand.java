@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.dockslip.client.netty.NettyNetwork;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.server.DockslipServer;
+import dev.dockslip.server.application.ApplicationClassLoader;
 import dev.dockslip.server.cluster.LoopbackPorts;
 import dev.dockslip.server.config.ListenAddresses;
 import dev.dockslip.server.config.ServerConfiguration;
@@ -84,7 +85,11 @@ final class NodeCommand implements Callable<Integer> {
     Placement.Member member = requireNonNull(configuration.placement().findMember(nodeId));
     ListenAddresses listenAddresses = configuration.listenAddresses();
     try (DockslipServer _ =
-            DockslipServer.start(configuration, configuration.application().loadApplication());
+            DockslipServer.start(
+                configuration,
+                configuration
+                    .application()
+                    .loadApplication(ApplicationClassLoader.createForClassPath()));
         TcpProxy _ = startProxy(member.clientAddress(), listenAddresses.client());
         TcpProxy _ = startProxy(member.peerAddress(), listenAddresses.peer());
         TcpProxy _ =

@@ -66,6 +66,7 @@ public final class ChaosApplication implements ApplicationProvider {
     for (ServiceName name : ServiceName.values()) {
       builder.addService(getService(name), servicesUrl.resolve("/" + name.getPathSegment()));
     }
+    PoisonHandler.addDeclarations(builder);
     return builder.build();
   }
 }

@@ -11,8 +11,8 @@ import java.util.List;
 final class ShellCommand {
   private ShellCommand() {}
 
-  /** Throws {@link IllegalStateException}, with the program's output, unless it succeeds. */
-  static void runCommand(Object... words) {
+  /** Returns the program's output, or throws {@link IllegalStateException} with it on failure. */
+  static String runCommand(Object... words) {
     List<String> command = Arrays.stream(words).map(String::valueOf).toList();
     try {
       Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
@@ -20,6 +20,7 @@ final class ShellCommand {
       if (process.onExit().join().exitValue() != 0) {
         throw new IllegalStateException(command + " failed: " + output);
       }
+      return output;
     } catch (IOException exception) {
       throw new UncheckedIOException("cannot run " + command, exception);
     }

@@ -49,6 +49,7 @@ public final class CheckedRun implements AutoCloseable {
   private final Violations violations = new Violations();
   private final InetSocketAddress servicesAddress;
   private final MockServer services;
+  private Runnable finalMeasurement = () -> {};
 
   /** Starts the mock services on {@code servicesAddress}. */
   public CheckedRun(
@@ -82,6 +83,11 @@ public final class CheckedRun implements AutoCloseable {
 
   public MockServer getServices() {
     return services;
+  }
+
+  /** Sets what runs once all effects have arrived and the clients are closed. */
+  public void setFinalMeasurement(Runnable measurement) {
+    finalMeasurement = measurement;
   }
 
   /**
@@ -135,6 +141,7 @@ public final class CheckedRun implements AutoCloseable {
         operators.recordCallAttempts();
       }
     }
+    runStep(finalMeasurement, "the final measurement is missing", progress);
     LOGGER.info("Checking the history");
     recorder.recordCallAttempts(getServiceLogDirectory());
     HistoryIndex index = new HistoryIndex(recorder.copyHistory());

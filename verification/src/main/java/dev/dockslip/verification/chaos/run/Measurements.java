@@ -29,7 +29,12 @@ public final class Measurements {
 
   /** Adds a figure that must be 0 in runs of every size. */
   public void requireZero(String name, ToLongFunction<Statistics> function) {
-    measurements.add(new Measurement(name, function, Long.MIN_VALUE, 0));
+    requireAlwaysAtMost(name, 0, function);
+  }
+
+  /** Adds a figure that runs of every size limit to {@code maxValue}. */
+  public void requireAlwaysAtMost(String name, long maxValue, ToLongFunction<Statistics> function) {
+    measurements.add(new Measurement(name, function, Long.MIN_VALUE, maxValue));
   }
 
   /** Adds a figure that must be above 0 in runs of every size. */

@@ -33,6 +33,7 @@ public enum Scenario {
   ROLLING_RESTART,
   INTERFACES,
   OPERATOR,
+  POISON,
   RANDOM;
 
   /** The ports of the cluster, and two for the mock services. */
@@ -57,6 +58,7 @@ public enum Scenario {
                 createClusterSettings(settings, basePort),
                 run.getServices().getUri())) {
       cluster.startNodes();
+      run.setFinalMeasurement(new MemoryCheck(run, cluster)::compareMemory);
       return run.checkCluster(
           new ClientConfiguration(cluster.getClientAddresses(), ClientSettings.DEFAULTS),
           this == INTERFACES || settings.usesAllInterfaces()
@@ -88,6 +90,7 @@ public enum Scenario {
       case ROLLING_RESTART -> new MembershipChanges(context).runRollingRestartScenario();
       case INTERFACES -> new InterfaceFaults(context).runScenario();
       case OPERATOR -> new OperatorFaults(context).runScenario();
+      case POISON -> new PoisonInputs(context).runScenario();
       case RANDOM -> new RandomFaults(context).runScenario();
     }
   }
@@ -107,6 +110,9 @@ public enum Scenario {
                     "6")));
     if (this == OVERLOAD) {
       nodeSettings.putAll(Overload.createNodeSettings(settings));
+    }
+    if (this == POISON) {
+      nodeSettings.putAll(PoisonInputs.createNodeSettings(settings));
     }
     if (this == REBALANCE) {
       nodeSettings.putAll(MembershipChanges.NODE_SETTINGS);

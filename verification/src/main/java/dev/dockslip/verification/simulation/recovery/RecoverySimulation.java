@@ -78,8 +78,7 @@ public final class RecoverySimulation {
     } catch (TimeoutException timeout) {
       violations.add(
           new Violation(RECOVERY_COMPLETES, timeout.getMessage() + cluster.describeNodes()));
-    }
-    catch (IllegalStateException refusal) {
+    } catch (IllegalStateException refusal) {
       simulator.reportFatalError("operator", refusal);
     }
     if (!simulator.getFatalErrors().isEmpty()) {
