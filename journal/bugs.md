@@ -135,6 +135,8 @@ It now uses the defaults. [Exact values](exact-values.md) has the design.
 | A forced recovery reused producer epochs, contrary to the docs (found by reading) | Only consumer epochs had a range | Both start at the recovery's range | `RestoreTest` |
 | `chmod -R` halted a cluster, and `status` gave no reason | The fingerprint was a change time, and the cause was logged once and then forgotten | Creation times and a link; the cause is stored and reported | `WriteAheadLogFileTest`, `RestoreTest` |
 | A peer whose first address was dead stayed unreachable, and a new address took 30 s | `InetAddress.getByName`, and the JVM's default cache | `HostConnector`, and a cache of 1 s | `NameResolutionTest` |
+| A paused node resumed after its id was reused, and inputs once waited 70 s | Both processes kept the id. In 24 simulated runs the placement changed 39 to 143 times in 80 s, with the member's address. The longest wait there was 138 ms, so the 70 s are not reproduced | The placement lists replaced addresses, and `NodeIdFence` stops such a node: at most 8 versions, and 6 ms. See [node id reuse](node-id-reuse.md) | `NodeIdReuseTest` |
+| The replacement of a founder never received a partition | The other founders' files override its reported address | An override at a replaced address is ignored | `NodeIdReuseTest` |
 
 ## Open calls and operator tools
 

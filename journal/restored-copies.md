@@ -60,3 +60,10 @@ time differs, exactly as after `chmod`.
 
 That also detects an in-place restore of only the changed files, which the change time missed. It newly misses one case,
 which is left to the peers: a backup of a running node, restored before the next start, in place and without links.
+
+## Simulation
+
+The existing checkers require every acknowledged event to remain, so majority losses got a workload and checks of their own,
+which run in addition on every fifth seed. The first sweep reported lost messages. They waited in keys that the drawn
+handler timeout of 50 ms had paused, and these runs have no operator, so they now use the default node settings. Seeds 1 to
+2,000 then had 435 forced recoveries, 399 full and 366 partial restores, and no violation.
