@@ -14,7 +14,7 @@ abstract class AllocationWindow {
   private static final int FREE_HEAP_DIVISOR = 3;
 
   /** The old generation includes garbage, so the free heap can seem much smaller than it is. */
-  private static final long MIN_LIMIT_BYTES = HeapUsage.MAX_BYTES / 16;
+  static final long MIN_LIMIT_BYTES = HeapUsage.MAX_BYTES / 16;
 
   private long startAllocatedBytes;
   private long minRetainedBytes;
@@ -22,6 +22,10 @@ abstract class AllocationWindow {
 
   /** Returns an upper bound on the bytes that the thread has allocated in its lifetime. */
   abstract long getAllocatedBytes();
+
+  final long getBytesAllocatedInWindow() {
+    return getAllocatedBytes() - startAllocatedBytes;
+  }
 
   final void restartWindow(long retainedBytes) {
     startAllocatedBytes = getAllocatedBytes();
@@ -55,9 +59,7 @@ abstract class AllocationWindow {
     for (AllocationWindow window : windows) {
       window.attributedBytes =
           Math.clamp(
-              window.getAllocatedBytes() - window.startAllocatedBytes,
-              0,
-              retainedBytes - window.minRetainedBytes);
+              window.getBytesAllocatedInWindow(), 0, retainedBytes - window.minRetainedBytes);
       totalBytes += window.attributedBytes;
     }
     return totalBytes <= limitBytes ? List.of() : takeLargest(windows, totalBytes - limitBytes / 2);

@@ -23,7 +23,7 @@ final class ObservedCallback extends AllocationWindow {
   private long runnableNanos;
   private long nextCpuCheckAgeNanos;
   private @Nullable Long cpuNanosAtTimeout;
-  private boolean wasAllocationStopped;
+  private @Nullable Violation heapViolation;
 
   ObservedCallback(GuardedThread guarded, long callbackId, long nowNanos, long retainedBytes) {
     this.guarded = guarded;
@@ -44,6 +44,7 @@ final class ObservedCallback extends AllocationWindow {
       runnableNanos += nowNanos - lastSampleNanos;
     }
     lastSampleNanos = nowNanos;
+    escalateIfStillAllocating();
     if (nowNanos - startNanos >= nextCpuCheckAgeNanos) {
       nextCpuCheckAgeNanos = nowNanos - startNanos + OVERTIME_CPU_NANOS;
       stopIfStillComputing();
@@ -59,8 +60,8 @@ final class ObservedCallback extends AllocationWindow {
 
   /** A callback that exceeds the limit twice has ignored its stop, and endangers the JVM. */
   void stopAllocation(long retainedBytes) {
-    requestStop(new Violation(createError(), /* isConclusive= */ wasAllocationStopped));
-    wasAllocationStopped = true;
+    heapViolation = new Violation(createError(), /* isConclusive= */ heapViolation != null);
+    requestStop(heapViolation);
     restartWindow(retainedBytes);
   }
 
@@ -72,6 +73,18 @@ final class ObservedCallback extends AllocationWindow {
       Error error =
           new Error("the application crashed the JVM of process " + ProcessHandle.current().pid());
       guarded.reportViolation(callbackId, new Violation(error, /* isConclusive= */ true));
+    }
+  }
+
+  /** Does not wait for the heap to grow again, since each further pause may cost the leadership. */
+  private void escalateIfStillAllocating() {
+    if (heapViolation != null
+        && !heapViolation.isConclusive()
+        && !thread.isVirtual()
+        && getBytesAllocatedInWindow() > MIN_LIMIT_BYTES
+        && isRunning()) {
+      heapViolation = new Violation(heapViolation.error(), /* isConclusive= */ true);
+      requestStop(heapViolation);
     }
   }
 

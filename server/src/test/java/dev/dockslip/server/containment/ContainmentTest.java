@@ -94,6 +94,7 @@ class ContainmentTest {
   void inputIsQuarantined(
       EntryPoint entryPoint, Action action, String expectedError, int maxLostNodeCount) {
     String key = entryPoint + "-" + action;
+    int earlierCrashCount = countCrashReports();
 
     var outcome = submitEvent(key, entryPoint, action);
     waitUntil("the key is paused", () -> isPaused(key));
@@ -107,6 +108,14 @@ class ContainmentTest {
     assertThat(awaitResult(client.getStateReader().readValue(KEYS, key, COUNT))).isEmpty();
     assertThat(outcome).isNotDone();
     assertThat(countLostNodes()).isLessThanOrEqualTo(maxLostNodeCount);
+    assertThat(countCrashReports() - earlierCrashCount)
+        .isEqualTo(action == Action.CRASH_IN_NATIVE_CODE ? 1 : 0);
+    if (action == Action.RETAIN_IN_JDK_LOOP) {
+      // The run is still filling its node's heap, which would be a second fault in the next case.
+      cluster.getNodes().forEach(LocalNode::kill);
+      restartLostNodes();
+      assertThat(isPaused(key)).isTrue();
+    }
   }
 
   @Test
@@ -165,6 +174,10 @@ class ContainmentTest {
 
   private static Response.KeyState readKey(String key) {
     return awaitResult(client.getStateReader().readKey(KEYS.name(), key));
+  }
+
+  private static int countCrashReports() {
+    return cluster.getDirectory().toFile().list((_, name) -> name.startsWith("crash-")).length;
   }
 
   private static long countLostNodes() {
