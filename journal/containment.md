@@ -48,6 +48,15 @@ killed two nodes, and so did the stress test's concurrent loops: the log's threa
 JVM frees instead of throwing. Polls in code that can allocate read a weak reference to it, and the
 runtime allocates from the freed memory until the culprit's next poll. Both cases have passed since.
 
+**Wrong guess: that a run which ignores its stop may reach the limit a second time.** A test failure at a
+load average of 100 led to 20 pairs of a JDK loop followed by a native crash. One loop apparently filled
+two nodes' heaps, because collections cost the first its leadership before the verdict. Two crashes hit a
+node on which the previous loop was still running and which was losing its leadership, so they were
+repeated on a second node. A violation is now conclusive once the run has allocated a sixteenth of the
+heap after its stop. The test now restarts the nodes between the two faults, and counts crash reports.
+Each of the next 40 inputs ran on one node, but the load was falling meanwhile. A crash on a node that
+is losing its leadership still costs a second node.
+
 ## Native crashes
 
 HotSpot's other threads keep running while it writes its error file and runs the `-XX:OnError` command.
