@@ -223,7 +223,7 @@ public final class KeyData {
     return !page.isEmpty() && !getMapEntries(mapName, page.getLast().name() + '\0', 1, 0).isEmpty();
   }
 
-  Trigger.@Nullable Timer getTimer(String name) {
+  public Trigger.@Nullable Timer getTimer(String name) {
     int index = inlineTimers.findIndex(name);
     return index >= 0 ? inlineTimers.get(index) : getOverflowTimer(name);
   }

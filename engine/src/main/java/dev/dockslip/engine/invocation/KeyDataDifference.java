@@ -150,6 +150,8 @@ public final class KeyDataDifference {
           || previousTimer.dueTime() != timer.dueTime()
           || !Arrays.equals(previousTimer.payload(), timer.payload())) {
         addTimer(timer);
+      } else {
+        timerChanges.remove(timer.name()); // It may have had a row of its own in between.
       }
     }
   }

@@ -80,10 +80,7 @@ public final class KeyReplay {
       unknownStateCount++;
       return null;
     }
-    KeyData data =
-        previous == null
-            ? new KeyData(keyId, rows)
-            : new KeyData(keyId, rows, new ByteReader(previous.inlineData()));
+    KeyData data = loadPreviousData();
     if (!data.hasOwnRows()) {
       rows.applyChange(
           new RowChange(Table.KEY_DATA.startKey(keyId).toByteArray(), null, /* isPrefix= */ true));
@@ -103,6 +100,12 @@ public final class KeyReplay {
     ReplayResult.Difference difference = compareRun(record, result, data);
     matchedCount += difference == null ? 1 : 0;
     return difference;
+  }
+
+  private KeyData loadPreviousData() {
+    return previous == null
+        ? new KeyData(keyId, rows)
+        : new KeyData(keyId, rows, new ByteReader(previous.inlineData()));
   }
 
   private ReplayResult.@Nullable Difference compareRun(
@@ -136,7 +139,10 @@ public final class KeyReplay {
   }
 
   private JournalRecord describeRecord(StoredRecord record) {
-    return StateValues.convertValues(record.describe(keyId, previous), VersionedCodec::unpackValue);
+    return StateValues.convertValues(
+        NetTimerChanges.removeRedundantChanges(
+            record.describe(keyId, previous), loadPreviousData()),
+        VersionedCodec::unpackValue);
   }
 
   private static StoredRecord createRecord(StoredRecord original, KeyData data, Effects effects) {
