@@ -70,6 +70,10 @@ enum Mutation {
   DIVERGENT_REPLAY_ACCEPTED(
       Rewrite.replaceResult("engine.invocation.CallReplay.matchCall", "matchesBody", 1),
       "CallResultsStable"),
+  VERSION_PIN_IGNORED(
+      Rewrite.replaceResult(
+          "engine.invocation.VersionPin.selectApplication", "GETFIELD isReleased", 1),
+      "FailuresHaveCause"),
   REPLAY_CHANGES_TIME(
       Rewrite.addToResult("engine.invocation.Invocation.endWait", "GETFIELD time", 1),
       "FailuresHaveCause"),
