@@ -30,7 +30,7 @@ public final class KeyData {
   /**
    * Bounds what an unused value adds to each checkpoint of the main row. See journal/row-deltas.md.
    */
-  private static final int MAX_INLINE_VALUE_BYTES = 384;
+  static final int MAX_INLINE_VALUE_BYTES = 384;
 
   /** The kinds of {@link Table#KEY_DATA} rows. The ordinal is stored. */
   enum Kind {

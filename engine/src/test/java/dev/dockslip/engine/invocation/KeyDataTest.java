@@ -53,7 +53,7 @@ class KeyDataTest {
         data.removeTimer(firstName);
         timers.remove(firstName);
       } else if (choice < 260) {
-        values.put(valueName, drawBytes(random, 2048));
+        values.put(valueName, drawBytes(random, KeyData.MAX_INLINE_VALUE_BYTES));
         data.setValue(valueName, values.get(valueName));
       } else if (choice < 270) {
         data.removeValue(valueName);
@@ -102,6 +102,7 @@ class KeyDataTest {
 
     assertThat(commitAndReload(KEY, data).isEmpty()).isTrue();
     assertThat(neighbour.getMapEntry("map", "entry")).hasSize(1);
+    assertThat(rows.listPointKeys(0, 10).keys()).isEmpty();
     byte[] prefix = Table.KEY_DATA.getPrefix();
     assertThat(new RowTransaction(rows).scan(prefix, prefix, 10, Long.MAX_VALUE)).hasSize(1);
   }

@@ -238,7 +238,8 @@ class ThreadedServiceTransportTest {
             }),
         SHORT_TIMEOUT);
 
-    assertThat(readUnsentReason(sendAttempt("id", ""))).isNotEmpty();
+    assertThat(readUnsentReason(sendAttempt("id", "")))
+        .matches("not sent within the timeout of 500 ms|cannot connect: .*Timeout.*");
     assertThat(exchanges).isEmpty();
   }
 

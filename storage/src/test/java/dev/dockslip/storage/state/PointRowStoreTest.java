@@ -200,6 +200,21 @@ final class PointRowStoreTest {
   }
 
   @Test
+  void collectionDoesNotCopyADamagedRow() throws IOException {
+    writeRows(partition, 1, Map.of(POINT + "a", "1", POINT + "b", "kept"));
+    Path segment = listSegments().getFirst();
+    byte[] bytes = Files.readAllBytes(segment);
+    bytes[TestRows.toText(bytes).indexOf("kept")] ^= 1;
+    Files.write(segment, bytes);
+    RowCache cache = new RowCache(partition);
+    cache.delete(toBytes(POINT + "a"));
+
+    assertThatThrownBy(() -> partition.writeCheckpoint(new Checkpoint(2, 1), cache.freezeChanges()))
+        .isInstanceOf(CorruptStateStoreException.class);
+    assertThatThrownBy(this::reopenStore).isInstanceOf(CorruptStateStoreException.class);
+  }
+
+  @Test
   void abandonedSnapshotsAndDeletedPartitionsLeaveNoSegment() throws IOException {
     byte[] chunk = TestRows.createChunks(1, Map.of(POINT + "a", "1")).getFirst();
     try (SnapshotWriter writer = store.createSnapshotWriter(1)) {

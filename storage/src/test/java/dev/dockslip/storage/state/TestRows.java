@@ -1,6 +1,7 @@
 package dev.dockslip.storage.state;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -42,6 +43,9 @@ final class TestRows {
   static Map<String, String> readAllRows(PartitionStore store) {
     Map<String, String> rows = new LinkedHashMap<>();
     listPointKeys(new RowCache(store), 50_000).forEach(key -> rows.put(key, getValue(store, key)));
+    assertThat(store.listPointKeys(0, Integer.MAX_VALUE).size())
+        .as("stored point rows, including duplicates of a key")
+        .isEqualTo(rows.size());
     scanRows(store, "", "", Integer.MAX_VALUE)
         .forEach(row -> rows.put(row.getKey(), row.getValue()));
     return rows;

@@ -133,7 +133,19 @@ class LimitTest extends SimulatedScenario {
     String text = createRandomText(MIB - 256);
     services.responder = _ -> new AttemptResult.Definite(0, text.getBytes(UTF_8));
     eventHandler =
-        (context, _) -> {
+        (context, event) -> {
+          // The record also holds up to 2 MiB of the values that it clears.
+          for (String name : createNames("value", 3)) {
+            var value = context.state(new ValueState<>(name, Codec.utf8()));
+            if (event.isEmpty()) {
+              value.set(text);
+            } else {
+              value.clear();
+            }
+          }
+          if (event.isEmpty()) {
+            return;
+          }
           context.call("first", PAYMENTS, text);
           context.call("second", PAYMENTS, text);
           context.call("last", PAYMENTS, "");
@@ -144,6 +156,7 @@ class LimitTest extends SimulatedScenario {
           context.reply(Codec.utf8(), text);
         };
     startCluster();
+    processEvents(List.of("key"), "");
 
     assertThat(processEvent("key", text).status())
         .isEqualTo(fails ? Outcome.Status.FAILED : Outcome.Status.PROCESSED);

@@ -43,6 +43,7 @@ final class SimulationTest {
         .contains(
             "call.repeats",
             "call.wait_timeouts",
+            "client.journal_records",
             "client.producers_fenced",
             "control.members_set_removed",
             "disk.opened_corrupt",
@@ -56,6 +57,8 @@ final class SimulationTest {
             "recovery.full_restores",
             "recovery.partial_restores",
             "operator.stop",
+            "storage.cold_main_rows",
+            "storage.cold_value_rows",
             "storage.partitions_deleted",
             "storage.recoveries_completed",
             "storage.snapshots_installed",

@@ -14,8 +14,7 @@ import java.util.regex.Pattern;
  */
 final class FailuresHaveCause implements Checker {
   private static final Pattern EXTERNAL_CAUSE =
-      Pattern.compile(
-          "paused by an operator$|reached its deadline|did not return within|leaders were lost");
+      Pattern.compile("paused by an operator$|reached its deadline|did not return within");
 
   @Override
   public void check(CompletedRun run, Consumer<String> violations) {
@@ -47,6 +46,7 @@ final class FailuresHaveCause implements Checker {
         .anyMatch(
             earlier ->
                 earlier.key().equals(pause.key())
+                    && earlier.invocationId() == pause.invocationId()
                     && earlier.timeNanos() < pause.timeNanos()
                     && earlier.error().contains("did not return within"));
   }
@@ -55,6 +55,16 @@ final class FailuresHaveCause implements Checker {
     // A retry after a timeout uses the current version, whose calls may differ.
     if (pause.error().contains("made the call and version") && hasTimedOut(run, pause)) {
       return true;
+    }
+    if (pause.error().contains("3 leaders were lost")) {
+      long startCount =
+          run.getHistory().handlerStarts.stream()
+              .filter(start -> start.invocationId() == pause.invocationId())
+              .filter(start -> start.key().equals(pause.key()))
+              .filter(start -> start.timeNanos() < pause.timeNanos())
+              .count();
+      // The runs of an undecodable event never reach the handler.
+      return startCount >= 3 || startCount == 0;
     }
     if (pause.error().contains("nondeterministic")) {
       return run.getHistory().handlerStarts.stream()

@@ -104,6 +104,11 @@ final class KeyModel {
     return result;
   }
 
+  /** Returns the digest of each value, by name. */
+  Map<String, String> copyValues() {
+    return new TreeMap<>(values);
+  }
+
   /** Returns the timers that are set, in order of due time and name. */
   List<Timer> getTimers() {
     return timers.values().stream()

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 /**
  * A key's invocations form one serial history: each read exactly what its predecessors wrote, and a
  * failed one left nothing behind. Invocation ids grow, time does not go back, and ids are unique.
+ * The key's journal shows the values of that history.
  */
 final class SerialKeyHistory implements Checker {
   @Override
@@ -38,6 +39,7 @@ final class SerialKeyHistory implements Checker {
         }
       }
     }
+    JournalValues.checkRecords(run, violations);
     Set<String> ids = new HashSet<>();
     for (CommittedStep step : run.getSteps(Step.Kind.NEW_ID)) {
       if (!ids.add(step.result())) {

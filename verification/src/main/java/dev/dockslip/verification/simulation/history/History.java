@@ -1,6 +1,7 @@
 package dev.dockslip.verification.simulation.history;
 
 import dev.dockslip.api.DeadLetter;
+import dev.dockslip.protocol.message.JournalRecord;
 import dev.dockslip.verification.simulation.application.Command;
 import dev.dockslip.verification.simulation.application.InvocationReport;
 import dev.dockslip.verification.simulation.application.KeyId;
@@ -50,6 +51,9 @@ public final class History {
    */
   public record Read(KeyId key, String mapName, String content, long startNanos, long endNanos) {}
 
+  /** A record of a journal page that a client has read. */
+  public record JournalRead(KeyId key, JournalRecord record) {}
+
   /** An operator's command, whether or not it took effect. {@code action} is in upper case. */
   public record OperatorCommand(KeyId key, String action, long invocationId, long timeNanos) {
     public boolean isAbout(String action, KeyId key, long invocationId) {
@@ -78,6 +82,7 @@ public final class History {
   public final Map<String, Long> resolutionNanos = new HashMap<>();
 
   public final List<Read> reads = new ArrayList<>();
+  public final List<JournalRead> journalReads = new ArrayList<>();
   public final List<OperatorCommand> operatorCommands = new ArrayList<>();
   public final List<Pause> pauses = new ArrayList<>();
 

@@ -1,5 +1,7 @@
 package dev.dockslip.verification.simulation.kernel;
 
+import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.engine.journal.Table;
 import dev.dockslip.storage.state.Checkpoint;
 import dev.dockslip.storage.state.KeyHasher;
 import dev.dockslip.storage.state.PartitionStore;
@@ -61,7 +63,21 @@ record ObservedStateStore(StateStore delegate, Simulator simulator, int maxChunk
 
     @Override
     public byte @Nullable [] get(byte[] key) {
-      return store.get(key);
+      byte[] value = store.get(key);
+      if (value != null && KeyId.isPointRowKey(key)) {
+        countPointRead(key);
+      }
+      return value;
+    }
+
+    private void countPointRead(byte[] key) {
+      boolean isHeader = Table.readFields(key).readString().isEmpty();
+      if (!isHeader) {
+        simulator.incrementCounter(
+            KeyId.fromMainRowKey(key) == null
+                ? "storage.cold_value_rows"
+                : "storage.cold_main_rows");
+      }
     }
 
     @Override

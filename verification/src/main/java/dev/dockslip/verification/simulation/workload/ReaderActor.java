@@ -4,7 +4,9 @@ import dev.dockslip.api.KeyType;
 import dev.dockslip.api.ValueState;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.DockslipException;
+import dev.dockslip.client.JournalReader;
 import dev.dockslip.client.StateReader;
+import dev.dockslip.protocol.message.JournalRecord;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.verification.simulation.application.Command;
 import dev.dockslip.verification.simulation.application.KeyId;
@@ -20,12 +22,16 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** Reads random keys under load, and all keys whenever the cluster has become idle. */
+/**
+ * Reads random keys and their journals under load, and all keys whenever the cluster has become
+ * idle.
+ */
 final class ReaderActor {
   static final String HOST = "reader";
 
   private static final long IDLE_NANOS = Duration.ofSeconds(5).toNanos();
   private static final int MAX_PAGE_SIZE = 1_000;
+  private static final int MAX_JOURNAL_PAGE_SIZE = 12;
 
   private final WorkloadContext context;
   private final Simulator simulator;
@@ -53,19 +59,23 @@ final class ReaderActor {
   private void onConnected(DockslipClient client) {
     client.watchPreviews(
         ScriptedApplication.NOTES, _ -> simulator.incrementCounter("client.previews"));
-    startReads(client.getStateReader());
+    startReads(client);
   }
 
-  private void startReads(StateReader reader) {
+  private void startReads(DockslipClient client) {
+    StateReader reader = client.getStateReader();
     long lastActivityNanos = context.getLastActivityNanos();
     if (!isLoadStopped) {
       readKey(reader, context.drawKey(), simulator.drawChance(0.25));
+      if (simulator.drawChance(0.25)) {
+        readJournal(client.getJournalReader(), context.drawKey(), new byte[0]);
+      }
     } else if (sweepStartNanos <= lastActivityNanos
         && context.getNowNanos() - lastActivityNanos > IDLE_NANOS) {
       sweepStartNanos = context.getNowNanos();
       context.keys().forEach(key -> readKey(reader, key, /* includesMaps= */ true));
     }
-    process.getProcess().schedule(simulator.drawNanos(10, 300), () -> startReads(reader));
+    process.getProcess().schedule(simulator.drawNanos(10, 300), () -> startReads(client));
   }
 
   private void readKey(StateReader reader, KeyId key, boolean includesMaps) {
@@ -78,6 +88,28 @@ final class ReaderActor {
             reader.readMapPage(keyType, key.key(), application.getMap(name), "", MAX_PAGE_SIZE);
         recordRead(key, name, page, ReaderActor::formatMap);
       }
+    }
+  }
+
+  private void readJournal(JournalReader reader, KeyId key, byte[] pageToken) {
+    int limit = simulator.getRandom().nextInt(1, MAX_JOURNAL_PAGE_SIZE + 1);
+    process.awaitResult(
+        reader.readJournal(key.keyType(), key.key(), pageToken, limit),
+        page -> {
+          for (JournalRecord record : page.records()) {
+            context.history().journalReads.add(new History.JournalRead(key, record));
+            simulator.incrementCounter("client.journal_records");
+          }
+          if (page.nextPageToken().length > 0 && simulator.drawChance(0.75)) {
+            readJournal(reader, key, page.nextPageToken());
+          }
+        },
+        this::recordFailure);
+  }
+
+  private void recordFailure(DockslipException failure) {
+    if (failure.getReason() != DockslipException.Reason.TIMEOUT) {
+      context.history().clientErrors.add(failure.getMessage());
     }
   }
 
@@ -98,9 +130,7 @@ final class ReaderActor {
         failure -> {
           pendingCount--;
           sweepStartNanos = -1;
-          if (failure.getReason() != DockslipException.Reason.TIMEOUT) {
-            context.history().clientErrors.add(failure.getMessage());
-          }
+          recordFailure(failure);
         });
   }
 
