@@ -60,10 +60,11 @@ final class LocalPartitions {
     }
   }
 
-  void tick(long nowNanos, DiskSpaceReports diskSpace) {
+  void tick(long nowNanos, ShortageReports shortages) {
     partitions.forEach(
-        (id, partition) -> partition.tick(nowNanos, diskSpace.findLimitingNodeIds(placement, id)));
-    if (diskSpace.isLow()) {
+        (id, partition) -> partition.tick(nowNanos, shortages.describeShortage(placement, id)));
+    // Deletions end a shortage only once they are checkpointed.
+    if (shortages.hasLocalShortage()) {
       partitions.values().forEach(partition -> partition.reclaimSpaceIfDue(nowNanos));
     }
   }

@@ -53,7 +53,7 @@ public final class Node {
   private final LocalPartitions partitions;
   private final ClientConnections clients;
   private final PeerMessages peers;
-  private final DiskSpaceReports diskSpace;
+  private final ShortageReports shortages;
   private final GracefulShutdown shutdown;
   private final Executor checkpointExecutor;
   private final EngineMetrics metrics = new EngineMetrics();
@@ -116,10 +116,10 @@ public final class Node {
             metrics);
     shutdown = new GracefulShutdown(nodeId, replication, environment.eventLoop());
     previews = new Previews(environment.eventLoop());
-    diskSpace = new DiskSpaceReports(nodeId, environment, replication::sendToNode);
+    shortages = new ShortageReports(nodeId, environment, replication::sendToNode);
     clients = new ClientConnections(nodeId, application, partitions, controlPlane, previews);
     peers =
-        new PeerMessages(replication, partitions, controlPlane, callScheduler, diskSpace, shutdown);
+        new PeerMessages(replication, partitions, controlPlane, callScheduler, shortages, shutdown);
     checkpointExecutor =
         new SerialExecutor(environment.backgroundExecutor(), environment.fatalErrorHandler());
   }
@@ -178,9 +178,9 @@ public final class Node {
       return;
     }
     long nowNanos = environment.eventLoop().getNanoTime();
-    diskSpace.tick(nowNanos, partitions.getPlacement());
-    replication.setDiskSpaceLow(diskSpace.isLow());
-    partitions.tick(nowNanos, diskSpace);
+    shortages.tick(nowNanos, partitions.getPlacement());
+    replication.setDiskSpaceLow(shortages.isDiskSpaceLow());
+    partitions.tick(nowNanos, shortages);
     callScheduler.tick();
     shutdown.tick(nowNanos, partitions.getPlacement());
     controlPlane.tick(nowNanos);

@@ -3,14 +3,16 @@ package dev.dockslip.engine;
 import dev.dockslip.engine.partition.PartitionEnvironment;
 import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.engine.spi.WorkerScheduler;
+import dev.dockslip.protocol.message.Shortage;
 import dev.dockslip.protocol.transport.EventLoop;
 import dev.dockslip.protocol.transport.Network;
 import dev.dockslip.storage.log.LogStore;
 import dev.dockslip.storage.state.StateStore;
+import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -20,7 +22,7 @@ import java.util.random.RandomGenerator;
  * @param random used on the event loop only
  * @param backgroundExecutor runs checkpoints and snapshots, which block on the disk
  * @param scanExecutor runs journal reads, each on several threads if it has them
- * @param isDiskSpaceLow polled on the event loop; while true, external input is refused
+ * @param shortages polled on the event loop; see {@link ShortageReports}
  * @param fatalErrorHandler must stop the node; called on any thread
  */
 public record NodeEnvironment(
@@ -34,6 +36,6 @@ public record NodeEnvironment(
     Executor scanExecutor,
     WorkerScheduler workerScheduler,
     ServiceTransport serviceTransport,
-    BooleanSupplier isDiskSpaceLow,
+    Supplier<Set<Shortage>> shortages,
     Consumer<Throwable> fatalErrorHandler)
     implements PartitionEnvironment {}

@@ -19,7 +19,7 @@ record PeerMessages(
     LocalPartitions partitions,
     ControlPlane controlPlane,
     CallScheduler callScheduler,
-    DiskSpaceReports diskSpace,
+    ShortageReports shortages,
     GracefulShutdown shutdown) {
   /** Handles a batch of messages between keys, a report to the control group, or their answers. */
   void handleMessage(int peerId, byte[] bytes) {
@@ -27,8 +27,8 @@ record PeerMessages(
     if (frame.message() instanceof Request.Produce batch) {
       partitions.routeRequest(
           new Caller(new PeerSession(replication, peerId), frame.requestId()), batch, bytes.length);
-    } else if (frame.message() instanceof Response.DiskSpaceLow) {
-      diskSpace.onReport(peerId);
+    } else if (frame.message() instanceof Response.ShortageReport report) {
+      shortages.onReport(peerId, report.shortage());
     } else if (frame.message() instanceof Response.HandoverPending) {
       shutdown.onReport();
     } else if (frame.message() instanceof PermitMessage message) {

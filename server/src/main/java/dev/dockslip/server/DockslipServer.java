@@ -7,6 +7,7 @@ import dev.dockslip.client.netty.NettyNetwork;
 import dev.dockslip.engine.Node;
 import dev.dockslip.engine.NodeEnvironment;
 import dev.dockslip.engine.replication.ForcedRecovery;
+import dev.dockslip.protocol.message.Shortage;
 import dev.dockslip.server.api.HttpApi;
 import dev.dockslip.server.calls.ThreadedServiceTransport;
 import dev.dockslip.server.config.ConfigurationException;
@@ -82,7 +83,7 @@ public final class DockslipServer implements AutoCloseable {
   private final Deque<AutoCloseable> closeActions = new ArrayDeque<>(List.of(eventLoop));
 
   private final ReadinessSampler readiness = new ReadinessSampler(eventLoop);
-  private final DiskSpaceSampler diskSpace;
+  private final ShortageSampler shortageSampler;
   private final NodeMetrics metrics;
 
   private volatile boolean isClosing;
@@ -91,8 +92,11 @@ public final class DockslipServer implements AutoCloseable {
     this.wallClock = wallClock;
     this.configuration = configuration;
     dataDirectory = new DataDirectory(configuration);
-    diskSpace = new DiskSpaceSampler(configuration, eventLoop);
-    metrics = new NodeMetrics(this::isReady, diskSpace::isLow);
+    shortageSampler = new ShortageSampler(configuration, eventLoop);
+    metrics =
+        new NodeMetrics(
+            this::isReady, () -> shortageSampler.getShortages().contains(Shortage.DISK_SPACE));
+    metrics.addRowIndex(shortageSampler::getRowIndexBytes, configuration.maxRowIndexBytes());
   }
 
   /**
@@ -239,7 +243,7 @@ public final class DockslipServer implements AutoCloseable {
             LOGGER.warn("A handler ignores interrupts and is still running");
           }
         });
-    diskSpace.startSampling(startThreadPool("disk-space", 1));
+    shortageSampler.startSampling(startThreadPool("shortages", 1), stateStore::estimateIndexBytes);
 
     return new NodeEnvironment(
         eventLoop,
@@ -252,7 +256,7 @@ public final class DockslipServer implements AutoCloseable {
         startThreadPool("scan", SCAN_THREAD_COUNT),
         scheduler,
         serviceTransport,
-        diskSpace::isLow,
+        shortageSampler::getShortages,
         this::haltAfterFatalError);
   }
 

@@ -14,6 +14,7 @@ import dev.dockslip.client.ClientSettings;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.DockslipException;
 import dev.dockslip.client.Outcome;
+import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.server.Step.Action;
 import dev.dockslip.server.cluster.LoopbackPorts;
@@ -142,6 +143,37 @@ class DockslipServerTest {
   }
 
   @Test
+  void refusesInputWhileTheRowIndexIsFull() throws IOException {
+    settings.putAll(Map.of("limits.row-index", "16KiB", "limits.dirty-state", "16KiB"));
+    DockslipServer.bootstrap(parseSettings());
+
+    try (DockslipServer _ = startServer();
+        DockslipClient client = DockslipClient.connect(List.of(clientAddress))) {
+      Producer producer = client.openProducer(ProducerSettings.anonymous());
+      Step[] steps = {Action.INCREMENT.toStep()};
+      for (int index = 0; index < 1000; index++) {
+        var _ = producer.submit(SCRIPTS, "key" + index, steps);
+      }
+      waitUntilRowIndexIsFull(client);
+    }
+
+    // The deletions alone do not fill the default budget, and so start no checkpoint.
+    settings.remove("limits.dirty-state");
+    Application withoutScripts =
+        Application.builder().addKeyType(ScriptedApplication.MAILBOXES, (_, _) -> {}).build();
+    try (DockslipServer _ = DockslipServer.start(parseSettings(), withoutScripts);
+        DockslipClient client = DockslipClient.connect(List.of(clientAddress))) {
+      waitUntilRowIndexIsFull(client);
+      awaitResult(client.getAdmin().purgeKeyType(SCRIPTS.name()));
+      Producer producer = client.openProducer(ProducerSettings.anonymous());
+      assertThat(
+              awaitResult(producer.submit(ScriptedApplication.MAILBOXES, "key", "text"))
+                  .isDurable())
+          .isTrue();
+    }
+  }
+
+  @Test
   void handlerTimeoutPausesKey() throws IOException {
     settings.put("handlers.timeout", "300ms");
     DockslipServer.bootstrap(parseSettings());
@@ -195,6 +227,15 @@ class DockslipServerTest {
     } catch (StackOverflowError _) {
       action.run();
     }
+  }
+
+  private static void waitUntilRowIndexIsFull(DockslipClient client) {
+    waitUntil(
+        "input is refused",
+        () ->
+            awaitResult(client.getAdmin().getPartitionStatus(0))
+                .inputRefusal()
+                .contains("has reached limits.row-index on nodes [1]"));
   }
 
   private ServerConfiguration parseSettings() {

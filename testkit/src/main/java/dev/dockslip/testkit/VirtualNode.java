@@ -176,7 +176,7 @@ final class VirtualNode {
 
   /** Lets the node notice that the clock has advanced. */
   void tick() {
-    partition.tick(process.getNanoTime(), List.of());
+    partition.tick(process.getNanoTime(), /* shortageDescription= */ null);
     callScheduler.tick();
   }
 

@@ -12,6 +12,7 @@ import dev.dockslip.protocol.message.Response;
 import dev.dockslip.storage.state.RowReader;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What a {@link Leader} needs from its partition and node. */
 public interface LeaderHost extends CallOwner {
@@ -78,8 +79,8 @@ public interface LeaderHost extends CallOwner {
    */
   long getLeaderlessNanos();
 
-  /** Returns the nodes whose lack of disk space forbids new input, normally none. */
-  List<Integer> getLowDiskNodeIds();
+  /** Describes the lack of disk space or memory that forbids new input, or returns null. */
+  @Nullable String getShortageDescription();
 
   EngineMetrics getMetrics();
 

@@ -30,9 +30,9 @@ final class PartitionQuota {
           "holds a backlog of %d bytes, and its quota is %d"
               .formatted(backlogBytes, context.settings().maxBacklogBytes()));
     }
-    List<Integer> lowDiskNodeIds = context.host().getLowDiskNodeIds();
-    if (!lowDiskNodeIds.isEmpty()) {
-      throw createRefusal("is low on disk space on nodes " + lowDiskNodeIds);
+    String shortage = context.host().getShortageDescription();
+    if (shortage != null) {
+      throw createRefusal(shortage);
     }
   }
 

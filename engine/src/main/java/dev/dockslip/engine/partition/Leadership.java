@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Connects the {@link Leader} of one term to its partition, and cuts it off when the term ends. */
 final class Leadership implements LeaderHost {
@@ -234,8 +235,8 @@ final class Leadership implements LeaderHost {
   }
 
   @Override
-  public List<Integer> getLowDiskNodeIds() {
-    return partition.getLowDiskNodeIds();
+  public @Nullable String getShortageDescription() {
+    return partition.getShortageDescription();
   }
 
   @Override

@@ -56,7 +56,7 @@ public final class Partition implements ReplicaListener {
 
   private volatile @Nullable Long leaderSeenNanos;
   private volatile @Nullable ClockBounds clockBounds;
-  private volatile List<Integer> lowDiskNodeIds = List.of();
+  private volatile @Nullable String shortageDescription;
 
   public Partition(int id, Replica replica, NodeServices services) {
     this.id = id;
@@ -104,8 +104,8 @@ public final class Partition implements ReplicaListener {
   }
 
   /** Wakes the leader if it has timers or timeouts to attend to. */
-  public void tick(long nowNanos, List<Integer> lowDiskNodeIds) {
-    this.lowDiskNodeIds = lowDiskNodeIds;
+  public void tick(long nowNanos, @Nullable String shortageDescription) {
+    this.shortageDescription = shortageDescription;
     loadSampler.tick(nowNanos);
     requestMemory.setUsedBytes(engine.getQueuedBytes());
     if (isReady() && servedTerm == replica.getTerm()) {
@@ -251,8 +251,8 @@ public final class Partition implements ReplicaListener {
   }
 
   /** Thread-safe. */
-  List<Integer> getLowDiskNodeIds() {
-    return lowDiskNodeIds;
+  @Nullable String getShortageDescription() {
+    return shortageDescription;
   }
 
   /** Runs {@code action} unless a snapshot has replaced the store that it is about. */

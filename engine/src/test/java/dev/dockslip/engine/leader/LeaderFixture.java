@@ -204,8 +204,8 @@ final class LeaderFixture {
     }
 
     @Override
-    public List<Integer> getLowDiskNodeIds() {
-      return List.of();
+    public String getShortageDescription() {
+      return null;
     }
 
     @Override

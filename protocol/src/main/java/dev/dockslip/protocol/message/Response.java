@@ -220,8 +220,8 @@ public sealed interface Response extends Message {
    */
   record Emits(long historyId, byte[] block) implements Response {}
 
-  /** A node's repeated notice to its peers that its free disk space is below the reserve. */
-  record DiskSpaceLow() implements Response {}
+  /** A node's repeated notice to its peers that it has {@code shortage}. */
+  record ShortageReport(Shortage shortage) implements Response {}
 
   /** A node's repeated notice to its peers that it is shutting down, and still has to commit. */
   record HandoverPending() implements Response {}

@@ -14,9 +14,9 @@ final class ResponseFormats {
               128, Response.Done.class, (response, writer) -> {}, reader -> new Response.Done()),
           new MessageFormat<>(
               190,
-              Response.DiskSpaceLow.class,
-              (response, writer) -> {},
-              reader -> new Response.DiskSpaceLow()),
+              Response.ShortageReport.class,
+              (response, writer) -> writer.writeEnum(response.shortage()),
+              reader -> new Response.ShortageReport(reader.readEnum(Shortage.values()))),
           new MessageFormat<>(
               189,
               Response.HandoverPending.class,

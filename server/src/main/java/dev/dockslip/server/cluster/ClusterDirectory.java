@@ -69,7 +69,7 @@ final class ClusterDirectory {
     int basePort = chooseBasePort(nodeCount * LocalNode.PORT_COUNT);
     List<LocalNode> nodes = new ArrayList<>();
     for (int id = 1; id <= nodeCount; id++) {
-      nodes.add(new LocalNode(options, id, basePort));
+      nodes.add(new LocalNode(options, id, basePort, nodeCount));
     }
     Map<LocalNode, Map<String, String>> settingsByNode = new LinkedHashMap<>();
     nodes.reversed().forEach(node -> settingsByNode.put(node, createSettings(node, nodes)));
@@ -95,7 +95,7 @@ final class ClusterDirectory {
             ? options.basePort
             : LoopbackPorts.reserveRange(LocalNode.PORT_COUNT)
                 - members.size() * LocalNode.PORT_COUNT;
-    LocalNode node = new LocalNode(options, id, basePort);
+    LocalNode node = new LocalNode(options, id, basePort, members.size() + 1);
     Map<String, String> settings =
         createSettings(node, Stream.concat(members.stream(), Stream.of(node)).toList());
     settings.put("cluster.seeds", requireNonNull(settings.get("member.1.peer-address")));

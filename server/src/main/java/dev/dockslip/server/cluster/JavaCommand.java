@@ -8,6 +8,9 @@ import java.util.List;
 
 /** Builds the command line of a JVM like this one. */
 public final class JavaCommand {
+  /** The heap of a node in benchmarks and fault runs, whatever the machine. */
+  public static final int REFERENCE_HEAP_MEBIBYTES = 4096;
+
   static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
 
   private JavaCommand() {}
@@ -37,9 +40,14 @@ public final class JavaCommand {
     return command;
   }
 
-  /** Returns the options that {@code dockslip server} adds: a fixed, pre-touched heap. */
+  /**
+   * Returns the options that {@code dockslip server} adds, with a heap of {@link
+   * #REFERENCE_HEAP_MEBIBYTES} instead of half the machine.
+   */
   public static List<String> readNodeOptions() {
-    return readOptions("jvm-node.options");
+    List<String> options = new ArrayList<>(readOptions("jvm-node.options"));
+    options.add("-Xmx" + REFERENCE_HEAP_MEBIBYTES + "m");
+    return options;
   }
 
   private static List<String> readOptions(String fileName) {

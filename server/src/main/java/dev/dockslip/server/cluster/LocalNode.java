@@ -12,16 +12,21 @@ public final class LocalNode {
   /** The consecutive ports that a node takes. */
   public static final int PORT_COUNT = 3;
 
+  /** The share of the machine's memory to which the heaps of all nodes may grow together. */
+  private static final double TOTAL_HEAP_PERCENTAGE = 50;
+
   private final LocalClusterBuilder options;
   private final int id;
   private final int firstPort;
+  private final int nodeCount;
   private final String clientAddress;
   private @Nullable ChildProcess process;
   private boolean isStarted;
 
-  LocalNode(LocalClusterBuilder options, int id, int basePort) {
+  LocalNode(LocalClusterBuilder options, int id, int basePort, int nodeCount) {
     this.options = options;
     this.id = id;
+    this.nodeCount = nodeCount;
     this.firstPort = basePort + (id - 1) * PORT_COUNT;
     this.clientAddress = options.clientAddressMapper.mapAddress(id, getClientListenAddress());
   }
@@ -91,6 +96,7 @@ public final class LocalNode {
     }
     List<String> jvmOptions = new ArrayList<>(options.jvmOptions);
     jvmOptions.addFirst("-XX:-ExitOnOutOfMemoryError"); // See jvm-node.options.
+    jvmOptions.addFirst("-XX:MaxRAMPercentage=" + TOTAL_HEAP_PERCENTAGE / nodeCount);
     command.addAll(
         JavaCommand.create(
             jvmOptions,

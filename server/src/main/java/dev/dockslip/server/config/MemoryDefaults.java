@@ -11,6 +11,11 @@ record MemoryDefaults(long heapBytes) {
     return heapBytes / 16 * 7;
   }
 
+  /** Returns the default of {@code limits.row-index}. */
+  long getRowIndexBytes() {
+    return heapBytes / 16 * 3;
+  }
+
   /** Returns the default of {@code limits.buffers}. */
   long getBufferBytes() {
     return heapBytes / 4;

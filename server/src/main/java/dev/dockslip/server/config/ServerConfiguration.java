@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param placement the founding placement or, for a node with seeds, an empty one
  * @param security null for a node without TLS and tokens, which listens on loopback only
  * @param minFreeDiskBytes the free space below which external input is refused
+ * @param maxRowIndexBytes the heap for the index of stored rows, at which external input is refused
  * @param workerThreadCount the threads that run partitions and their handlers
  */
 public record ServerConfiguration(
@@ -33,6 +34,7 @@ public record ServerConfiguration(
     WriteAheadLog.Settings logSettings,
     StateStoreSettings stateSettings,
     long minFreeDiskBytes,
+    long maxRowIndexBytes,
     int workerThreadCount) {
 
   public ServerConfiguration {

@@ -82,6 +82,19 @@ public final class NodeMetrics implements AutoCloseable {
         () -> toNumber(isDiskSpaceLow.getAsBoolean()));
   }
 
+  public void addRowIndex(LongSupplier usedBytes, long maxBytes) {
+    addGauge(
+        "row.index.bytes",
+        "The heap that the index of stored keys can need",
+        Tags.empty(),
+        usedBytes::getAsLong);
+    addGauge(
+        "row.index.limit.bytes",
+        "The size of that index at which input is refused",
+        Tags.empty(),
+        () -> maxBytes);
+  }
+
   public void recordLogSync(long nanos) {
     logSyncs.record(nanos, TimeUnit.NANOSECONDS);
   }

@@ -140,6 +140,10 @@ final class Generation {
         db -> RowKeys.isPointKey(key) ? pointRows.get(key) : db.get(columnFamily, key));
   }
 
+  int getPointRowCount() {
+    return pointRows.getRowCount();
+  }
+
   List<byte[]> listPointKeys(long position, int minCount) {
     return database.call("list keys", _ -> pointRows.listKeys(position, minCount));
   }

@@ -70,6 +70,11 @@ final class PointRowStore {
     }
   }
 
+  /** Returns the number of rows, which may lag behind a concurrent write. */
+  int getRowCount() {
+    return index.getSize();
+  }
+
   /** See {@link PartitionStore#listPointKeys}. */
   List<byte[]> listKeys(long firstPosition, int minCount) {
     long stamp = lock.readLock();

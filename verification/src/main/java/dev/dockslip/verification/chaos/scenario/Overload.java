@@ -141,16 +141,8 @@ final class Overload {
       long residentBytes = FaultyCluster.readPeakResidentBytes(node);
       measurements.requireAtMost(
           "node_resident_mib",
-          readHeapMebibytes() + MAX_NATIVE_MEBIBYTES,
+          JavaCommand.REFERENCE_HEAP_MEBIBYTES + MAX_NATIVE_MEBIBYTES,
           _ -> residentBytes / MEBIBYTE);
     }
-  }
-
-  private static long readHeapMebibytes() {
-    return JavaCommand.readNodeOptions().stream()
-        .filter(option -> option.matches("-Xmx\\d+g"))
-        .mapToLong(option -> 1024 * Long.parseLong(option.replaceAll("\\D", "")))
-        .findFirst()
-        .orElseThrow();
   }
 }

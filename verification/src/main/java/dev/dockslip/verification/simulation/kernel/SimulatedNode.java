@@ -13,12 +13,14 @@ import dev.dockslip.engine.replication.ReplicationHost;
 import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.FrameCodec;
+import dev.dockslip.protocol.message.Shortage;
 import dev.dockslip.storage.log.LogStore;
 import dev.dockslip.storage.log.WriteAheadLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -45,7 +47,7 @@ public final class SimulatedNode {
   private int maxFormatVersion = FormatVersions.MAX;
   private long clockOffsetNanos;
   private long diskStalledUntilNanos;
-  private boolean isDiskSpaceLow;
+  private final Set<Shortage> shortages = EnumSet.noneOf(Shortage.class);
   private Predicate<Throwable> expectedFailure = _ -> false;
 
   SimulatedNode(SimulatedCluster cluster, Placement.Member member) {
@@ -142,7 +144,15 @@ public final class SimulatedNode {
   }
 
   public void setDiskSpaceLow(boolean isLow) {
-    isDiskSpaceLow = isLow;
+    setShortage(Shortage.DISK_SPACE, isLow);
+  }
+
+  public void setShortage(Shortage shortage, boolean isPresent) {
+    if (isPresent) {
+      shortages.add(shortage);
+    } else {
+      shortages.remove(shortage);
+    }
   }
 
   /** Makes the wall clock jump to the true time plus {@code offsetNanos}. */
@@ -278,7 +288,7 @@ public final class SimulatedNode {
                         request,
                         traceContext,
                         result -> process.execute(() -> callback.accept(result))),
-            () -> isDiskSpaceLow,
+            () -> EnumSet.copyOf(shortages),
             this::handleError);
     Placement founding = cluster.getPlacement();
     boolean isFounder = founding.members().contains(member);
