@@ -136,7 +136,10 @@ public final class ByteReader {
     return Arrays.copyOfRange(buffer, startOffset, offset);
   }
 
-  public int getOffset() {
+  /** Returns the array that the offsets refer to. */
+ public byte[] getBuffer() { return buffer; }
+
+ public int getOffset() {
     return offset;
   }
 

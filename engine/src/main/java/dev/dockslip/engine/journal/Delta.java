@@ -49,7 +49,9 @@ public final class Delta {
     }
   }
 
-  private static void convert(
+  static void xorInto(byte[] target, int targetOffset, byte[] source, int offset, int length) { for (int index = 0; index < length; index++) { target[targetOffset + index] ^= source[offset + index]; } }
+
+ private static void convert(
       ByteReader delta, ByteReader input, ByteWriter output, boolean isForward) {
     int xorLength;
     do {
@@ -58,17 +60,14 @@ public final class Delta {
       int targetLength = delta.readVarintAsInt();
       int inputLength = isForward ? sourceLength : targetLength;
       int outputLength = isForward ? targetLength : sourceLength;
-      int sharedLength = Math.min(sourceLength, targetLength);
+      
       xorLength = Math.max(sourceLength, targetLength);
 
       int offset = output.getSize();
       delta.transferTo(output, outputLength);
-      byte[] buffer = output.getBuffer();
-      for (int index = 0; index < sharedLength; index++) {
-        buffer[offset + index] ^= (byte) input.readByte();
-      }
+      xorInto(output.getBuffer(), offset, input.getBuffer(), input.skip(inputLength), Math.min(sourceLength, targetLength));
       delta.skip(xorLength - outputLength);
-      input.skip(inputLength - sharedLength);
+      
     } while (xorLength > 0);
   }
 }
