@@ -137,9 +137,11 @@ public final class ByteReader {
   }
 
   /** Returns the array that the offsets refer to. */
- public byte[] getBuffer() { return buffer; }
+  public byte[] getBuffer() {
+    return buffer;
+  }
 
- public int getOffset() {
+  public int getOffset() {
     return offset;
   }
 

@@ -49,9 +49,13 @@ public final class Delta {
     }
   }
 
-  static void xorInto(byte[] target, int targetOffset, byte[] source, int offset, int length) { for (int index = 0; index < length; index++) { target[targetOffset + index] ^= source[offset + index]; } }
+  static void xorInto(byte[] target, int targetOffset, byte[] source, int offset, int length) {
+    for (int index = 0; index < length; index++) {
+      target[targetOffset + index] ^= source[offset + index];
+    }
+  }
 
- private static void convert(
+  private static void convert(
       ByteReader delta, ByteReader input, ByteWriter output, boolean isForward) {
     int xorLength;
     do {
@@ -60,14 +64,19 @@ public final class Delta {
       int targetLength = delta.readVarintAsInt();
       int inputLength = isForward ? sourceLength : targetLength;
       int outputLength = isForward ? targetLength : sourceLength;
-      
+
       xorLength = Math.max(sourceLength, targetLength);
 
       int offset = output.getSize();
       delta.transferTo(output, outputLength);
-      xorInto(output.getBuffer(), offset, input.getBuffer(), input.skip(inputLength), Math.min(sourceLength, targetLength));
+      xorInto(
+          output.getBuffer(),
+          offset,
+          input.getBuffer(),
+          input.skip(inputLength),
+          Math.min(sourceLength, targetLength));
       delta.skip(xorLength - outputLength);
-      
+
     } while (xorLength > 0);
   }
 }

@@ -16,8 +16,8 @@ final class DeltaEncoder {
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final int TABLE_BITS = 10;
 
- /** Most hunks are a few fields that keep their lengths, and need no hashing. */
- private static final int MAX_ALIGNED_SEARCH_BYTES = 128;
+  /** Most hunks are a few fields that keep their lengths, and need no hashing. */
+  private static final int MAX_ALIGNED_SEARCH_BYTES = 128;
 
   /** Sampling ever fewer words keeps the first ones in the tables, however long a hunk is. */
   private static final int SAMPLES_PER_DOUBLING = 32;
@@ -67,8 +67,11 @@ final class DeltaEncoder {
 
   private void writeHunk(Remainder source, Remainder target, ByteWriter delta) {
     int alignedDistance = findAlignedMatch(source, target);
- if (alignedDistance >= 0) { writeReplacement(source, alignedDistance, target, alignedDistance, delta); return; }
- boolean canMatch = source.hasWordAt(0) && target.hasWordAt(0);
+    if (alignedDistance >= 0) {
+      writeReplacement(source, alignedDistance, target, alignedDistance, delta);
+      return;
+    }
+    boolean canMatch = source.hasWordAt(0) && target.hasWordAt(0);
     int lastDistance = Math.max(source.getLength(), target.getLength()) - Long.BYTES;
     for (int distance = 0; canMatch && distance <= lastDistance; distance++) {
       if ((distance & (Integer.highestOneBit((distance / SAMPLES_PER_DOUBLING) | 1) - 1)) == 0) {
@@ -90,17 +93,23 @@ final class DeltaEncoder {
   }
 
   /** Returns the distance of a nearby word that has the same offset in both, or -1. */
- private static int findAlignedMatch(Remainder source, Remainder target) {
-  int limit = Math.min(MAX_ALIGNED_SEARCH_BYTES, Math.min(source.getLength(), target.getLength()));
-  int equalCount = 0;
-  for (int distance = 0; distance < limit; distance++) {
-   equalCount = source.bytes[source.start + distance] == target.bytes[target.start + distance] ? equalCount + 1 : 0;
-   if (equalCount == Long.BYTES) { return distance + 1 - Long.BYTES; }
+  private static int findAlignedMatch(Remainder source, Remainder target) {
+    int limit =
+        Math.min(MAX_ALIGNED_SEARCH_BYTES, Math.min(source.getLength(), target.getLength()));
+    int equalCount = 0;
+    for (int distance = 0; distance < limit; distance++) {
+      equalCount =
+          source.bytes[source.start + distance] == target.bytes[target.start + distance]
+              ? equalCount + 1
+              : 0;
+      if (equalCount == Long.BYTES) {
+        return distance + 1 - Long.BYTES;
+      }
+    }
+    return limit == source.getLength() && limit == target.getLength() ? limit : -1;
   }
-  return limit == source.getLength() && limit == target.getLength() ? limit : -1;
- }
 
- private static void addWord(Remainder remainder, int distance, int[] offsets) {
+  private static void addWord(Remainder remainder, int distance, int[] offsets) {
     if (remainder.hasWordAt(distance)) {
       offsets[hashWord(remainder.getWordAt(distance))] = remainder.start + distance;
     }
@@ -131,7 +140,8 @@ final class DeltaEncoder {
         delta
             .writeRaw(longer.bytes, longer.start, Math.max(sourceLength, targetLength))
             .getBuffer();
-    Delta.xorInto(buffer, offset, shorter.bytes, shorter.start, Math.min(sourceLength, targetLength));
+    Delta.xorInto(
+        buffer, offset, shorter.bytes, shorter.start, Math.min(sourceLength, targetLength));
     source.start += sourceLength;
     target.start += targetLength;
   }

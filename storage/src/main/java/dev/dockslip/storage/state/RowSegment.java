@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.AsynchronousFileChannel;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -15,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * file:   | row* | footer |
- * row:    | CRC32C of the rest (4) | key length (4) | key | value |
- * footer: | key hash of each row (4) | end offset of each row (4) | row count (4) | CRC32C (4) |
+ * row:    | CRC32C of the rest (4) | key length (4) | value length (4) | compressed key and value |
+ * footer: | key hash of each row (4) | end offset of each row (4) | dictionary |
+ *         | dictionary length (4) | row count (4) | CRC32C (4) |
  * </pre>
  *
  * <p>The file does not say which rows are live; checkpoints do. It is deleted with the segment's
@@ -30,9 +32,9 @@ final class RowSegment {
   /** The size of its rows at which a segment ends. */
   static final int MAX_BYTES = 32 << 20;
 
-  static final int ROW_HEADER_BYTES = 2 * Integer.BYTES;
+  static final int ROW_HEADER_BYTES = 3 * Integer.BYTES;
   static final int FOOTER_BYTES_PER_ROW = 2 * Integer.BYTES;
-  static final int TRAILER_BYTES = 2 * Integer.BYTES;
+  static final int TRAILER_BYTES = 3 * Integer.BYTES;
 
   /** The least that a {@link Cursor} reads at once. */
   private static final int READ_AHEAD_BYTES = 128 << 10;
@@ -48,6 +50,9 @@ final class RowSegment {
 
   /** Row {@code n} lies between the offsets {@code n} and {@code n + 1}. */
   private int[] offsets = {0};
+
+  /** That of the {@link RowCompressor}. */
+  private byte[] dictionary = {};
 
   private RowSegment(SegmentDirectory directory, long number) throws IOException {
     this.directory = directory;
@@ -104,17 +109,28 @@ final class RowSegment {
 
   private int[] readFooter() throws IOException {
     long trailerOffset = channel.size() - TRAILER_BYTES;
-    int rowCount = readBytes(trailerOffset, TRAILER_BYTES).getInt(0);
-    checkIntact(rowCount > 0 && rowCount <= MAX_ROW_COUNT, "has an invalid row count");
+    ByteBuffer trailer = readBytes(trailerOffset, TRAILER_BYTES);
+    int dictionaryBytes = trailer.getInt();
+    int rowCount = trailer.getInt();
+    checkIntact(
+        rowCount > 0
+            && rowCount <= MAX_ROW_COUNT
+            && dictionaryBytes > 0
+            && dictionaryBytes <= RowCompressor.MAX_DICTIONARY_BYTES,
+        "has an invalid footer length");
     int listBytes = rowCount * FOOTER_BYTES_PER_ROW;
-    ByteBuffer footer = readBytes(trailerOffset - listBytes, listBytes + TRAILER_BYTES);
-    int checksumOffset = listBytes + Integer.BYTES;
+    ByteBuffer footer =
+        readBytes(
+            trailerOffset - dictionaryBytes - listBytes,
+            listBytes + dictionaryBytes + TRAILER_BYTES);
+    int checksumOffset = footer.limit() - Integer.BYTES;
     checkIntact(
         footer.getInt(checksumOffset) == computeChecksum(footer.array(), 0, checksumOffset),
         "has a footer that does not match its checksum");
     int[] hashes = new int[rowCount];
     offsets = new int[rowCount + 1];
     footer.asIntBuffer().get(hashes).get(offsets, 1, rowCount);
+    dictionary = Arrays.copyOfRange(footer.array(), listBytes, listBytes + dictionaryBytes);
     return hashes;
   }
 
@@ -124,15 +140,14 @@ final class RowSegment {
     checkIntact(
         buffer.getInt(offset) == computeChecksum(bytes, offset + Integer.BYTES, endOffset),
         "has a row that does not match its checksum");
-    int keyOffset = offset + ROW_HEADER_BYTES;
+
     int keyLength = buffer.getInt(offset + Integer.BYTES);
+    int valueLength = buffer.getInt(offset + 2 * Integer.BYTES);
+    byte[] row =
+        RowCompressor.decompress(
+            dictionary, bytes, offset + ROW_HEADER_BYTES, keyLength + valueLength);
     return new PointRow(
-        hasher.hashKey(bytes, keyOffset, keyLength),
-        bytes,
-        keyOffset,
-        keyLength,
-        endOffset - keyOffset - keyLength,
-        /* isStored= */ true);
+        hasher.hashKey(row, 0, keyLength), row, 0, keyLength, valueLength, /* isStored= */ true);
   }
 
   private ByteBuffer readBytes(long offset, int length) {

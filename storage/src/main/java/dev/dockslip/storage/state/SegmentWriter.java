@@ -20,6 +20,7 @@ final class SegmentWriter {
   private final FileChannel channel;
   private final IntStream.Builder hashes = IntStream.builder();
   private final IntStream.Builder endOffsets = IntStream.builder();
+  private final RowCompressor compressor = new RowCompressor();
   private ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
   private int rowCount;
   private int totalRowBytes;
@@ -48,8 +49,11 @@ final class SegmentWriter {
   /** Appends {@code row}, which is no tombstone. The segment must not be full. */
   void addRow(PointRow row) {
     int contentBytes = row.keyLength() + row.valueLength();
-    int offset = reserveBytes(RowSegment.ROW_HEADER_BYTES + contentBytes);
-    buffer.putInt(0).putInt(row.keyLength()).put(row.buffer(), row.keyOffset(), contentBytes);
+    int offset =
+        reserveBytes(
+            RowSegment.ROW_HEADER_BYTES + RowCompressor.getMaxCompressedLength(contentBytes));
+    buffer.putInt(0).putInt(row.keyLength()).putInt(row.valueLength());
+    compressor.compress(row.buffer(), row.keyOffset(), contentBytes, buffer);
     buffer.putInt(offset, computeChecksumFrom(offset + Integer.BYTES));
     rowCount++;
     totalRowBytes += buffer.position() - offset;
@@ -60,10 +64,14 @@ final class SegmentWriter {
   /** Completes, syncs and closes the file, which must have a row. */
   void finish() {
     try (channel) {
+      byte[] dictionary = compressor.copyDictionary();
       int offset =
-          reserveBytes(rowCount * RowSegment.FOOTER_BYTES_PER_ROW + RowSegment.TRAILER_BYTES);
+          reserveBytes(
+              rowCount * RowSegment.FOOTER_BYTES_PER_ROW
+                  + dictionary.length
+                  + RowSegment.TRAILER_BYTES);
       IntStream.concat(hashes.build(), endOffsets.build()).forEachOrdered(buffer::putInt);
-      buffer.putInt(rowCount);
+      buffer.put(dictionary).putInt(dictionary.length).putInt(rowCount);
       buffer.putInt(computeChecksumFrom(offset));
       writeBuffer();
       channel.force(/* metaData= */ false);

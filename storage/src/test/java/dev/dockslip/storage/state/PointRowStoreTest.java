@@ -93,7 +93,7 @@ final class PointRowStoreTest {
           expected.remove(keys[slot]);
         }
         keys[slot] = POINT + slot + (random.nextBoolean() ? "/" + index : "");
-        expected.put(keys[slot], Character.toString(index).repeat(valueBytes));
+        expected.put(keys[slot], createRandomText(random, valueBytes));
         cache.put(toBytes(keys[slot]), toBytes(expected.get(keys[slot])));
       }
       partition.writeCheckpoint(new Checkpoint(index, 1), cache.freezeChanges());
@@ -101,7 +101,7 @@ final class PointRowStoreTest {
 
       assertThat(listSegments()).hasSizeLessThanOrEqualTo(10);
       assertThat(listSegments().stream().mapToLong(file -> file.toFile().length()).sum())
-          .isLessThan((long) (1.6 * keyCount * valueBytes));
+          .isLessThan((long) (1.65 * keyCount * valueBytes));
     }
     reopenStore();
 
@@ -110,7 +110,8 @@ final class PointRowStoreTest {
 
   @Test
   void unchangedRowsAreNotRewrittenEvenIfTheyAreRead() throws IOException {
-    writeRows(partition, 1, Map.of(POINT + "large", "l".repeat(5 << 20)));
+    writeRows(
+        partition, 1, Map.of(POINT + "large", createRandomText(new SplittableRandom(1), 5 << 20)));
     Path largeSegment = listSegments().getFirst();
 
     for (int index = 2; index < 30; index++) {
@@ -121,7 +122,7 @@ final class PointRowStoreTest {
     }
 
     assertThat(listSegments())
-        .filteredOn(file -> file.toFile().length() > 1000)
+        .filteredOn(file -> file.toFile().length() > 10_000)
         .containsExactly(largeSegment);
   }
 
@@ -301,6 +302,12 @@ final class PointRowStoreTest {
         return List.of(other, key);
       }
     }
+  }
+
+  private static String createRandomText(SplittableRandom random, int length) {
+    byte[] bytes = new byte[length];
+    random.nextBytes(bytes);
+    return TestRows.toText(bytes);
   }
 
   private void reopenStore() {
