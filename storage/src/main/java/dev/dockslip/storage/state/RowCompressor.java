@@ -8,8 +8,8 @@ import java.util.Arrays;
 
 /**
  * Compresses the rows of one segment singly, against a dictionary made of its first rows. Rows
- * share little with themselves and much with each other: field names, timer names and key prefixes.
- * See journal/point-row-store.md.
+ * share little with themselves and much with each other: above all, the field names of their
+ * values. See journal/point-row-store.md.
  *
  * <pre>
  * row:      | sequence+ |
@@ -24,12 +24,15 @@ final class RowCompressor {
   private static final int MAX_SAMPLE_BYTES = MAX_DICTIONARY_BYTES / 8;
   private static final int MAX_RUN_LENGTH = 255;
   private static final int SEQUENCE_OVERHEAD_BYTES = 4;
-  private static final int MIN_MATCH_LENGTH = 6;
+
   private static final int TABLE_BITS = 13;
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
-  /** The search takes longer steps after each this many literals. */
-  private static final int LITERALS_PER_STEP = 32;
+  /**
+   * The distance between probes, and the shortest match. Shorter ones save a quarter more space,
+   * for several times the CPU.
+   */
+  private static final int STEP_BYTES = 16;
 
   private final byte[] dictionary = new byte[MAX_DICTIONARY_BYTES];
   private final short[] offsetsByHash = new short[1 << TABLE_BITS];
@@ -69,10 +72,17 @@ final class RowCompressor {
       int searchEnd = Math.min(literalEnd, end - Long.BYTES + 1);
       int matchOffset = 0;
       int matchLength = 0;
-      for (; position < searchEnd; position += 1 + (position - start) / LITERALS_PER_STEP) {
+      for (; position < searchEnd; position += STEP_BYTES) {
         long word = (long) WORD.get(source, position);
-        matchOffset = offsetsByHash[hashPrefix(word)];
-        if (getPrefix(word) == getPrefix((long) WORD.get(dictionary, matchOffset))) {
+        matchOffset = offsetsByHash[hashWord(word)];
+        if (word == (long) WORD.get(dictionary, matchOffset)
+            && measureMatch(source, position, end, matchOffset) >= STEP_BYTES) {
+          while (position > start
+              && matchOffset > 0
+              && source[position - 1] == dictionary[matchOffset - 1]) {
+            position--;
+            matchOffset--;
+          }
           matchLength = measureMatch(source, position, end, matchOffset);
           break;
         }
@@ -97,15 +107,11 @@ final class RowCompressor {
     dictionaryBytes = Math.min(MAX_DICTIONARY_BYTES, start + Math.min(length, MAX_SAMPLE_BYTES));
     System.arraycopy(source, offset, dictionary, start, dictionaryBytes - start);
     for (int position = start; position + Long.BYTES <= dictionaryBytes; position++) {
-      offsetsByHash[hashPrefix((long) WORD.get(dictionary, position))] = (short) position;
+      offsetsByHash[hashWord((long) WORD.get(dictionary, position))] = (short) position;
     }
   }
 
-  private static long getPrefix(long word) {
-    return word << (Long.SIZE - MIN_MATCH_LENGTH * Byte.SIZE);
-  }
-
-  private static int hashPrefix(long word) {
-    return (int) ((getPrefix(word) * HASH_MULTIPLIER) >>> (Long.SIZE - TABLE_BITS));
+  private static int hashWord(long word) {
+    return (int) ((word * HASH_MULTIPLIER) >>> (Long.SIZE - TABLE_BITS));
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -33,15 +34,17 @@ final class RowCompressorTest {
 
   @Test
   void bytesThatRowsShareTakeLittleSpace() {
-    
+
     List<byte[]> rows = random.longs(1000).mapToObj(RowCompressorTest::createRow).toList();
 
     assertThat(compressAndVerify(rows)).isLessThan(1000 * 30);
   }
 
-  private static byte[] createRow(long id) { return toBytes("a header that every row of this kind has " + HexFormat.of().toHexDigits(id)); }
+  private static byte[] createRow(long id) {
+    return toBytes("a header that every row of this kind has " + HexFormat.of().toHexDigits(id));
+  }
 
- /** Returns the compressed size. */
+  /** Returns the compressed size. */
   private static int compressAndVerify(List<byte[]> rows) {
     RowCompressor compressor = new RowCompressor();
     List<byte[]> compressed = new ArrayList<>();
