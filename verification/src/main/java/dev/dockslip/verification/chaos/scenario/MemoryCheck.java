@@ -21,8 +21,11 @@ import org.slf4j.LoggerFactory;
 final class MemoryCheck {
   private static final Logger LOGGER = LoggerFactory.getLogger(MemoryCheck.class);
 
-  /** The cached rows of a key, with its map entries, timers and receipts. */
+  /** The cached rows of a key, with its timers and receipts. */
   private static final long CACHE_BYTES_PER_KEY = 1024;
+
+  /** A tenth of the inputs adds a map entry, whose row can stay cached. */
+  private static final long CACHE_BYTES_PER_INPUT = 32;
 
   private final CheckedRun run;
   private final FaultyCluster cluster;
@@ -40,9 +43,7 @@ final class MemoryCheck {
     RunSettings settings = run.getSettings();
     Measurements measurements = run.getMeasurements();
     // The constant parts are the log's cache and index, and pooled buffers.
-    long maxHeapMebibytes =
-        settings.chooseBySize(128, 32)
-            + ((CACHE_BYTES_PER_KEY * run.getRecorder().getKeys().length) >> 20);
+    long maxHeapMebibytes = settings.chooseBySize(128, 32) + (estimateCachedBytes() >> 20);
     measurements.requireAlwaysAtMost(
         "live_heap_growth_mib",
         maxHeapMebibytes,
@@ -55,6 +56,11 @@ final class MemoryCheck {
     long retainedCount = Math.max(0, leaderCount - countPartitions(readLeaders()));
     measurements.requirePositive("live_leader_count", _ -> leaderCount);
     measurements.requireZero("retained_leader_count", _ -> retainedCount);
+  }
+
+  private long estimateCachedBytes() {
+    return CACHE_BYTES_PER_KEY * run.getRecorder().getKeys().length
+        + CACHE_BYTES_PER_INPUT * run.getRecorder().getDurableCount();
   }
 
   private long computeGrowthMebibytes(

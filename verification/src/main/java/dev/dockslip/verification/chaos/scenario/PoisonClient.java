@@ -82,11 +82,16 @@ final class PoisonClient {
   }
 
   static void awaitProcessed(List<CompletableFuture<Outcome>> outcomes) {
+    awaitOutcomes(outcomes, Outcome.Status.PROCESSED);
+  }
+
+  static void awaitOutcomes(List<CompletableFuture<Outcome>> outcomes, Outcome.Status... statuses) {
+    List<Outcome.Status> expected = List.of(statuses);
     for (CompletableFuture<Outcome> outcome : outcomes) {
       waitUntil("a poison input has an outcome", outcome::isDone);
-      if (outcome.join().status() != Outcome.Status.PROCESSED) {
+      if (!expected.contains(outcome.join().status())) {
         throw new IllegalStateException(
-            "a poison input ended as " + outcome.join() + "; expected PROCESSED");
+            "a poison input ended as " + outcome.join() + "; expected one of " + expected);
       }
     }
   }

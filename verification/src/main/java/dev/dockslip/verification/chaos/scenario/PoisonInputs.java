@@ -209,7 +209,9 @@ final class PoisonInputs {
         client.submitAtRate(keys, PoisonEvent.of(Action.NONE), eventCount, getAddedRate());
     requirePromptProcessing("paused_key", KEY_TYPE, PoisonEvent.of(Action.NONE));
     client.resumeKey(keys.getFirst());
-    awaitProcessed(waiting);
+    // The producer completes the oldest as accepted, so only the count shows that they were
+    // applied.
+    PoisonClient.awaitOutcomes(waiting, Outcome.Status.PROCESSED, Outcome.Status.ACCEPTED);
     client.requireEventCount(keys, eventCount);
   }
 
