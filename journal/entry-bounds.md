@@ -22,7 +22,7 @@ Both come from one gap: "the entry is full" covered only what had been written, 
 
 An entry is now at most 512 KiB plus one step. The largest step is a record at every limit at once, which
 `LimitTest.largestInvocationFitsTheEntryLimit` runs. `Journal.sealEntry` checks the bound, and the simulator
-draws it as small as 256 bytes plus 6 KiB. Nothing but that check stops a new loop from ignoring the rule.
+draws it as small as 2 KiB plus 6 KiB. Nothing but that check stops a new loop from ignoring the rule.
 
 ## Audit of loops over stored data
 
@@ -68,11 +68,11 @@ and a stream has none between blocks. The effects of detached runs that have end
 
 It missed both entries because their limits were constants that no run of a few hundred events could reach.
 It now draws `EngineLimits` and the memory budget. Two runs in five have only small payloads, so that the entry limit
-can be tight, and producers have 512-byte names. With the two bugs put back as mutations, it reported them at seeds 4 and 27.
+can be tight, and producers have 512-byte names. `MutationTest` puts both bugs back, and requires that it reports them.
 
 Small budgets found one more: a producer that was evicted from the cache lost its session, so its outcomes
 arrived only with the client's query, every 10 s.
 
-One draw was removed. Four uncommitted entries of 256 bytes on a 30 ms disk commit about 75 steps a second, less than the
-offered load, and timers were up to 11 s late in 1 of 2,500 seeds. That cluster is overloaded, which `TimersTimely` does not
-cover, so the smallest entries now come with 16. It does show that work shares count steps and not bytes.
+One draw was removed: entries of 256 bytes, which hold one record. With a 30 ms disk or worker, a partition then ran 50 to 75 steps
+a second, less than the offered load, and `TimersTimely` failed in 2 of about 3,700 seeds, with timers up to 11.6 s late. That promise
+does not cover an overloaded cluster, so the smallest entry is now 2 KiB. It does show that timers wait behind queued input for as long as that takes.

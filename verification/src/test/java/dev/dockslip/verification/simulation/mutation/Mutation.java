@@ -107,6 +107,15 @@ enum Mutation {
   OLD_COPIES_OUTVOTE_NEWEST(
       Rewrite.replaceResult("raft.NewestLogPoll.findBlockingVoters", "isRequired", 0),
       "RecoveryCompletes"),
+  OPEN_BLOCKS_NOT_COUNTED(
+      Rewrite.replaceResult("engine.journal.Journal.isEntryFull", "GETFIELD reservedBytes", 0L),
+      "NoFatalError"),
+
+  SETTLED_RESULTS_NOT_PAGED(
+      Rewrite.replaceResult(
+          "engine.leader.ProducerTable.deleteSettledResults", "pageRowCount", Integer.MAX_VALUE),
+      "NoFatalError"),
+
   BACKOFF_NEVER_ENDS(Rewrite.skip("engine.leader.RunQueue.endBackoffs", "add"), "Progress");
 
   final Rewrite rewrite;
