@@ -189,6 +189,8 @@ class BackpressureTest extends SimulatedScenario {
     pollUntil("the inboxes hold all events", () -> readKey(keys.getLast()).inboxSize() == 1);
     connectToLeader()
         .assertRefused(SINGLE_EVENT, ErrorCode.OVERLOADED, "largest part is inboxes: key item/key");
+    connectToLeader()
+        .assertRefused(SINGLE_EVENT, ErrorCode.OVERLOADED, "its quota is " + QUOTA_BYTES);
     failOver();
     services.responder = RecordingServices::answerWithIndex;
 
