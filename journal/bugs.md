@@ -212,6 +212,13 @@ Now they refuse a duplicate in progress, and one is at-most-once. See [call outc
 | Outcomes took 10 s with many producers | the simulator's `Progress`; `LimitTest` | Eviction from the cache lost a producer's session | Producers with waiting inputs are kept |
 | An input overtook a refused one unnoticed; never released | the simulator's `InputsInOrder`; `KeyIsolationTest` | Batches are pipelined past a refusal | A batch states which answers its sender had |
 
+## Memory and versions
+
+| symptom | root cause | fix | test |
+| --- | --- | --- | --- |
+| A node with a heap of 256 MiB died after 660,000 tiny keys | Each slab of a `RowArena` was four times the previous one, and its unused end was not counted, so rows could take almost four times their budget | A new slab is at most an eighth of the used bytes | `RowArenaTest` |
+| A released client's `submit` failed with "value 5856019035 is not a non-negative int" | Messages gained fields without a new protocol version | Version 2, and a refusal that an old client can read | `FrameCodecTest` |
+
 ## Review of changes to the tests
 
 The reviewer wrote none of the changes. The corrections of `HealthMonitor`, of a fault's duration and of `TcpProxy` are the reviewer's own.

@@ -6,14 +6,17 @@ package dev.dockslip.server.config;
  * @param heapBytes the maximum size of the heap
  */
 record MemoryDefaults(long heapBytes) {
+  /** What a node needs at any heap size: classes, the log's cache and the collector's regions. */
+  private static final long FIXED_BYTES = 128 << 20;
+
   /** Returns the default of {@code limits.dirty-state}. */
   long getRowBytes() {
-    return heapBytes / 16 * 7;
+    return getScalableBytes() / 16 * 7;
   }
 
   /** Returns the default of {@code limits.row-index}. */
   long getRowIndexBytes() {
-    return heapBytes / 16 * 3;
+    return getScalableBytes() / 16 * 3;
   }
 
   /** Returns the default of {@code limits.buffers}. */
@@ -24,5 +27,9 @@ record MemoryDefaults(long heapBytes) {
   /** Returns the default of {@code state.cache-size}, which is outside the heap. */
   long getBlockCacheBytes() {
     return heapBytes / 16;
+  }
+
+  private long getScalableBytes() {
+    return Math.max(heapBytes - FIXED_BYTES, heapBytes / 4);
   }
 }

@@ -15,8 +15,8 @@ import java.util.Arrays;
  * address: | slab index (12 bits) | offset in the slab / 8 (20 bits) |
  * </pre>
  *
- * <p>Slabs start small, so that an almost empty arena is cheap, and grow quickly to a size that G1
- * and ZGC allocate outside the regions they evacuate. {@link #clear} keeps them for reuse.
+ * <p>Slabs start small, so that an almost empty arena is cheap, and grow to a size that G1 and ZGC
+ * allocate outside the regions they evacuate. {@link #clear} keeps them for reuse.
  */
 final class RowArena {
 
@@ -38,7 +38,9 @@ final class RowArena {
   private static final int MAX_SLAB_COUNT = 1 << (Integer.SIZE - OFFSET_BITS);
   private static final int MIN_SLAB_BITS = 11;
   private static final int MAX_SLAB_BITS = OFFSET_BITS + ALIGNMENT_BITS;
-  private static final int SLAB_GROWTH_BITS = 2;
+
+  /** Bounds the unused end of the last slab, which {@link #getUsedBytes} does not count. */
+  private static final int USED_BYTES_PER_NEW_SLAB_BYTE = 8;
 
   /** Subtracted from each slab's power-of-two size, so that it fills whole heap regions. */
   private static final int ARRAY_HEADER_BYTES = 64;
@@ -156,8 +158,12 @@ final class RowArena {
       usedBytes += slabs[getLastSlabIndex()].length - position;
     }
     int index = usedSlabCount;
-    int sizeBits = Math.min(MIN_SLAB_BITS + usedSlabCount * SLAB_GROWTH_BITS, MAX_SLAB_BITS);
-    int slabBytes = Math.max((1 << sizeBits) - ARRAY_HEADER_BYTES, rowBytes);
+    int powerOfTwo =
+        Math.clamp(
+            Long.highestOneBit(usedBytes / USED_BYTES_PER_NEW_SLAB_BYTE),
+            1 << MIN_SLAB_BITS,
+            1 << MAX_SLAB_BITS);
+    int slabBytes = Math.max(powerOfTwo - ARRAY_HEADER_BYTES, rowBytes);
     if (index == slabs.length) {
       slabs = Arrays.copyOf(slabs, index + 1);
       slabs[index] = FREE_SLAB;
