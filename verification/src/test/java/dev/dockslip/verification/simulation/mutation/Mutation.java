@@ -116,6 +116,9 @@ enum Mutation {
           "engine.leader.ProducerTable.deleteSettledResults", "pageRowCount", Integer.MAX_VALUE),
       "NoFatalError"),
 
+  JOURNAL_OMITS_VALUES(
+      Rewrite.replaceResult("engine.invocation.KeyDataDifference.compareValues", "equals", 1),
+      "SerialKeyHistory"),
   BACKOFF_NEVER_ENDS(Rewrite.skip("engine.leader.RunQueue.endBackoffs", "add"), "Progress");
 
   final Rewrite rewrite;
