@@ -219,9 +219,39 @@ Now they refuse a duplicate in progress, and one is at-most-once. See [call outc
 | A node with a heap of 256 MiB died after 660,000 tiny keys | Each slab of a `RowArena` was four times the previous one, and its unused end was not counted, so rows could take almost four times their budget | A new slab is at most an eighth of the used bytes | `RowArenaTest` |
 | A released client's `submit` failed with "value 5856019035 is not a non-negative int" | Messages gained fields without a new protocol version | Version 2, and a refusal that an old client can read | `FrameCodecTest` |
 
+## Review of storage format 2
+
+| symptom | root cause | fix | test |
+| --- | --- | --- | --- |
+| After 6,000 one-byte changes of three 900 KB values, a node with 512 MiB of heap could not restart | A load read a row once per patch, and held every copy | It reads each row once, and retains only what the cache can keep | `RowCacheTest.loadReadsARepeatedKeyOnce`, `loadHoldsNoMoreValuesThanTheCacheCanKeep` |
+| Such changes caused no checkpoint, so a restart repeated all of them | Only dirty bytes and the log's size counted, and a patch adds little to either | The bytes that reads and writes copy count too | `ReplicatedRowsTest` |
+| A snapshot that was opened between a failed checkpoint and the node's exit had newer rows than its checkpoint. Its receiver would apply patches twice | The index changes before the checkpoint commits | The store refuses snapshots and checkpoints until it is reopened | `PointRowStoreTest.failedCheckpointLeaksIntoNoSnapshotOrLaterCheckpoint` |
+| Listing and reading 100,000 of a million keys took 11.0 s of the partition's thread | The listing was in hash order, so its keys formed one probe sequence in the cache | Stripes of hashes are listed in bit-reversed order: 0.9 s | `RowCacheTest.firstPageOfAListingSpreadsOverAllHashes` |
+| After an upgrade, `replay` reported a difference for an unchanged handler | A record lists every write of an overflow timer, and format 2 has fewer such timers | A replay compares only effective timer changes | `TimerReplayTest` |
+| The journal showed a timer as cancelled that was still set | It had left the main row and returned within one invocation | The main row decides | `TimerReplayTest` |
+| Each retry of a journal page undid all newer records again | The first attempt consumed the cached history | The history stays cached, also at the page's start | `JournalScanTest.retriedPageRequestDoesNotUndoTheNewerRecordsAgain` |
+| A closed store kept a descriptor per segment, so deleting a corrupt one would not free their space | `Database.close` omitted the segments | It closes them | `PointRowStoreTest.closedStoreHasNoOpenSegment` |
+| On a low disk, any entry had all ordered rows rewritten, every 5 s | The compaction was unconditional | It needs a deletion since the last one | `PointRowStoreTest.reclamationRewritesNoTableFileUnlessRowsWereDeleted` |
+
+Three costs remain. A page token whose history is not cached undoes every newer record of its key. A
+low disk whose partitions keep deleting ordered rows is still compacted every 5 s. The hash seed
+derives from the cluster id, which clients know, so a client could choose keys that collide.
+
+The review also ran these checks:
+
+- **Upgrade.** Three nodes of `c7b7acf` wrote 416 records, with values of 100 B, 1 KB and 10 KB, up to 70
+  timers, and deletions. The journals were identical after the upgrade. After 992 further events and a
+  restart, state and journals matched a model, and `replay` matched every record.
+- **Simulator.** 300 instrumented seeds wrote 69,214 patches of values with their own rows and 3,068 overflow
+  timers. They finished 69,989 loads with rows, and discarded 2,144 outdated ones. Each of the 703,496 patches
+  had the stored row as its base. No seed read a journal; `SerialKeyHistory` now compares journals with its model.
+- **Size, of the store alone.** One partition of 20 million rows of 300 bytes, after 12 million overwrites, had 304
+  segments of 9.1 GiB together. It opened in 2.5 s from the page cache, with 389 MiB of heap. 240 partitions of 8,000
+  rows had 1,457 segments and 3,494 descriptors, and opened in 0.4 s.
+
 ## Review of changes to the tests
 
-The reviewer wrote none of the changes. The corrections of `HealthMonitor`, of a fault's duration and of `TcpProxy` are the reviewer's own.
+The reviewer wrote none of the changes. The corrections of `HealthMonitor`, of a fault's duration and of `TcpProxy`, and those of the rows from `FailuresHaveCause` to `LimitTest`, are the reviewer's own.
 
 | change | verdict |
 | --- | --- |
@@ -251,3 +281,24 @@ The reviewer wrote none of the changes. The corrections of `HealthMonitor`, of a
 | Half of `RowCacheModel`'s values are empty | As strict. It compares with the same model, and now reaches the read-ahead of index rows |
 | `ResendDetectorTest` and `OverdueTimersTest` expect a storm to wait 8 s after a short resend, instead of 7 and 5 s | As strict for today's behaviour, which is documented. The values are still exact, the drain's duration now has a bound, and `timer-storm` keeps its limits. `newLeadersKeepTheDeadline` fails both if a new leader extends the deadline and if it forgets the resend. No case covered a resend that interrupts a drain; the added one is the reviewer's own. Preloading in key order has no test; only `timer-storm` would show its loss |
 | `LeaderTest`'s host moves to `LeaderFixture`, and its case of serial journal reads to `JournalScanTest` | As strict. The assertions and the limit of 21 reads are unchanged, and the case uses an empty index of recent records, so it still depends on the skip pointers |
+| `FailuresHaveCause` accepts a quarantine after lost leaders, a version conflict after a timeout, and a stopped call | **Too lax** in the first two. Any such quarantine passed, and one timeout excused every later conflict of its key. A quarantine now needs three earlier runs, or none for an undecodable event, and the timeout must be of the same invocation. A stop needs its operator's command |
+| `BackpressureTest` fills the quota with many inboxes instead of one | The scenario is right, because one inbox now has its own limit, which `KeyIsolationTest` covers. **Too lax:** no test checked any longer that the refusal names the quota. That assertion is back |
+| `ThreadedServiceTransportTest` expects `NotProcessed` and `Refused`, and frames a close-delimited body | As strict for the documented classes; `HttpResponseTest` has the unframed bodies. **Too lax** where it accepted any reason for an expired attempt, which must again be a timeout |
+| `KeyDataTest` was unchanged when the inline limit fell from 2,048 to 384 bytes | **Too lax.** Only empty values were inline, and a cleared key's point rows went unchecked. It now uses the limit itself, and lists them |
+| `TestRows.readAllRows` lists point rows through a cache | **Too lax.** The listing merges duplicates, which would hide a second live row of a key. The store's count must now match |
+| `RocksDbStateStoreTest` damages ordered instead of point rows, and expects one more file per snapshot | The counts are as strict. **Too lax:** nothing covered a damaged point row that is found while it is copied. `PointRowStoreTest.collectionDoesNotCopyADamagedRow` does |
+| `LimitTest`'s largest invocation preceded patches | **Too lax** for format 2. It now also clears values, of which its record holds 2 MiB |
+| `CleanRowCacheTest` is removed; `RowCacheTest` and `RowCacheModel` use loads and two alternating tables | As strict. The class is gone, new cases check eviction and the limit, and the model now interleaves loads and listings with checkpoints |
+| `Fixture` reads a snapshot of the store that a node would open; `DataFormatTest` enables calls | As strict. A store that was replaced as corrupt is empty, and fails the unchanged assertions. A trusted copy suspends calls on purpose |
+| `JournalScanTest` goes through the leader, and proposes before it prefetches | As strict. The limits are unchanged, and the case of 21 reads runs no prefetch, so it still depends on the skip pointers |
+| `EmitStreamTest` trims 600 blocks in two entries instead of three | As strict. The count is exact, and follows the page size |
+| `CallResultsStable` accepts unknown outcomes and the late result of a dead letter's bounded call | As strict for the old calls: two idempotent services remain. It does not ask why an at-most-once outcome is unknown, which is left to `AtMostOnceCallTest` |
+| The simulator draws limits, sparse partition ids, rollouts, recoveries and stops, uses the default codecs, and continues after an inbox's refusal | Stricter. Bursts and large values keep their share of a half, and large events go from 25% to 24% of the seeds. The refusal must name the key exactly, and `RefusedInputsNotApplied` checks it. The regression seeds now give other runs, so they may no longer reach their bugs |
+| Two mutations follow renamed methods | `DIVERGENT_REPLAY_ACCEPTED` changed nothing for a while, which failed `MutationTest`, and is corrected. Every mutation is detected |
+| `SimulatedNode` takes a predicate for the expected failure | As strict. Disk faults still excuse only an `IOException` of the current process |
+| `RepairHandler` sets `maxProcessingTime` to zero; `overload` takes its heap size from a constant | As strict. Refusals are final at once, and the memory limit is 5 GiB, both as before |
+| `ArchitectureTest` exempts `RunGuard` | As strict. A new rule allows it only `currentThread`, `equals` and `getName` |
+| `HttpConnectionTest` pipelines writes instead of reads in two cases | As strict. The assertions are unchanged, and new cases cover the narrower window of reads |
+| `FrameCodecTest` and `PeerProtocolTest` expect version 2; `MessageGenerator` creates valid placements | As strict. The bytes are still exact, and versions on both sides of the range are refused |
+| `TransactionWriterTest` uses `CursorTopicSetup`; four tests build real jars; `NameResolutionTest` is renamed | As strict or stricter. Every assertion remains, and the jars now hold their classes |
+| `bin/test` skips tests whose programs are missing | As strict in CI, which passes `--no-skip`. A local run names the missing programs |
