@@ -1,4 +1,5 @@
 package dev.dockslip.engine.invocation;
+import static dev.dockslip.storage.state.RowKeys.startsWith;
 
 import dev.dockslip.engine.journal.RowChange;
 import dev.dockslip.engine.journal.RowWriter;
@@ -144,8 +145,5 @@ public final class RowTransaction implements RowWriter {
     return deletedPrefixes.stream().anyMatch(prefix -> startsWith(key, prefix));
   }
 
-  public static boolean startsWith(byte[] key, byte[] prefix) {
-    return key.length >= prefix.length
-        && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length);
-  }
+  
 }

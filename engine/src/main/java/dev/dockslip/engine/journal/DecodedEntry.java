@@ -1,4 +1,5 @@
 package dev.dockslip.engine.journal;
+import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
@@ -10,15 +11,18 @@ import java.util.List;
 
 /** A committed entry of another leader, decompressed so that its rows can be loaded in advance. */
 public final class DecodedEntry {
-  private final byte[] operations;
+  private static final byte[] DATA_PREFIX = Table.KEY_DATA.getPrefix();
+
+ private final byte[] operations;
   private final List<byte[]> patchedKeys = new ArrayList<>();
 
-  public DecodedEntry(byte[] command) {
+  private final List<byte[]> bundleKeys = new ArrayList<>();
+
+ public DecodedEntry(byte[] command) {
     operations = EntryFormat.decompress(command);
     for (EntryCursor cursor = new EntryCursor(operations); cursor.advance(); ) {
       if (cursor.isPatch()) {
-        patchedKeys.add(cursor.copyKey());
-      }
+        patchedKeys.add(cursor.copyKey()); } else if (cursor.hasKeyPrefix(DATA_PREFIX)) { bundleKeys.add(requireNonNull(PartitionRows.findBundleKey(cursor.copyKey()))); }
     }
   }
 
@@ -26,25 +30,24 @@ public final class DecodedEntry {
     return operations.length;
   }
 
-  /** Returns the keys of the rows that {@link #applyTo} reads. */
-  public List<byte[]> getPatchedKeys() {
-    return patchedKeys;
-  }
+  /** Adds the keys of the point rows that {@link #applyTo} reads to {@code keys}. */
+ public void collectReadKeys(List<byte[]> keys) { keys.addAll(patchedKeys); keys.addAll(bundleKeys); }
 
-  /** Applies the row changes. {@code rows} must reflect exactly the preceding entries. */
-  public void applyTo(RowCache rows) {
+  /** Applies the row changes. {@code cache} must reflect exactly the preceding entries. */
+  public void applyTo(RowCache cache) {
+ PartitionRows rows = new PartitionRows(cache);
     ByteWriter scratch = new ByteWriter(0);
     int patchCount = 0;
     for (EntryCursor cursor = new EntryCursor(operations); cursor.advance(); ) {
       switch (cursor.getOperation()) {
         case EntryFormat.PATCH -> {
           if (patchCount % RowCache.PREFETCH_BATCH_SIZE == 0) {
-            rows.prefetchRows(patchedKeys.subList(patchCount, patchedKeys.size()), key -> key);
+            cache.prefetchRows(patchedKeys.subList(patchCount, patchedKeys.size()), key -> key);
           }
-          applyPatch(rows, patchedKeys.get(patchCount++), cursor.readValue(), scratch.clear());
+          applyPatch(cache, patchedKeys.get(patchCount++), cursor.readValue(), scratch.clear());
         }
         case EntryFormat.PUT -> rows.put(cursor.copyKey(), cursor.copyValue());
-        case EntryFormat.INSERT -> rows.insert(cursor.copyKey(), cursor.copyValue());
+        case EntryFormat.INSERT -> cache.insert(cursor.copyKey(), cursor.copyValue());
         case EntryFormat.DELETE -> rows.delete(cursor.copyKey());
         case EntryFormat.DELETE_PREFIX -> rows.deletePrefix(cursor.copyKey());
         case EntryFormat.BEGIN_RECORD, EntryFormat.END_RECORD -> {}

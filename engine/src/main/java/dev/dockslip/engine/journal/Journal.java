@@ -1,4 +1,5 @@
 package dev.dockslip.engine.journal;
+import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.engine.limit.EngineLimits;
 import dev.dockslip.engine.limit.MemoryAccount;
@@ -29,7 +30,8 @@ public final class Journal implements RowReader, RowWriter {
 
   private record UncommittedEntry(int byteCount, List<Runnable> effects) {}
 
-  private final RowCache rows;
+  private final RowCache cache;
+ private final PartitionRows rows;
   private final EngineLimits limits;
   private final MemoryAccount uncommittedMemory;
   private final PartitionHeader header;
@@ -45,10 +47,11 @@ public final class Journal implements RowReader, RowWriter {
   private long committedIndex;
   private boolean isHeaderDirty;
 
-  /** Continues after the entry at {@code appliedIndex}, which {@code rows} reflect. */
+  /** Continues after the entry at {@code appliedIndex}, which {@code cache} reflects. */
   public Journal(
-      RowCache rows, long appliedIndex, EngineLimits limits, MemoryAccount uncommittedMemory) {
-    this.rows = rows;
+      RowCache cache, long appliedIndex, EngineLimits limits, MemoryAccount uncommittedMemory) {
+    this.cache = cache;
+ rows = new PartitionRows(cache);
     this.limits = limits;
     this.uncommittedMemory = uncommittedMemory;
     header = PartitionHeader.load(rows);
@@ -66,12 +69,12 @@ public final class Journal implements RowReader, RowWriter {
 
   /** Loads the main rows of the first few {@code keyIds} into the CPU cache. */
   public void prefetchKeys(List<KeyId> keyIds) {
-    rows.prefetchRows(keyIds, KeyId::getRowKey);
+    cache.prefetchRows(keyIds, KeyId::getRowKey);
   }
 
   /** Lists a page of point rows, among which {@link KeyId#fromMainRowKey} finds the keys. */
   public PointKeyPage listPointKeys(long position, int count) {
-    return rows.listPointKeys(position, count);
+    return cache.listPointKeys(position, count);
   }
 
   /** Returns the value of a row that an invariant requires. */
@@ -125,14 +128,17 @@ public final class Journal implements RowReader, RowWriter {
         .writeBytes(key)
         .writeVarint(patchBytes)
         .writeRaw(patch.getBuffer(), 0, patchBytes);
-    DecodedEntry.storePatchedRow(rows, key, before, after);
+    DecodedEntry.storePatchedRow(cache, key, before, after);
     return patchBytes;
   }
 
-  /** Adds an ordered row that does not exist, as {@link RowCache#insert} describes. */
+  /** Creates the bundle of a key that has no {@link Table#KEY_DATA} row. See {@link PartitionRows}. */
+ public void createBundle(KeyId keyId) { put(requireNonNull(PartitionRows.findBundleKey(Table.KEY_DATA.startKey(keyId).toByteArray())), EMPTY_VALUE); }
+
+ /** Adds an ordered row that does not exist, as {@link RowCache#insert} describes. */
   public void insert(byte[] key, byte[] value) {
     operations.writeByte(EntryFormat.INSERT).writeBytes(key).writeBytes(value);
-    rows.insert(key, value);
+    cache.insert(key, value);
   }
 
   @Override

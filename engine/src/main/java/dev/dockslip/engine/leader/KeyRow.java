@@ -32,6 +32,7 @@ final class KeyRow {
 
   boolean wasPaused;
   long storedBlockedDueTime;
+ boolean hadOwnRows;
 
   /** The stored row: its journal link and status, its data, and further fields. */
   SectionedRow stored = ABSENT;
@@ -127,6 +128,7 @@ final class KeyRow {
     data.getRows().clear();
     wasRunnable = isRunnable();
     wasPaused = isPaused();
+ hadOwnRows = data.hasOwnRows();
     storedBlockedDueTime = getBlockedDueTime();
   }
 

@@ -240,7 +240,7 @@ final class ReplicatedRows {
         if (entry.type() == Entry.Type.COMMAND) {
           DecodedEntry decoded = new DecodedEntry(entry.payload());
           decodedEntries.add(decoded);
-          keys.addAll(decoded.getPatchedKeys());
+          decoded.collectReadKeys(keys);
           byteCount += decoded.getByteCount();
         }
       }

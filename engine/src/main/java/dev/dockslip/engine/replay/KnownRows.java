@@ -1,4 +1,5 @@
 package dev.dockslip.engine.replay;
+import dev.dockslip.storage.state.RowKeys;
 
 import dev.dockslip.engine.invocation.RowTransaction;
 import dev.dockslip.engine.journal.RowChange;
@@ -68,7 +69,7 @@ final class KnownRows implements RowReader {
   }
 
   private void checkComplete(byte[] key) {
-    if (completePrefixes.stream().noneMatch(prefix -> RowTransaction.startsWith(key, prefix))) {
+    if (completePrefixes.stream().noneMatch(prefix -> RowKeys.startsWith(key, prefix))) {
       unknownReadCount++;
       throw new IllegalStateException("this state was last written before the oldest record");
     }

@@ -5,7 +5,7 @@ import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /** The order of row keys, and arithmetic on key prefixes. */
-final class RowKeys {
+public final class RowKeys {
   static final Comparator<byte[]> ORDER = Arrays::compareUnsigned;
 
   /** The key under which a store may keep its checkpoint. It precedes every valid row key. */
@@ -28,7 +28,7 @@ final class RowKeys {
     return key[0] == RowCache.POINT_ROW_TAG;
   }
 
-  static boolean startsWith(byte[] key, byte[] prefix) {
+  public static boolean startsWith(byte[] key, byte[] prefix) {
     return key.length >= prefix.length
         && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length);
   }
