@@ -1,4 +1,5 @@
 package dev.dockslip.engine.invocation;
+
 import static dev.dockslip.storage.state.RowKeys.startsWith;
 
 import dev.dockslip.engine.journal.RowChange;
@@ -144,6 +145,4 @@ public final class RowTransaction implements RowWriter {
   private boolean isUnderDeletedPrefix(byte[] key) {
     return deletedPrefixes.stream().anyMatch(prefix -> startsWith(key, prefix));
   }
-
-  
 }

@@ -1,4 +1,5 @@
 package dev.dockslip.engine.journal;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.protocol.ByteReader;
@@ -13,16 +14,19 @@ import java.util.List;
 public final class DecodedEntry {
   private static final byte[] DATA_PREFIX = Table.KEY_DATA.getPrefix();
 
- private final byte[] operations;
+  private final byte[] operations;
   private final List<byte[]> patchedKeys = new ArrayList<>();
 
   private final List<byte[]> bundleKeys = new ArrayList<>();
 
- public DecodedEntry(byte[] command) {
+  public DecodedEntry(byte[] command) {
     operations = EntryFormat.decompress(command);
     for (EntryCursor cursor = new EntryCursor(operations); cursor.advance(); ) {
       if (cursor.isPatch()) {
-        patchedKeys.add(cursor.copyKey()); } else if (cursor.hasKeyPrefix(DATA_PREFIX)) { bundleKeys.add(requireNonNull(PartitionRows.findBundleKey(cursor.copyKey()))); }
+        patchedKeys.add(cursor.copyKey());
+      } else if (cursor.hasKeyPrefix(DATA_PREFIX)) {
+        bundleKeys.add(requireNonNull(PartitionRows.findBundleKey(cursor.copyKey())));
+      }
     }
   }
 
@@ -31,11 +35,14 @@ public final class DecodedEntry {
   }
 
   /** Adds the keys of the point rows that {@link #applyTo} reads to {@code keys}. */
- public void collectReadKeys(List<byte[]> keys) { keys.addAll(patchedKeys); keys.addAll(bundleKeys); }
+  public void collectReadKeys(List<byte[]> keys) {
+    keys.addAll(patchedKeys);
+    keys.addAll(bundleKeys);
+  }
 
   /** Applies the row changes. {@code cache} must reflect exactly the preceding entries. */
   public void applyTo(RowCache cache) {
- PartitionRows rows = new PartitionRows(cache);
+    PartitionRows rows = new PartitionRows(cache);
     ByteWriter scratch = new ByteWriter(0);
     int patchCount = 0;
     for (EntryCursor cursor = new EntryCursor(operations); cursor.advance(); ) {

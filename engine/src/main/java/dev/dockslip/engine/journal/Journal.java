@@ -1,4 +1,5 @@
 package dev.dockslip.engine.journal;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.engine.limit.EngineLimits;
@@ -31,7 +32,7 @@ public final class Journal implements RowReader, RowWriter {
   private record UncommittedEntry(int byteCount, List<Runnable> effects) {}
 
   private final RowCache cache;
- private final PartitionRows rows;
+  private final PartitionRows rows;
   private final EngineLimits limits;
   private final MemoryAccount uncommittedMemory;
   private final PartitionHeader header;
@@ -51,7 +52,7 @@ public final class Journal implements RowReader, RowWriter {
   public Journal(
       RowCache cache, long appliedIndex, EngineLimits limits, MemoryAccount uncommittedMemory) {
     this.cache = cache;
- rows = new PartitionRows(cache);
+    rows = new PartitionRows(cache);
     this.limits = limits;
     this.uncommittedMemory = uncommittedMemory;
     header = PartitionHeader.load(rows);
@@ -132,10 +133,16 @@ public final class Journal implements RowReader, RowWriter {
     return patchBytes;
   }
 
-  /** Creates the bundle of a key that has no {@link Table#KEY_DATA} row. See {@link PartitionRows}. */
- public void createBundle(KeyId keyId) { put(requireNonNull(PartitionRows.findBundleKey(Table.KEY_DATA.startKey(keyId).toByteArray())), EMPTY_VALUE); }
+  /**
+   * Creates the bundle of a key that has no {@link Table#KEY_DATA} row. See {@link PartitionRows}.
+   */
+  public void createBundle(KeyId keyId) {
+    put(
+        requireNonNull(PartitionRows.findBundleKey(Table.KEY_DATA.startKey(keyId).toByteArray())),
+        EMPTY_VALUE);
+  }
 
- /** Adds an ordered row that does not exist, as {@link RowCache#insert} describes. */
+  /** Adds an ordered row that does not exist, as {@link RowCache#insert} describes. */
   public void insert(byte[] key, byte[] value) {
     operations.writeByte(EntryFormat.INSERT).writeBytes(key).writeBytes(value);
     cache.insert(key, value);

@@ -1,25 +1,28 @@
 package dev.dockslip.engine.journal;
-import java.util.Map;
-import java.util.Arrays;
+
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.storage.state.RowCache;
+import dev.dockslip.storage.state.RowKeys;
 import dev.dockslip.storage.state.RowReader;
+import dev.dockslip.storage.state.RowVisitor;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import dev.dockslip.storage.state.RowKeys;
-import dev.dockslip.protocol.ByteWriter;
-import dev.dockslip.storage.state.RowVisitor;
-import dev.dockslip.protocol.ByteReader;
-import java.util.SortedMap;
-import dev.dockslip.storage.state.RowCache;
 
 /**
  * A partition's rows, as its log addresses them. While the {@link Table#KEY_DATA} rows of a key are
- * small, they are stored together in one point row, its <em>bundle</em>, which costs one read and no
- * compaction. The leader creates an empty bundle before a key's first such row. Every replica then
- * makes the same decisions, and moves the rows out for good once they outgrow it. See
+ * small, they are stored together in one point row, its <em>bundle</em>, which costs one read and
+ * no compaction. The leader creates an empty bundle before a key's first such row. Every replica
+ * then makes the same decisions, and moves the rows out for good once they outgrow it. See
  * journal/point-row-store.md.
  */
 final class PartitionRows implements RowReader, RowWriter {
-  /** Bounds what a change of one row copies. Replicas must agree on it, so it is part of the format. */
+  /**
+   * Bounds what a change of one row copies. Replicas must agree on it, so it is part of the format.
+   */
   private static final int MAX_BUNDLE_BYTES = 2048;
 
   /** The point row tag and an empty key type, which no {@link KeyId} has. */

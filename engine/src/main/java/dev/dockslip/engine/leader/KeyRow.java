@@ -32,7 +32,7 @@ final class KeyRow {
 
   boolean wasPaused;
   long storedBlockedDueTime;
- boolean hadOwnRows;
+  boolean hadOwnRows;
 
   /** The stored row: its journal link and status, its data, and further fields. */
   SectionedRow stored = ABSENT;
@@ -128,7 +128,7 @@ final class KeyRow {
     data.getRows().clear();
     wasRunnable = isRunnable();
     wasPaused = isPaused();
- hadOwnRows = data.hasOwnRows();
+    hadOwnRows = data.hasOwnRows();
     storedBlockedDueTime = getBlockedDueTime();
   }
 

@@ -46,8 +46,10 @@ final class KeyStore {
 
   /** Stores {@code row}, which must not be used afterwards. */
   void save(KeyRow row) {
-    if (!row.hadOwnRows && row.data.hasOwnRows()) { journal.createBundle(row.id); }
- row.data.getRows().applyTo(new KeyDataWriter(journal, row.lastRecordIndex != 0));
+    if (!row.hadOwnRows && row.data.hasOwnRows()) {
+      journal.createBundle(row.id);
+    }
+    row.data.getRows().applyTo(new KeyDataWriter(journal, row.lastRecordIndex != 0));
     timers.updateHint(row);
     updateIndex(Table.RUNNABLE_KEY, row.id, row.wasRunnable, row.isRunnable());
     updateIndex(Table.PAUSED_KEY, row.id, row.wasPaused, row.isPaused());

@@ -1,9 +1,8 @@
 package dev.dockslip.engine.replay;
-import dev.dockslip.storage.state.RowKeys;
 
-import dev.dockslip.engine.invocation.RowTransaction;
 import dev.dockslip.engine.journal.RowChange;
 import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.storage.state.RowKeys;
 import dev.dockslip.storage.state.RowReader;
 import dev.dockslip.storage.state.RowVisitor;
 import java.util.Arrays;

@@ -1,15 +1,17 @@
 package dev.dockslip.engine.journal;
-import java.util.function.Consumer;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
-import dev.dockslip.storage.state.RowCache;
-import java.util.List;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.storage.state.InMemoryStateStore;
+import dev.dockslip.storage.state.RowCache;
+import dev.dockslip.storage.state.RowReader;
 import java.util.ArrayList;
 import java.util.Arrays;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.dockslip.storage.state.RowReader;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 
 class PartitionRowsTest {
   private static final byte[] PREFIX =

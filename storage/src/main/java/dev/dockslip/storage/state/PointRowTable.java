@@ -42,10 +42,8 @@ final class PointRowTable {
    * @return the number of hashes without a row
    */
   int prefetchRows(int[] hashes, int count) {
+    prefetchSlots(hashes, count);
     int sum = 0;
-    for (int index = 0; index < count; index++) {
-      sum += (int) slots.touchSlot(hashes[index]);
-    }
     int missingCount = 0;
     for (int index = 0; index < count; index++) {
       long slot = slots.find(hashes[index], _ -> true);
@@ -55,8 +53,17 @@ final class PointRowTable {
         sum += arena.touchRow(HashSlots.getReference(slot));
       }
     }
-    prefetchSink = sum;
+    prefetchSink += sum;
     return missingCount;
+  }
+
+  /** Loads the slots of {@code hashes} into the CPU cache. */
+  void prefetchSlots(int[] hashes, int count) {
+    int sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum += (int) slots.touchSlot(hashes[index]);
+    }
+    prefetchSink += sum;
   }
 
   /** Adds what the older layers hold for {@code key}, which this table must not have. */

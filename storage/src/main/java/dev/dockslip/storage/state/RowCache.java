@@ -98,12 +98,15 @@ public final class RowCache implements RowReader {
   public @Nullable RowLoad createLoad(List<byte[]> keys) {
     List<byte[]> missingKeys = new ArrayList<>();
     Set<Integer> missingHashes = new HashSet<>();
-    for (byte[] key : keys) {
-      int hash = hasher.hashKey(key);
+    int[] hashes = keys.stream().mapToInt(hasher::hashKey).toArray();
+    active.pointRows.prefetchSlots(hashes, hashes.length);
+    previousPointRows.prefetchSlots(hashes, hashes.length);
+    for (int index = 0; index < hashes.length; index++) {
+      int hash = hashes[index];
       if (!active.pointRows.containsHash(hash)
           && !previousPointRows.containsHash(hash)
           && missingHashes.add(hash)) {
-        missingKeys.add(key);
+        missingKeys.add(keys.get(index));
       }
     }
     return missingKeys.isEmpty()
