@@ -1,5 +1,7 @@
 # Materializing state on followers
 
+Followers now [read the rows that they change](row-deltas.md). The experiment builds against `c7b7acf`.
+
 ## Problem
 
 Two followers apply every entry, out of a budget of 15 µs of CPU per event. The usual design writes

@@ -1,5 +1,7 @@
 # Encoding records: full values or deltas, and compression
 
+A larger workload [reversed the decision on deltas](row-deltas.md). The experiment builds against `c7b7acf`.
+
 ## Problem
 
 Each record holds its key's whole main row, and entries are compressed with LZ4. At 500,000

@@ -1,5 +1,7 @@
 # State store: the row cache and its checkpoints
 
+Point rows have since [left RocksDB](point-row-store.md). The experiment builds against `c7b7acf`.
+
 ## Problem
 Each replica puts 500,000 rows a second, and an event has 15 µs of CPU on all three replicas together. A RocksDB put costs 6 to 7 µs, so rows collect in memory and reach RocksDB in checkpoints. The cache must be cheap per event and invisible to the garbage collector. A checkpoint must be atomic with its log index, and its CPU is paid three times.
 

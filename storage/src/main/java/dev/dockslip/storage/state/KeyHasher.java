@@ -4,8 +4,9 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 
 /**
- * Hashes the keys of point rows. Users choose the keys, so this is a universal hash whose seed they
- * do not know. Stores with the same seed list their point rows in the same order.
+ * Hashes the keys of point rows. Outsiders may choose the keys, so this is a universal hash with a
+ * seed that only the cluster and its clients know. Stores with the same seed list their point rows
+ * in the same order.
  */
 public final class KeyHasher {
   private final Hasher64 hasher;
