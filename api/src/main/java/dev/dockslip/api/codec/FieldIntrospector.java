@@ -1,5 +1,6 @@
 package dev.dockslip.api.codec;
 
+import com.fasterxml.jackson.annotation.JsonAnyGetter;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import java.lang.reflect.Modifier;
 import java.util.Map;
@@ -77,7 +78,7 @@ final class FieldIntrospector extends BasicClassIntrospector {
   }
 
   private static final class FieldProperty extends POJOPropertyBuilder {
-    /** Keeps an accessor of another type than the field, since it defines the stored form. */
+    /** Keeps an accessor that defines the stored form: a {@link JsonAnyGetter}, or one of another type than the field. */
     FieldProperty(POJOPropertyBuilder property) {
       super(property, property.getFullName());
       AnnotatedField field = getFieldUnchecked();
@@ -85,6 +86,7 @@ final class FieldIntrospector extends BasicClassIntrospector {
       AnnotatedMethod setter = getSetterUnchecked();
       if (field != null
           && !Classes.isOpaque(field.getDeclaringClass())
+          && (getter == null || !getter.hasAnnotation(JsonAnyGetter.class))
           && (getter == null || getter.getType().equals(field.getType()))
           && (setter == null || setter.getParameterType(0).equals(field.getType()))) {
         AnnotationMap annotations =

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.fasterxml.jackson.annotation.JsonAnyGetter;
+import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -356,6 +358,32 @@ class ExactValuesTest {
 
       assertThat(codec.encode(value)).isEqualTo(bytes);
       assertThat(Counted.INSTANCE_COUNT).hasValue(0);
+    }
+  }
+
+  static final class Extensible {
+    public String id = "1";
+    private final Map<String, Object> extensions = new LinkedHashMap<>();
+
+    @JsonAnyGetter
+    public Map<String, Object> getExtensions() {
+      return extensions;
+    }
+
+    @JsonAnySetter
+    public void putExtension(String name, Object value) {
+      extensions.put(name, value);
+    }
+  }
+
+  @Test
+  void entriesOfAnyGetterAreWrittenOnce() {
+    Extensible value = new Extensible();
+    value.putExtension("weight", 3);
+
+    for (Codec<Extensible> codec : createCodecs(Extensible.class)) {
+      assertThat(new String(codec.encode(value), UTF_8)).isEqualTo("{\"id\":\"1\",\"weight\":3}");
+      assertThat(copyValue(codec, value).getExtensions()).isEqualTo(Map.of("weight", 3));
     }
   }
 
