@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -44,26 +45,37 @@ class HttpFaultTest {
   }
 
   @Test
-  void fullBacklogRefusesEventUntilItDrains() {
+  void fullInboxOrBacklogRefusesEventUntilItDrains() {
     ApiClient node = new ApiClient(cluster.nodes.getNode(1).getHttpUrl());
-    node.post("/v1/keys/script/full/pause", "").expectStatus(200);
-    for (String idempotencyKey : List.of("1", "2")) {
-      sendUntilDefinite(
-              () ->
-                  node.submitScript(
-                      "full?wait_ms=0", idempotencyKey, INCREMENT.with("x".repeat(600_000))))
-          .expectStatus(202);
+    List<String> keys =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(index -> "full-" + index)
+            .filter(key -> cluster.client.getPlacement().findPartition(key).id() == 0)
+            .limit(3)
+            .toList();
+
+    fillInbox(node, keys.get(0));
+    assertOverloaded(node, keys.get(0), "the inbox of key script/" + keys.get(0) + " is full");
+    fillInbox(node, keys.get(1));
+    assertOverloaded(node, keys.get(2), "quota");
+
+    for (String key : keys.subList(0, 2)) {
+      node.post("/v1/keys/script/" + key + "/retry", "").expectStatus(200);
+      waitUntil("the inbox is empty", () -> cluster.readKey(key).inboxSize() == 0);
     }
+    for (String key : keys) {
+      assertThat(cluster.readHistory(key)).isEmpty();
+      node.submitScript(key, "2", RECORD.with("x")).expectStatus(200);
+    }
+  }
 
-    assertThat(
-            node.submitScript("full", "3", RECORD.with("x"))
-                .expectProblem(429, "overloaded", "not_applied"))
-        .contains("quota");
+  private static void fillInbox(ApiClient node, String key) {
+    node.post("/v1/keys/script/" + key + "/pause", "").expectStatus(200);
+    sendUntilDefinite(() -> node.submitScript(key + "?wait_ms=0", "1", INCREMENT.with("x".repeat(600_000)))).expectStatus(202);
+  }
 
-    node.post("/v1/keys/script/full/retry", "").expectStatus(200);
-    waitUntil("the inbox is empty", () -> cluster.readKey("full").inboxSize() == 0);
-    assertThat(cluster.readHistory("full")).isEmpty();
-    node.submitScript("full", "3", RECORD.with("x")).expectStatus(200);
+  private static void assertOverloaded(ApiClient node, String key, String expectedDetail) {
+    assertThat(node.submitScript(key, "2", RECORD.with("x")).expectProblem(429, "overloaded", "not_applied")).contains(expectedDetail);
   }
 
   @Test
