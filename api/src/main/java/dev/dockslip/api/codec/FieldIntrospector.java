@@ -78,7 +78,10 @@ final class FieldIntrospector extends BasicClassIntrospector {
   }
 
   private static final class FieldProperty extends POJOPropertyBuilder {
-    /** Keeps an accessor that defines the stored form: a {@link JsonAnyGetter}, or one of another type than the field. */
+    /**
+     * Keeps an accessor that defines the stored form: a {@link JsonAnyGetter}, or one of another
+     * type than the field.
+     */
     FieldProperty(POJOPropertyBuilder property) {
       super(property, property.getFullName());
       AnnotatedField field = getFieldUnchecked();

@@ -71,11 +71,16 @@ class HttpFaultTest {
 
   private static void fillInbox(ApiClient node, String key) {
     node.post("/v1/keys/script/" + key + "/pause", "").expectStatus(200);
-    sendUntilDefinite(() -> node.submitScript(key + "?wait_ms=0", "1", INCREMENT.with("x".repeat(600_000)))).expectStatus(202);
+    sendUntilDefinite(
+            () -> node.submitScript(key + "?wait_ms=0", "1", INCREMENT.with("x".repeat(600_000))))
+        .expectStatus(202);
   }
 
   private static void assertOverloaded(ApiClient node, String key, String expectedDetail) {
-    assertThat(node.submitScript(key, "2", RECORD.with("x")).expectProblem(429, "overloaded", "not_applied")).contains(expectedDetail);
+    assertThat(
+            node.submitScript(key, "2", RECORD.with("x"))
+                .expectProblem(429, "overloaded", "not_applied"))
+        .contains(expectedDetail);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.dockslip.verification.simulation;
 
+import dev.dockslip.engine.spi.HandlerRun;
 import dev.dockslip.verification.simulation.application.Command;
 import dev.dockslip.verification.simulation.application.InvocationReport;
 import dev.dockslip.verification.simulation.application.KeyId;
@@ -82,6 +83,7 @@ public final class Simulation {
     cluster =
         new SimulatedCluster(
             simulator, configuration.cluster(), deployments.getFirstApplication(), services);
+    cluster.setHandlerTimeoutListener(this::recordHandlerTimeout);
     health = new HealthMonitor(cluster);
     workload =
         new Workload(
@@ -182,6 +184,12 @@ public final class Simulation {
       }
     }
     return false;
+  }
+
+  private void recordHandlerTimeout(HandlerRun run) {
+    KeyId key = new KeyId(run.getKeyType(), run.getKey());
+    history.handlerTimeouts.add(
+        new History.HandlerTimeout(key, run.getInvocationId(), simulator.getNowNanos()));
   }
 
   private void recordHandlerStart(

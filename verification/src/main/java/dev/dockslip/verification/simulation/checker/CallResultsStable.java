@@ -7,6 +7,7 @@ import dev.dockslip.verification.simulation.history.History;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +44,7 @@ final class CallResultsStable implements Checker {
       CommittedInvocation first = invocations.getFirst();
       if (first.trigger() == InvocationReport.Trigger.CALL_RESULT
           && run.findStep(first.command().id()) == null
-          && !isLateResultOfDeadLetter(run, first.command().id())) {
+          && !isLateResultOfDeadLetter(run, first)) {
         violations.accept(first + " received the result of a call that never committed");
       }
     }
@@ -60,7 +61,9 @@ final class CallResultsStable implements Checker {
   }
 
   /** A call whose wait has timed out continues even if its invocation fails afterwards. */
-  private static boolean isLateResultOfDeadLetter(CompletedRun run, String stepId) {
+  private static boolean isLateResultOfDeadLetter(CompletedRun run, CommittedInvocation result) {
+    String stepId = result.command().id();
+    InvocationReport report = result.report();
     int separatorIndex = stepId.lastIndexOf('/');
     String commandId = stepId.substring(0, separatorIndex);
     Step step =
@@ -70,7 +73,9 @@ final class CallResultsStable implements Checker {
     return step.kind() == Step.Kind.BOUNDED_CALL
         && run.getInvocations(commandId).stream()
             .map(CommittedInvocation::deadLetter)
-            .anyMatch(letter -> letter != null && !letter.callIds().isEmpty());
+            .filter(Objects::nonNull)
+            .flatMap(letter -> letter.callIds().stream())
+            .anyMatch(callId -> report == null || report.triggerDetail().contains(callId));
   }
 
   private static void checkAsyncResult(

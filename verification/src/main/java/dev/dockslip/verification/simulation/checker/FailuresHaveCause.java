@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
  */
 final class FailuresHaveCause implements Checker {
   private static final Pattern EXTERNAL_CAUSE =
-      Pattern.compile("paused by an operator$|reached its deadline|did not return within");
+      Pattern.compile("paused by an operator$|reached its deadline");
 
   @Override
   public void check(CompletedRun run, Consumer<String> violations) {
@@ -42,16 +42,18 @@ final class FailuresHaveCause implements Checker {
   }
 
   private static boolean hasTimedOut(CompletedRun run, History.Pause pause) {
-    return run.getHistory().pauses.stream()
+    return run.getHistory().handlerTimeouts.stream()
         .anyMatch(
-            earlier ->
-                earlier.key().equals(pause.key())
-                    && earlier.invocationId() == pause.invocationId()
-                    && earlier.timeNanos() < pause.timeNanos()
-                    && earlier.error().contains("did not return within"));
+            timeout ->
+                timeout.key().equals(pause.key())
+                    && timeout.invocationId() == pause.invocationId()
+                    && timeout.timeNanos() < pause.timeNanos());
   }
 
   private static boolean isExplained(CompletedRun run, History.Pause pause) {
+    if (pause.error().contains("did not return within")) {
+      return hasTimedOut(run, pause);
+    }
     // A retry after a timeout uses the current version, whose calls may differ.
     if (pause.error().contains("made the call and version") && hasTimedOut(run, pause)) {
       return true;
@@ -73,11 +75,9 @@ final class FailuresHaveCause implements Checker {
           .anyMatch(start -> run.getScript(start.command().id()).hasStep(Step.Kind.DIVERGENT_CALL));
     }
     if (pause.error().contains("was stopped by an operator")) {
-      return run.getHistory().operatorCommands.stream()
+      return run.getHistory().stopRequestNanos.entrySet().stream()
           .anyMatch(
-              command ->
-                  command.isAbout("STOP", pause.key(), 0)
-                      && command.timeNanos() < pause.timeNanos());
+              stop -> pause.error().contains(stop.getKey()) && stop.getValue() < pause.timeNanos());
     }
     return EXTERNAL_CAUSE.matcher(pause.error()).find();
   }

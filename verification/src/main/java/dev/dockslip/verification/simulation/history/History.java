@@ -63,11 +63,15 @@ public final class History {
     }
   }
 
+  /** A run that lasted longer than the handler timeout, and that its leader abandoned. */
+  public record HandlerTimeout(KeyId key, long invocationId, long timeNanos) {}
+
   /** A paused key, as an operator saw it. */
   public record Pause(KeyId key, long invocationId, String error, long timeNanos) {}
 
   public final List<SubmittedEvent> submissions = new ArrayList<>();
   public final List<HandlerStart> handlerStarts = new ArrayList<>();
+  public final List<HandlerTimeout> handlerTimeouts = new ArrayList<>();
   public final List<Delivery<InvocationReport>> reports = new ArrayList<>();
   public final List<Delivery<DeadLetter>> deadLetters = new ArrayList<>();
 
@@ -77,6 +81,9 @@ public final class History {
   public final List<CallAttempt> callAttempts = new ArrayList<>();
   public final Set<CallAttempt> throttledAttempts = new HashSet<>();
   public final Set<CallAnswer> callAnswers = new HashSet<>();
+
+  /** By call id, when an operator first requested its stop. */
+  public final Map<String, Long> stopRequestNanos = new HashMap<>();
 
   /** By call id, when an operator's stop or resolution was first confirmed. */
   public final Map<String, Long> resolutionNanos = new HashMap<>();

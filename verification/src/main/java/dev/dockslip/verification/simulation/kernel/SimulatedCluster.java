@@ -1,8 +1,10 @@
 package dev.dockslip.verification.simulation.kernel;
 
 import dev.dockslip.api.Application;
+import dev.dockslip.engine.spi.HandlerRun;
 import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.protocol.Placement;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,6 +26,7 @@ public final class SimulatedCluster {
   private final Placement placement;
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final Queue<Consumer<SimulatedNode>> handlerRunListeners = new ArrayDeque<>();
+  private Consumer<HandlerRun> handlerTimeoutListener = _ -> {};
 
   /** Creates and starts the nodes, which send their calls to {@code services}. */
   public SimulatedCluster(
@@ -70,6 +73,11 @@ public final class SimulatedCluster {
   /** Passes the next node that starts a handler run to {@code listener}, once, as its own event. */
   public void onNextHandlerRun(Consumer<SimulatedNode> listener) {
     handlerRunListeners.add(listener);
+  }
+
+  /** Passes each run that a leader abandons after the handler timeout to {@code listener}. */
+  public void setHandlerTimeoutListener(Consumer<HandlerRun> listener) {
+    handlerTimeoutListener = listener;
   }
 
   /**
@@ -120,6 +128,12 @@ public final class SimulatedCluster {
     Consumer<SimulatedNode> listener = handlerRunListeners.poll();
     if (listener != null) {
       simulator.schedule(0, () -> listener.accept(node));
+    }
+  }
+
+  void notifyAbandonedRun(HandlerRun run, Duration duration) {
+    if (duration.compareTo(configuration.nodeSettings().handlerTimeout()) >= 0) {
+      handlerTimeoutListener.accept(run);
     }
   }
 

@@ -278,7 +278,8 @@ public final class SimulatedNode {
                 simulator,
                 process,
                 configuration.workerSettings(),
-                () -> cluster.notifyHandlerRun(this)),
+                () -> cluster.notifyHandlerRun(this),
+                cluster::notifyAbandonedRun),
             (service, callId, request, traceContext, callback) ->
                 cluster
                     .getServices()

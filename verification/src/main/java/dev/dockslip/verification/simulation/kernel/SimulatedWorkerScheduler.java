@@ -4,7 +4,11 @@ import dev.dockslip.engine.spi.HandlerRun;
 import dev.dockslip.engine.spi.OptionalTask;
 import dev.dockslip.engine.spi.PartitionWorker;
 import dev.dockslip.engine.spi.WorkerScheduler;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 
 /**
  * Runs partitions as a thread pool may: after random delays, interleaved with the event loop
@@ -32,14 +36,23 @@ public final class SimulatedWorkerScheduler implements WorkerScheduler {
   private final SimulatedProcess process;
   private final Settings settings;
   private final Runnable runListener;
+
+  /** Receives each detached run that a poll has abandoned, with the time since it was detached. */
+  private final BiConsumer<HandlerRun, Duration> abandonmentListener;
+
   private Runnable spareThread = () -> {};
 
   SimulatedWorkerScheduler(
-      Simulator simulator, SimulatedProcess process, Settings settings, Runnable runListener) {
+      Simulator simulator,
+      SimulatedProcess process,
+      Settings settings,
+      Runnable runListener,
+      BiConsumer<HandlerRun, Duration> abandonmentListener) {
     this.simulator = simulator;
     this.process = process;
     this.settings = settings;
     this.runListener = runListener;
+    this.abandonmentListener = abandonmentListener;
   }
 
   @Override
@@ -70,6 +83,7 @@ public final class SimulatedWorkerScheduler implements WorkerScheduler {
 
   private final class WorkerLoop {
     private final PartitionWorker worker;
+    private final Map<HandlerRun, Long> detachNanosByRun = new LinkedHashMap<>();
     private boolean isRunning;
     private boolean isWoken;
 
@@ -89,6 +103,7 @@ public final class SimulatedWorkerScheduler implements WorkerScheduler {
       isWoken = false;
       spareThread.run();
       HandlerRun run = worker.poll();
+      reportAbandonedRuns();
       if (run == null) {
         isRunning = false;
         if (isWoken) {
@@ -120,15 +135,32 @@ public final class SimulatedWorkerScheduler implements WorkerScheduler {
         run.execute();
       }
       worker.detach(run);
+      detachNanosByRun.put(run, simulator.getNowNanos());
       process.schedule(
           simulator.drawNanos(MIN_DELAY_MILLIS, settings.maxDetachedMillis()),
           () -> {
             if (!executesFirst) {
               run.execute();
             }
-            scheduleStep(() -> worker.complete(run));
+            scheduleStep(
+                () -> {
+                  detachNanosByRun.remove(run);
+                  worker.complete(run);
+                });
           });
       resumePolling();
+    }
+
+    private void reportAbandonedRuns() {
+      var entries = detachNanosByRun.entrySet().iterator();
+      while (entries.hasNext()) {
+        var entry = entries.next();
+        if (entry.getKey().isAbandoned()) {
+          abandonmentListener.accept(
+              entry.getKey(), Duration.ofNanos(simulator.getNowNanos() - entry.getValue()));
+          entries.remove();
+        }
+      }
     }
 
     private void resumePolling() {

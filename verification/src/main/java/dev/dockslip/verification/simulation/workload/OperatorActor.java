@@ -144,6 +144,7 @@ final class OperatorActor {
   private void stopRandomCall(List<Response.OpenCall> calls) {
     if (!calls.isEmpty()) {
       Response.OpenCall call = simulator.drawElement(calls);
+      context.history().stopRequestNanos.putIfAbsent(call.callId(), context.getNowNanos());
       var future = getAdmin().stopCall(call.keyType(), call.key(), call.callId());
       recordCommand(new KeyId(call.keyType(), call.key()), "STOP", 0, future);
       recordEndOfAttempts(call.callId(), future);
