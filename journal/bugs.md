@@ -115,6 +115,7 @@ It now uses the defaults. [Exact values](exact-values.md) has the design.
 | A sealed interface committed `{}` | The root was written as its declared type, without a type id | An implicit `@type` | `ExactValuesTest` |
 | An untyped decimal was rounded | Jackson reads every untyped fraction as a double | `UntypedNumbers` | `ExactValuesTest` |
 | The keys 1.5 and 1.50 merged | Maps were sorted by copying them into a `TreeMap` | Sort a list of the entries | `ExactValuesTest` |
+| The map of a `@JsonAnyGetter` was written twice; never released | Jackson makes that getter a property, and `FieldIntrospector` replaced it with the field of its name | Such a getter is kept | `ExactValuesTest` |
 | A deterministic handler paused after a failover | Incomparable elements were written, and all sets decoded, in hash order, and an enum's hash is its identity | `CanonicalOrder`, `DecodedContainers`; `Format1Requests` for open calls | `ExactValuesClusterTest`, `StableOrderTest`, `DefaultCodecTest` |
 | HTTP could not read a migrated map (found by reading) | The route declared the map as version 1 | `readEncodedMapPage` | `DefaultCodecTest` |
 | `Codec.json` threw on Java 17 | Blackbird 3.3 refuses to register there | Register it from Java 25 on | none: CI has one JDK |
@@ -302,3 +303,9 @@ The reviewer wrote none of the changes. The corrections of `HealthMonitor`, of a
 | `FrameCodecTest` and `PeerProtocolTest` expect version 2; `MessageGenerator` creates valid placements | As strict. The bytes are still exact, and versions on both sides of the range are refused |
 | `TransactionWriterTest` uses `CursorTopicSetup`; four tests build real jars; `NameResolutionTest` is renamed | As strict or stricter. Every assertion remains, and the jars now hold their classes |
 | `bin/test` skips tests whose programs are missing | As strict in CI, which passes `--no-skip`. A local run names the missing programs |
+| `FailuresHaveCause` accepts a stopped call after any stop on its key | **Too lax.** Stopping the wrong call of a key would have passed. The stop must now name that call's id. This correction and the next two are the reviewer's own |
+| `FailuresHaveCause` learns of handler timeouts from the operator's listings | **Wrong.** In seed 50546 at `867b8062`, a queued retry resumed the key as soon as it had paused, so no listing showed the timeout. The retry used the current version, as documented, and its conflict had no known cause. The scheduler now records each timeout, and a pause for a timeout needs one too, which is stricter |
+| `CallResultsStable` accepts late results of bounded calls | As strict for committed ones: a result must reach `onCallResult` after a timeout, and only then. **Too lax** for a dead letter, where any listed call excused the result. The letter must now list the result's id |
+| `ContainmentTest` restarts the nodes after `RETAIN_IN_JDK_LOOP` | As strict for each case, and it adds that the quarantine survives a kill of all nodes. The failure under load was two overlapping faults. It does show a real limit, which `docs/applications.md` states and no test bounds: a node that loses its leadership before the quarantine commits can cost a second node |
+| The smallest simulated entry is 2 KiB instead of 256 bytes | The checker is unchanged, and `TimersTimely` does not cover a partition whose capacity is below its load. Coverage is **narrower**: no run now seals an entry after every record, and none shows that timers wait behind queued input under sustained overload |
+| `HttpFaultTest` fills the backlog with two inboxes instead of one | The reviewer's own. The old case failed because one inbox now refuses first. Every assertion remains, and the key's own refusal is added |
