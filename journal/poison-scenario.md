@@ -20,8 +20,8 @@ All runs shared a machine of 32 cores with other work.
 
 A loop pauses only once its inbox is full, so the scenario now waits while that inbox grows, and its quota is 256 MiB instead of 512.
 
-The burst's stall is not fixed. From reading the code, the 300 results pass through the partition's mailbox ahead of later input,
-which then waits until 60 MB are replicated. Recording them as a work share would shorten that.
+The burst's 300 results passed through the partition's mailbox ahead of later input,
+which then waited until 60 MB were replicated. They are now recorded one entry at a time, in turn with other work (`LeaderTest`).
 
 ## What "the earlier level" means
 

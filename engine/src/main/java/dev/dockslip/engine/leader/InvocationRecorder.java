@@ -1,4 +1,6 @@
 package dev.dockslip.engine.leader;
+import java.util.Queue;
+import java.util.ArrayDeque;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -48,7 +50,8 @@ final class InvocationRecorder {
   private final DeadLetters deadLetters;
   private final RecentRecordIndex recentRecords;
   private final InvocationCounter counter;
-  private final ByteWriter scratch = new ByteWriter();
+  private final Queue<Execution> succeededRuns = new ArrayDeque<>();
+ private final ByteWriter scratch = new ByteWriter();
 
   InvocationRecorder(
       LeaderContext context,
@@ -94,7 +97,16 @@ final class InvocationRecorder {
     }
   }
 
-  /** Makes the input of an unfinished run durable, so that the partition can continue. */
+  /** Takes the result of a detached run. A success waits, so that a burst delays no other work. */
+ void queueResult(Execution run) {
+  if (!run.isAbandoned() && run.getResult() instanceof RunResult.Succeeded) { run.isQueued = true; succeededRuns.add(run); } else { recordResult(run); } }
+
+ boolean hasQueuedResults() { return !succeededRuns.isEmpty(); }
+
+ /** Records queued results until the open entry is full. */
+ void recordQueuedResults() { while (hasQueuedResults() && !journal.isEntryFull()) { recordResult(succeededRuns.remove()); } }
+
+ /** Makes the input of an unfinished run durable, so that the partition can continue. */
   void detachRun(Execution run) {
     run.isDetached = true;
     runQueue.addDetachedRun(run);
@@ -112,7 +124,8 @@ final class InvocationRecorder {
       if (journal.isEntryFull()) {
         return;
       }
-      if (run.hasConclusiveViolation()) {
+      if (run.isQueued) { continue; }
+ if (run.hasConclusiveViolation()) {
         recordResult(run);
         run.abandon();
       } else if (run.startNanos == null) {

@@ -146,7 +146,7 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
       requireNonNull(leadership).getLeader().completeRun(inlineRun);
       inlineRun = null;
     } else {
-      postToLeader(leader -> leader.completeRun((Execution) run));
+      postToLeader(leader -> leader.completeDetachedRun((Execution) run));
     }
   }
 
