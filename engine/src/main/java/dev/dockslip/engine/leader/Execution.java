@@ -36,8 +36,8 @@ public final class Execution implements HandlerRun {
   Source source;
   boolean isDetached;
 
- /** Whether the run has succeeded, and waits to be recorded. */
- boolean isQueued;
+  /** Whether the run has succeeded, and waits to be recorded. */
+  boolean isQueued;
 
   /** The trigger's event, if it has been decoded in advance. */
   @Nullable Object decodedEvent;

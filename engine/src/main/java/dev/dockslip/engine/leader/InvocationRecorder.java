@@ -1,6 +1,4 @@
 package dev.dockslip.engine.leader;
-import java.util.Queue;
-import java.util.ArrayDeque;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -19,7 +17,9 @@ import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.protocol.message.Emit;
 import dev.dockslip.protocol.message.InputResult;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +51,7 @@ final class InvocationRecorder {
   private final RecentRecordIndex recentRecords;
   private final InvocationCounter counter;
   private final Queue<Execution> succeededRuns = new ArrayDeque<>();
- private final ByteWriter scratch = new ByteWriter();
+  private final ByteWriter scratch = new ByteWriter();
 
   InvocationRecorder(
       LeaderContext context,
@@ -98,15 +98,27 @@ final class InvocationRecorder {
   }
 
   /** Takes the result of a detached run. A success waits, so that a burst delays no other work. */
- void queueResult(Execution run) {
-  if (!run.isAbandoned() && run.getResult() instanceof RunResult.Succeeded) { run.isQueued = true; succeededRuns.add(run); } else { recordResult(run); } }
+  void queueResult(Execution run) {
+    if (!run.isAbandoned() && run.getResult() instanceof RunResult.Succeeded) {
+      run.isQueued = true;
+      succeededRuns.add(run);
+    } else {
+      recordResult(run);
+    }
+  }
 
- boolean hasQueuedResults() { return !succeededRuns.isEmpty(); }
+  boolean hasQueuedResults() {
+    return !succeededRuns.isEmpty();
+  }
 
- /** Records queued results until the open entry is full. */
- void recordQueuedResults() { while (hasQueuedResults() && !journal.isEntryFull()) { recordResult(succeededRuns.remove()); } }
+  /** Records queued results until the open entry is full. */
+  void recordQueuedResults() {
+    while (hasQueuedResults() && !journal.isEntryFull()) {
+      recordResult(succeededRuns.remove());
+    }
+  }
 
- /** Makes the input of an unfinished run durable, so that the partition can continue. */
+  /** Makes the input of an unfinished run durable, so that the partition can continue. */
   void detachRun(Execution run) {
     run.isDetached = true;
     runQueue.addDetachedRun(run);
@@ -124,8 +136,10 @@ final class InvocationRecorder {
       if (journal.isEntryFull()) {
         return;
       }
-      if (run.isQueued) { continue; }
- if (run.hasConclusiveViolation()) {
+      if (run.isQueued) {
+        continue;
+      }
+      if (run.hasConclusiveViolation()) {
         recordResult(run);
         run.abandon();
       } else if (run.startNanos == null) {

@@ -133,7 +133,9 @@ public final class Leader {
     housekeeping =
         new WorkShares(
             List.of(
-                WorkShares.Share.ofHousekeeping(recorder::hasQueuedResults, recorder::recordQueuedResults), WorkShares.Share.ofHousekeeping(streams::needsTrimming, streams::trimStreams),
+                WorkShares.Share.ofHousekeeping(
+                    recorder::hasQueuedResults, recorder::recordQueuedResults),
+                WorkShares.Share.ofHousekeeping(streams::needsTrimming, streams::trimStreams),
                 WorkShares.Share.ofHousekeeping(
                     producers::hasSettledResults, producers::deleteSettledResults),
                 WorkShares.Share.ofHousekeeping(
@@ -210,9 +212,11 @@ public final class Leader {
   }
 
   /** Takes the result of a detached run, which is recorded in turn with other work. */
- public void completeDetachedRun(Execution run) { recorder.queueResult(run); }
+  public void completeDetachedRun(Execution run) {
+    recorder.queueResult(run);
+  }
 
- /** Continues without waiting for {@code run}, whose result is recorded in a later round. */
+  /** Continues without waiting for {@code run}, whose result is recorded in a later round. */
   public void detachRun(Execution run) {
     recorder.detachRun(run);
   }

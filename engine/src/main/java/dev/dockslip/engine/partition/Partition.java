@@ -29,6 +29,9 @@ public final class Partition implements ReplicaListener {
   /** What a request occupies beyond its encoded size. */
   private static final int REQUEST_OVERHEAD_BYTES = 256;
 
+  /** About what the objects of a decoded input occupy, however short it is. */
+  private static final int MIN_INPUT_BYTES = 128;
+
   private static final long RETRY_AFTER_MILLIS = 10;
   private static final long RECLAMATION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -89,12 +92,16 @@ public final class Partition implements ReplicaListener {
               0,
               RETRY_AFTER_MILLIS));
     } else {
+      int heapBytes =
+          request instanceof Request.Produce batch
+              ? Math.max(byteCount, batch.inputs().size() * MIN_INPUT_BYTES)
+              : byteCount;
       engine.postRequest(
           caller,
           request,
           services.environment().eventLoop().getNanoTime(),
-          byteCount + REQUEST_OVERHEAD_BYTES);
-      requestMemory.addBytes(byteCount);
+          heapBytes + REQUEST_OVERHEAD_BYTES);
+      requestMemory.addBytes(heapBytes);
     }
   }
 

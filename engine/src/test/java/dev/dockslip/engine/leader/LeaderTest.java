@@ -1,9 +1,9 @@
 package dev.dockslip.engine.leader;
-import dev.dockslip.api.Codec;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.api.Codec;
 import dev.dockslip.api.MapState;
 import dev.dockslip.api.TerminalException;
 import dev.dockslip.api.ValueState;
@@ -96,29 +96,42 @@ class LeaderTest {
     assertThat(fixture.loadCompletions).hasSize(2);
   }
 
-  @Test void inputOvertakesABurstOfDetachedResults() {
- ValueState<byte[]> state = new ValueState<>("blob", Codec.bytes());
- Leader leader = fixture.createLeader((context, _) -> context.state(state).set(new byte[200_000]));
- List<Execution> runs = new ArrayList<>();
- for (int index = 0; index < 60; index++) {
-  fixture.submitEvent(leader, "key-" + index, "id", new byte[1]); leader.beginRound(fixture.nowNanos);
-  runs.add(leader.startNextRun()); leader.detachRun(runs.getLast()); fixture.finishRound(leader); }
- runs.forEach(Execution::execute);
- runs.forEach(leader::completeDetachedRun);
+  @Test
+  void inputOvertakesABurstOfDetachedResults() {
+    ValueState<byte[]> state = new ValueState<>("blob", Codec.bytes());
+    Leader leader =
+        fixture.createLeader((context, _) -> context.state(state).set(new byte[200_000]));
+    List<Execution> runs = new ArrayList<>();
+    for (int index = 0; index < 60; index++) {
+      fixture.submitEvent(leader, "key-" + index, "id", new byte[1]);
+      leader.beginRound(fixture.nowNanos);
+      runs.add(leader.startNextRun());
+      leader.detachRun(runs.getLast());
+      fixture.finishRound(leader);
+    }
+    runs.forEach(Execution::execute);
+    runs.forEach(leader::completeDetachedRun);
 
- fixture.submitEvent(leader, "live", "id", new byte[1]);
- int roundCount = 0; int liveRound = 0;
- while (leader.hasWork()) {
-  roundCount++; leader.beginRound(fixture.nowNanos);
-  Execution run = leader.startNextRun();
-  if (run != null) { liveRound = roundCount; run.execute(); leader.completeRun(run); }
-  fixture.finishRound(leader); }
+    fixture.submitEvent(leader, "live", "id", new byte[1]);
+    int roundCount = 0;
+    int liveRound = 0;
+    while (leader.hasWork()) {
+      roundCount++;
+      leader.beginRound(fixture.nowNanos);
+      Execution run = leader.startNextRun();
+      if (run != null) {
+        liveRound = roundCount;
+        run.execute();
+        leader.completeRun(run);
+      }
+      fixture.finishRound(leader);
+    }
 
- assertThat(liveRound).isBetween(1, 3);
- assertThat(roundCount).isGreaterThanOrEqualTo(20);
- }
+    assertThat(liveRound).isBetween(1, 3);
+    assertThat(roundCount).isGreaterThanOrEqualTo(20);
+  }
 
- private static int countMapWrites(byte[] command) {
+  private static int countMapWrites(byte[] command) {
     int writeCount = 0;
     for (EntryCursor cursor = EntryFormat.openCursor(command); cursor.advance(); ) {
       if (cursor.hasKeyPrefix(Table.KEY_DATA.getPrefix())) {

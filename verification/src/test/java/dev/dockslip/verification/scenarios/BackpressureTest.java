@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.protocol.message.ErrorCode;
+import dev.dockslip.protocol.message.Input;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.message.Shortage;
@@ -13,6 +14,7 @@ import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -73,6 +75,29 @@ class BackpressureTest extends SimulatedScenario {
     assertEmits("key", events);
     assertEmits("waiting", "answer");
     assertThat(services.getCallIds()).hasSize(1);
+  }
+
+  @Test
+  void tinyInputsCountTowardTheQueueAsTheirDecodedSize() {
+    startCluster();
+    RawConnection connection = connectToLeader();
+    List<Input> inputs =
+        LongStream.rangeClosed(1, 10_000)
+            .mapToObj(position -> new Input(position, "item", "k", new byte[0], null))
+            .toList();
+    findFollowers().forEach(SimulatedNode::losePower);
+    // Each opens an entry that cannot commit, until the leader admits nothing.
+    for (int count = 0; count < 80; count++) {
+      connection.sendRequest(new Request.GetPartitionStatus(0));
+      runFor(Duration.ofMillis(1));
+    }
+
+    long lastId = 0;
+    for (int count = 0; count < 6; count++) {
+      lastId = connection.sendRequest(new Request.Produce(0, "raw", 1, 0, 0, inputs));
+    }
+
+    assertThat(connection.awaitResponse(lastId)).asString().contains("request queue");
   }
 
   @Test
