@@ -71,3 +71,46 @@ What remained in RocksDB was mostly four map entries per shipment. Their compact
 deletions took about 13% of the samples. Putting entries into the main row would have changed records and
 replay. Instead, `PartitionRows` bundles a key's ordered rows into one point row below the log, by a
 rule that every replica applies alike, until they exceed 2 KiB.
+
+## Each design alone
+
+`experiments/storage-designs` has the patches. These are three alternating saturation runs of 45 s, before
+bundles, on eight cores of an EPYC (family 25). The last row is from another sandbox of that kind.
+
+| design | thousand events/s | CPU, µs | peer bytes | disk bytes |
+| --- | --- | --- | --- | --- |
+| Deltas and separate values, on RocksDB | 161, 181, 181 | 49, 44, 44 | 520 | 1,280 |
+| Whole rows, on the hash index | 171, 187, 164 | 40, 38, 39 | 1,236 | 4,012 |
+| Both, with matches from 6 bytes | 187, 235, 231 | 43, 34, 34 | 528 | 1,260 |
+
+Neither is enough. Deltas make three replicas read, which costs 13 to 15 µs in RocksDB. The hash index
+alone copies the unchanged load with every event. We had estimated about 20 µs for both.
+[Performance](../docs/performance.md) has the current figures.
+
+## Smaller machines
+
+Single runs of `6d73e7a` with 4 million keys, on three 8-core virtual machines that differed by up to 40%.
+The nodes shared five cores.
+
+| run | result |
+| --- | --- |
+| Saturation, all segments in the page cache | 165,000 events/s at 30 µs |
+| Saturation, 6.4 GiB of page cache for 11 to 14 GiB of state | 95,000 events/s at 51 µs, reading 3.4 KB per event from the disk |
+| A kill at 50,000 events/s | the node was ready after 11.8 s, and the longest wait was 2.1 s |
+| 90,000 events/s from 200 producers, on each machine | p50 20, 28 and 54 ms, at 49 to 52 µs |
+| The same from 3 producers | p50 14, 9 and 12 ms, at 46 to 49 µs |
+| A fixed rate at or above the capacity | the nodes stay busy, but some producers wait 28 to 46 s, and timers 11 s |
+
+## What is left
+
+The profile at saturation is flat. Before bundles, in percent of a node's samples:
+
+| work | share | next step |
+| --- | --- | --- |
+| Followers decode, look up and apply | 15 | Keep deltas unmerged until the checkpoint |
+| Cold reads in advance, on three replicas | 13 | Smaller rows: the schema is half of a packed value. Half of a read is outside the system call |
+| Checkpoints | 10 | The same |
+| RocksDB's compaction and reads | 12 | Mostly removed by bundles |
+| Admission, record, delta and LZ4 | 16 | |
+| Handlers and codecs | 12 | Events and emits are JSON |
+| Event loop, log and calls | 12 | Below saturation, 200 producers on 12 partitions send batches of one or two events |

@@ -50,6 +50,19 @@ values by their use was rejected, because each move logs the value and keys woul
 Timers stay encoded in the main row, and up to 64 are inline instead of 16. Each used to be decoded
 into three objects per event.
 
+## zstd, again
+
+Entries of `fleet`, re-encoded by `experiments/storage-designs`. Each cell is bytes per record, and the µs
+to compress it once and decompress it twice.
+
+| entries | LZ4 | zstd, level -1 | zstd, level 1 |
+| --- | --- | --- | --- |
+| Whole rows, 110 records | 633; 2.3 | 532; 4.2 | 459; 5.1 |
+| **Deltas, 110 records** | **270; 1.3** | 234; 1.8 | 208; 2.2 |
+| Deltas, 8 records | 307; 1.2 | 275; 2.6 | 252; 4.2 |
+
+LZ4 stays. zstd would save a fifth of the peer traffic for 1 to 3 µs, and CPU is what limits the rate.
+
 ## Cold reads
 
 A round's missing rows are read as one batch on a scan thread, while the partition continues with loaded
@@ -61,6 +74,5 @@ the page cache is faster than waking a second; each read that waits for the disk
   postponed timers out of the backlog. That part is back.
 - A handler's first read of a large value or a map still waits on the partition's thread, since nobody
   knows beforehand which it will read.
-- Every measurement so far had all files in the page cache.
 
 [The point row store](point-row-store.md) has the results.
