@@ -188,6 +188,7 @@ public final class Leader {
     timers.getCurrentCursor().hasHint();
     keyLoader.startBatch();
     roundStepCount = 0;
+    shares.advanceTime(clock.getNanoTime());
     if (clock.getNanoTime() - lastTickNanos >= BUSY_TICK_NANOS) {
       tick(clock.getNanoTime());
     }

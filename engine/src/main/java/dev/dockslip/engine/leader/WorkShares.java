@@ -1,6 +1,7 @@
 package dev.dockslip.engine.leader;
 
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,12 +22,25 @@ final class WorkShares {
     }
   }
 
+  /** Keeps a cycle through all shares well within the 5 s in which a timer has to fire. */
+  private static final long MAX_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private final List<Share> shares;
   private int shareIndex;
   private int usedStepCount;
+  private long nowNanos;
+  private long turnStartNanos;
 
   WorkShares(List<Share> shares) {
     this.shares = shares;
+  }
+
+  /** Ends a turn that has lasted too long, because its steps are large or the log is congested. */
+  void advanceTime(long nowNanos) {
+    this.nowNanos = nowNanos;
+    if (usedStepCount > 0 && nowNanos - turnStartNanos >= MAX_TURN_NANOS) {
+      endTurn();
+    }
   }
 
   /** Moves on to a share that has work and steps left. Returns false if none has work. */
@@ -36,15 +50,21 @@ final class WorkShares {
       if (usedStepCount < share.stepCount() && share.hasWork().getAsBoolean()) {
         return true;
       }
-      shareIndex = (shareIndex + 1) % shares.size();
-      usedStepCount = 0;
+      endTurn();
     }
     return false;
   }
 
   /** Takes one step of the selected share. */
   @Nullable Execution runStep() {
-    usedStepCount++;
+    if (usedStepCount++ == 0) {
+      turnStartNanos = nowNanos;
+    }
     return shares.get(shareIndex).step().get();
+  }
+
+  private void endTurn() {
+    shareIndex = (shareIndex + 1) % shares.size();
+    usedStepCount = 0;
   }
 }
