@@ -6,6 +6,7 @@ Bugs of the product, by the method that found them, and then a review of the cha
 
 | symptom | found by | root cause | fix |
 | --- | --- | --- | --- |
+| Timers fired 5 to 7.4 s late behind a congested log | `TimersTimely`, 5 of about 10,000 seeds at `6d73e7a9`; `WorkSharesTest` | Turns were counted only in steps, so at 55 steps/s a cycle took 5 s | A turn also ends after 250 ms. That corrects four of those seeds; see [open failures](#open-failures) |
 | A wiped replica never became a voter | `RecoveryTest` | A restarted peer took its durable position for 0, so its responses waited for an fsync that an idle log never performs | It starts from the storage's position |
 | No leader after a disk loss during a learner's promotion | `RaftSimulationTest`, 3 of about 7,000 seeds | The learner had the newest log, refused its vote, and never campaigned | A non-voter that refuses a candidate for its log campaigns |
 | A crash while replacing a corrupt log deleted the damaged files | `LogConditionTest` | Damaged files without a new manifest counted as a second corruption | The new log is created as corrupt, and nothing is set aside |
@@ -250,6 +251,15 @@ The review also ran these checks:
   segments of 9.1 GiB together. It opened in 2.5 s from the page cache, with 389 MiB of heap. 240 partitions of 8,000
   rows had 1,457 segments and 3,494 descriptors, and opened in 0.4 s.
 
+## Open failures
+
+These reproduce at `2e1ca19c`, and are not fixed.
+
+| symptom | seeds | evidence |
+| --- | --- | --- |
+| `TimersTimely`: up to 8.1 s late | 14307395, 14311421, 14311594 | All have `maxBufferBytes` of 16 KiB and links of 30 ms, and run 35 to 80 handlers/s against a backlog. Suspected: `Leader.beginRound` holds all timers behind the oldest queued input of any key |
+| `Progress`: a producer lacks outcomes after 5 minutes | 14312081, 14313585 | The cluster is idle. Each query returns one or two replies and `ACCEPTED` for the rest, and `PartitionSender` asks again only after 10 s. Suspected: the answer is cut at `maxDetailBytes`, and nothing tells the producer to ask again at once |
+
 ## Review of changes to the tests
 
 The reviewer wrote none of the changes. The corrections of `HealthMonitor`, of a fault's duration and of `TcpProxy`, and those of the rows from `FailuresHaveCause` to `LimitTest`, are the reviewer's own.
@@ -307,5 +317,8 @@ The reviewer wrote none of the changes. The corrections of `HealthMonitor`, of a
 | `FailuresHaveCause` learns of handler timeouts from the operator's listings | **Wrong.** In seed 50546 at `867b8062`, a queued retry resumed the key as soon as it had paused, so no listing showed the timeout. The retry used the current version, as documented, and its conflict had no known cause. The scheduler now records each timeout, and a pause for a timeout needs one too, which is stricter |
 | `CallResultsStable` accepts late results of bounded calls | As strict for committed ones: a result must reach `onCallResult` after a timeout, and only then. **Too lax** for a dead letter, where any listed call excused the result. The letter must now list the result's id |
 | `ContainmentTest` restarts the nodes after `RETAIN_IN_JDK_LOOP` | As strict for each case, and it adds that the quarantine survives a kill of all nodes. The failure under load was two overlapping faults. It does show a real limit, which `docs/applications.md` states and no test bounds: a node that loses its leadership before the quarantine commits can cost a second node |
-| The smallest simulated entry is 2 KiB instead of 256 bytes | The checker is unchanged, and `TimersTimely` does not cover a partition whose capacity is below its load. Coverage is **narrower**: no run now seals an entry after every record, and none shows that timers wait behind queued input under sustained overload |
+| The smallest simulated entry is 2 KiB instead of 256 bytes | **Too lax.** It removed the workload in which `TimersTimely` had failed, and a small memory budget fails in the same way. One cause was a real fault of `WorkShares`. Restore the draw once the open failures are fixed |
 | `HttpFaultTest` fills the backlog with two inboxes instead of one | The reviewer's own. The old case failed because one inbox now refuses first. Every assertion remains, and the key's own refusal is added |
+| `poison` accepts `ACCEPTED` behind a paused key | As strict for the documented behaviour. The key's count must still be exactly 800,000 |
+| `poison` halves its backlog quota, and waits while the loop's inbox grows | The loop must still pause, and the limits on other keys are unchanged. **Weaker** in time: the former 90 s no longer bound the pause |
+| The heap's allowance grows by 32 bytes per input | **Too lax**, and not corrected. It adds 360 MiB at 12 million inputs, while runs of 1.4 to 12.4 million on 200,000 keys grew by 174 to 243 MiB. Only `retained_leader_count` and the short runs find smaller leaks |
