@@ -39,6 +39,9 @@ final class InputLedger {
   /** The cost of {@link #acceptedInputs}. */
   private long acceptedBytes;
 
+  /** Whether a query has completed an input since the last queries were added. */
+  private boolean hasQueryProgressed;
+
   InputLedger(
       ProducerSettings.Acknowledgement acknowledgement,
       LongConsumer releaseBytes,
@@ -92,6 +95,7 @@ final class InputLedger {
   }
 
   private void addQueries(List<PendingInput> inputs) {
+    hasQueryProgressed = false;
     for (int end = inputs.size(); end > 0; end -= MAX_QUERY_INPUT_COUNT) {
       // With acceptedPosition as the previous one, no partition can take the emptied payloads for
       // new inputs.
@@ -125,6 +129,11 @@ final class InputLedger {
           batch.isQuery()
               ? completeAccepted(input.getPosition(), outcome)
               : completeSent(input, outcome);
+    }
+    hasQueryProgressed |= batch.isQuery() && releasedBytes > 0;
+    if (hasQueryProgressed) {
+      // An answer holds a bounded size of replies, so further outcomes may be ready.
+      queryOldestAccepted();
     }
     releaseBytes.accept(releasedBytes);
   }
