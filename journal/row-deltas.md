@@ -53,7 +53,7 @@ into three objects per event.
 ## zstd, again
 
 Entries of `fleet`, re-encoded by `experiments/storage-designs`. Each cell is bytes per record, and the µs
-to compress it once and decompress it twice.
+to compress it once and decompress it twice. The entries of 110 records are concatenations of smaller ones.
 
 | entries | LZ4 | zstd, level -1 | zstd, level 1 |
 | --- | --- | --- | --- |
