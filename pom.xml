@@ -18,6 +18,7 @@
   </licenses>
 
   <modules>
+    <module>test-support</module>
     <module>api</module>
     <module>protocol</module>
     <module>client</module>
@@ -102,6 +103,12 @@
         <groupId>dev.dockslip</groupId>
         <artifactId>dockslip-kafka</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.dockslip</groupId>
+        <artifactId>dockslip-test-support</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>org.apache.kafka</groupId>

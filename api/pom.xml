@@ -31,5 +31,9 @@
       <artifactId>objenesis</artifactId>
       <version>3.7</version>
     </dependency>
+    <dependency>
+      <groupId>dev.dockslip</groupId>
+      <artifactId>dockslip-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

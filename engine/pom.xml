@@ -38,5 +38,9 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.dockslip</groupId>
+      <artifactId>dockslip-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -27,5 +27,9 @@
       <artifactId>jqwik</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.dockslip</groupId>
+      <artifactId>dockslip-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -12,4 +12,11 @@
 
   <artifactId>dockslip-raft</artifactId>
   <description>The consensus state machine, without I/O, threads or a clock.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.dockslip</groupId>
+      <artifactId>dockslip-test-support</artifactId>
+    </dependency>
+  </dependencies>
 </project>

@@ -58,5 +58,9 @@
       <version>4.53.0</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.dockslip</groupId>
+      <artifactId>dockslip-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -18,5 +18,9 @@
       <groupId>dev.dockslip</groupId>
       <artifactId>dockslip-engine</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.dockslip</groupId>
+      <artifactId>dockslip-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -33,5 +33,9 @@
       <artifactId>dockslip-testkit</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.dockslip</groupId>
+      <artifactId>dockslip-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>
