@@ -214,9 +214,15 @@ public final class RaftNode {
         && snapshot.index() > getCommitIndex();
   }
 
-  /** Continues after {@code snapshot}, which the state machine has installed durably. */
+  /**
+   * Continues after {@code snapshot}, which the state machine has installed durably. A replica that
+   * was elected during the installation steps down, because its proposals derive from the replaced
+   * state.
+   */
   public void restoreSnapshot(EntryId snapshot) {
-    if (snapshot.term() > getTerm() || !context.log.contains(snapshot.index(), snapshot.term())) {
+    if (isLeader()
+        || snapshot.term() > getTerm()
+        || !context.log.contains(snapshot.index(), snapshot.term())) {
       context.becomeFollower(Math.max(getTerm(), snapshot.term()));
     }
     context.log.restore(snapshot);

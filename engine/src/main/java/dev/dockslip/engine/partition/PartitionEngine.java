@@ -176,6 +176,11 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   }
 
   void replaceStore(PartitionStore store) {
+    if (leadership != null) {
+      throw new IllegalStateException(
+          "cannot replace the store of partition %d while it leads in term %d"
+              .formatted(partition.getId(), electedTerm));
+    }
     releaseRows();
     // Multiples of the golden ratio spread evenly, however many there are.
     double phase = (3L * partition.getId() + services.nodeId()) * GOLDEN_RATIO % 1;

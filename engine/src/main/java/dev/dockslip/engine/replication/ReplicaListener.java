@@ -7,8 +7,9 @@ import java.util.List;
 /** A partition's state machine. Called on the event loop, and never inside a call of Replica. */
 public interface ReplicaListener {
   /**
-   * Replaces the state with {@code store}: once at the start, and after each installed snapshot.
-   * Delivery continues after the store's checkpoint. The listener closes the store.
+   * Replaces the state with {@code store}: once at the start, and after each installed snapshot. It
+   * is never called between {@link #onElected} and {@link #onSteppedDown}. Delivery continues after
+   * the store's checkpoint. The listener closes the store.
    */
   void onStoreOpened(PartitionStore store);
 

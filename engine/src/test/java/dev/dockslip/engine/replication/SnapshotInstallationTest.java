@@ -2,7 +2,6 @@ package dev.dockslip.engine.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -31,9 +30,6 @@ final class SnapshotInstallationTest extends ClusterScenario {
   }
 
   @Test
-  @ExpectedFailure(
-      bugs = {"STORAGE-F1", "HISTORY-F1", "RACES-F1"},
-      message = "leading term at the replacement of the store")
   void leaderStepsDownBeforeSnapshotReplacesItsStore() {
     RecordingListener listener = receiver.getListener();
     getNode(1).crash();
