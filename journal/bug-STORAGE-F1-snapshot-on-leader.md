@@ -17,14 +17,13 @@ index without the changes.
   leadership is closed first, and the entries after the snapshot are applied again as on any follower.
 - `PartitionEngine.replaceStore` throws if a leadership exists, so that this state stops one node instead of
   corrupting three.
-- A replica reports `LAGGING` while it installs. That is not needed for safety. It keeps a leader from handing
-  over to a replica that will have to step down.
 
 The control group uses the same `PartitionReplica`. There, the replacement ran the open proposal's completion, and
 so reported an uncommitted command as done. Stepping down clears that completion first.
 
-**Rejected.** Discarding the installed store: it is already the durable generation. Only reporting `LAGGING`: such
-a replica still campaigns. Never campaigning while installing: with the other up-to-date replica down, the
+**Rejected.** Discarding the installed store: it is already the durable generation. Reporting `LAGGING` while
+installing: such a replica still campaigns, so it is no fix. The first version had it besides the step-down, to save an
+election. That only made the dangerous order rare, and kept the reproduction from reaching it, so it was removed. Never campaigning while installing: with the other up-to-date replica down, the
 partition would wait for the whole installation, although this replica has every entry.
 
 **Test.** `SnapshotInstallationTest.leaderStepsDownBeforeSnapshotReplacesItsStore`.

@@ -109,8 +109,7 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
   void tick(long now, boolean isDiskStalled) {
     commitQueue.tick(raft.getCommitIndex());
     // No leader hands over to a lagging replica, so a node that should not lead reports as one.
-    boolean isLagging =
-        commitQueue.isLagging() || snapshots.isInstalling() || leaderChoice.avoidsLeadership();
+    boolean isLagging = commitQueue.isLagging() || leaderChoice.avoidsLeadership();
     raft.tick(now, isDiskStalled ? Health.STALLED : isLagging ? Health.LAGGING : Health.HEALTHY);
     if (raft.isLeader() && !isSettled()) {
       raft.reconfigure(target, partition.generation());
