@@ -16,7 +16,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 
 /** Creates Kafka clients from the user's properties, and those that exactly-once depends on. */
-public final class KafkaClients {
+public class KafkaClients {
   private static final Map<String, String> CONSUMER_REQUIREMENTS =
       Map.of(
           ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed",

@@ -84,6 +84,18 @@ final class KafkaFixture implements AutoCloseable {
     return new ProducerRecord<>(topic, key.getBytes(UTF_8), event.getBytes(UTF_8));
   }
 
+  /** Appends {@code count} pings to {@code partition}, each in a batch of its own. */
+  static void sendPings(LocalBroker broker, String topic, int partition, int count)
+      throws InterruptedException {
+    ProducerRecord<byte[], byte[]> ping = createPing(topic, topic, "ping");
+    try (var producer = broker.getClients().createProducer(null)) {
+      for (int index = 0; index < count; index++) {
+        KafkaRequests.awaitResult(
+            producer.send(new ProducerRecord<>(topic, partition, ping.key(), ping.value())));
+      }
+    }
+  }
+
   static ShipmentUpdate decodeUpdate(ConsumerRecord<byte[], byte[]> record) {
     return FreightApplication.SHIPMENT_UPDATES.codec().decode(record.value());
   }

@@ -1,0 +1,131 @@
+package dev.dockslip.kafka;
+
+import static dev.dockslip.kafka.KafkaFixture.sendPings;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import dev.dockslip.client.ClientSettings;
+import dev.dockslip.client.DockslipClient;
+import dev.dockslip.client.Producer;
+import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.server.cluster.LocalNode;
+import dev.dockslip.testsupport.ExpectedFailure;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** A source whose topic gets another partition, or whose dead letters would not be kept. */
+@ExtendWith(KafkaFixture.Resolver.class)
+@Timeout(180)
+class SourceRecoveryTest {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
+
+  private final KafkaFixture fixture;
+  private final KafkaClients clients;
+  private final String topic = "source-" + UUID.randomUUID();
+  private final String producerPrefix = "kafka/" + topic + "/" + topic + "/";
+
+  SourceRecoveryTest(KafkaFixture fixture) throws InterruptedException {
+    this.fixture = fixture;
+    clients = fixture.broker.getClients();
+    fixture.broker.createTopic(topic, 1);
+    sendPings(fixture.broker, topic, 0, 1);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "KAFKA-F12", message = "has continued")
+  void supersededSourceDoesNotFenceSuccessorOnAddedPartition() throws Exception {
+    try (var source = RunningConnector.startSource(topic, fixture.client, clients)) {
+      expectEventCount(source, 1);
+      openProducer("topic-id");
+      Producer successor = openProducer("1");
+
+      addPartitionWithPing();
+
+      source.expectFailure("FENCED", () -> fixture.readEventCount(topic) > 1);
+      assertThatCode(() -> successor.advancePosition(1).join()).doesNotThrowAnyException();
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "KAFKA-F12", type = RuntimeException.class, message = "FENCED")
+  void sourceReopensPartitionThatPredecessorHasOpenedLate() throws Exception {
+    try (var source = RunningConnector.startSource(topic, fixture.client, clients)) {
+      expectEventCount(source, 1);
+
+      openProducer("0");
+      sendPings(fixture.broker, topic, 0, 1);
+
+      expectEventCount(source, 2);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "KAFKA-F12", type = RuntimeException.class, message = "OpenProducer")
+  void waitsForClusterToOpenAddedPartition() throws Exception {
+    ClientSettings settings = ClientSettings.DEFAULTS.withRequestTimeout(REQUEST_TIMEOUT);
+    try (var client = DockslipClient.connect(fixture.cluster.getClientAddresses(), settings);
+        var source = RunningConnector.startSource(topic, client, clients)) {
+      expectEventCount(source, 1);
+
+      List<LocalNode> nodes = fixture.cluster.getNodes();
+      nodes.forEach(LocalNode::pause);
+      try {
+        addPartitionWithPing();
+        Thread.sleep(REQUEST_TIMEOUT.multipliedBy(2));
+      } finally {
+        nodes.forEach(LocalNode::resume);
+      }
+      fixture.client.getAdmin().waitUntilServing(Duration.ofSeconds(90)).join();
+
+      expectEventCount(source, 2);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "LEADS-F14", message = "has continued")
+  void stopsInsteadOfCopyingRecordToCompactedTopic() throws Exception {
+    String deadLetterTopic = topic + "-invalid";
+    fixture.broker.createTopic(deadLetterTopic, 1);
+    try (var source = new RunningConnector(stop -> createSource(deadLetterTopic, stop));
+        var producer = clients.createProducer(null)) {
+      expectEventCount(source, 1);
+
+      fixture.configureTopic(deadLetterTopic, Map.of("cleanup.policy", "compact,delete"));
+      producer.send(new ProducerRecord<>(topic, new byte[] {'k'}, null)).get();
+      sendPings(fixture.broker, topic, 0, 1);
+
+      source.expectFailure("cleanup.policy=compact", () -> fixture.readEventCount(topic) > 1);
+    }
+    fixture.configureTopic(deadLetterTopic, Map.of("cleanup.policy", "delete"));
+    try (var source = new RunningConnector(stop -> createSource(deadLetterTopic, stop))) {
+      expectEventCount(source, 2);
+    }
+  }
+
+  private KafkaSource createSource(String deadLetterTopic, CompletableFuture<Void> stopRequest) {
+    var settings =
+        new SourceSettings(
+            topic, topic, "shipment", SourceSettings.Start.EARLIEST, deadLetterTopic);
+    return new KafkaSource(settings, false, fixture.client, clients, stopRequest);
+  }
+
+  private Producer openProducer(String suffix) {
+    return fixture.client.openProducer(ProducerSettings.named(producerPrefix + suffix));
+  }
+
+  private void addPartitionWithPing() throws Exception {
+    fixture.admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(2))).all().get();
+    sendPings(fixture.broker, topic, 1, 1);
+  }
+
+  private void expectEventCount(RunningConnector source, long count) throws InterruptedException {
+    source.expectWhileRunning(count + " events", () -> fixture.readEventCount(topic) == count);
+  }
+}
