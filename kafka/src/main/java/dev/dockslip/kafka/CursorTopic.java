@@ -1,36 +1,39 @@
 package dev.dockslip.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import org.apache.kafka.clients.admin.AdminClient;
-import org.apache.kafka.clients.admin.ListOffsetsOptions;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /** One sink's entry in partition 0 of a compacted topic. */
 final class CursorTopic {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
-  private static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
+  private static final long FIRST_WINDOW_OFFSET_COUNT = 1024;
+
+  /** Differs from every sink's key, which starts with {@code dockslip/}. */
+  private static final String BARRIER_KEY = "dockslip-barrier";
 
   private final TopicPartition partition;
   private final byte[] key;
   private final KafkaClients clients;
-  private final AdminClient admin;
 
-  CursorTopic(String topic, String key, KafkaClients clients, AdminClient admin) {
+  CursorTopic(String topic, String key, KafkaClients clients) {
     partition = new TopicPartition(topic, 0);
     this.key = key.getBytes(UTF_8);
     this.clients = clients;
-    this.admin = admin;
   }
 
   ProducerRecord<byte[], byte[]> createRecord(SinkCheckpoint checkpoint) {
@@ -38,45 +41,84 @@ final class CursorTopic {
   }
 
   /**
-   * Returns the latest committed checkpoint. Any sink's open transaction can hold the last stable
-   * offset below it, so this waits until everything up to the high watermark is decided.
+   * Returns the latest committed checkpoint. A broker that is cut off from Kafka's controller still
+   * answers reads as a leader, from an old log, but it cannot acknowledge a write. So the end of
+   * the log is the offset of a barrier record, which {@code producer} writes and aborts. The read
+   * waits until every sink's transaction before that record is decided.
    */
-  SinkCheckpoint readLatestCheckpoint() throws InterruptedException {
-    return readCheckpoint(IsolationLevel.READ_UNCOMMITTED);
+  SinkCheckpoint readLatestCheckpoint(KafkaProducer<byte[], byte[]> producer)
+      throws InterruptedException {
+    var barrier =
+        new ProducerRecord<>(
+            partition.topic(), partition.partition(), BARRIER_KEY.getBytes(UTF_8), new byte[0]);
+    producer.beginTransaction();
+    long barrierOffset = KafkaRequests.awaitResult(producer.send(barrier)).offset();
+    producer.abortTransaction();
+    try (KafkaConsumer<byte[], byte[]> consumer = clients.createConsumer()) {
+      return readCheckpoint(consumer, barrierOffset + 1);
+    }
   }
 
   /** Returns a committed checkpoint, possibly an earlier one, without waiting for transactions. */
-  SinkCheckpoint readStableCheckpoint() throws InterruptedException {
-    return readCheckpoint(IsolationLevel.READ_COMMITTED);
+  SinkCheckpoint readStableCheckpoint() {
+    try (KafkaConsumer<byte[], byte[]> consumer = clients.createConsumer()) {
+      return readCheckpoint(
+          consumer, requireNonNull(consumer.endOffsets(List.of(partition)).get(partition)));
+    }
   }
 
-  private SinkCheckpoint readCheckpoint(IsolationLevel endOffsetLevel) throws InterruptedException {
-    long endOffset =
-        KafkaRequests.awaitResult(
-                admin
-                    .listOffsets(
-                        Map.of(partition, OffsetSpec.latest()),
-                        new ListOffsetsOptions(endOffsetLevel))
-                    .partitionResult(partition))
-            .offset();
-    long deadlineNanos = System.nanoTime() + READ_TIMEOUT.toNanos();
-    byte[] value = null;
-    try (KafkaConsumer<byte[], byte[]> consumer = clients.createConsumer()) {
-      consumer.assign(List.of(partition));
-      consumer.seekToBeginning(List.of(partition));
-      while (consumer.position(partition) < endOffset) {
-        if (System.nanoTime() - deadlineNanos > 0) {
-          throw new TimeoutException(
-              "%s is not committed up to offset %d after %d s"
-                  .formatted(partition, endOffset, READ_TIMEOUT.toSeconds()));
-        }
-        for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL_TIMEOUT)) {
-          if (Arrays.equals(record.key(), key)) {
-            value = record.value();
-          }
+  /**
+   * Searches backwards, in windows of doubling size. Compaction leaves a day of commit markers in
+   * the log, and an active sink's record is near its end.
+   */
+  private SinkCheckpoint readCheckpoint(KafkaConsumer<byte[], byte[]> consumer, long endOffset) {
+    consumer.assign(List.of(partition));
+    long firstOffset = requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition));
+    long windowEnd = endOffset;
+    for (long size = FIRST_WINDOW_OFFSET_COUNT; windowEnd > firstOffset; size *= 2) {
+      long windowStart = Math.max(firstOffset, windowEnd - size);
+      ConsumerRecord<byte[], byte[]> record = findLastRecord(consumer, windowStart, windowEnd);
+      if (record != null) {
+        return record.value() == null
+            ? SinkCheckpoint.ABSENT
+            : SinkCheckpoint.decode(record.value());
+      }
+      windowEnd = windowStart;
+    }
+    return SinkCheckpoint.ABSENT;
+  }
+
+  private @Nullable ConsumerRecord<byte[], byte[]> findLastRecord(
+      KafkaConsumer<byte[], byte[]> consumer, long startOffset, long endOffset) {
+    consumer.seek(partition, startOffset);
+    ConsumerRecord<byte[], byte[]> lastRecord = null;
+    long offset = startOffset;
+    long progressTimeNanos = System.nanoTime();
+    while (offset < endOffset) {
+      for (ConsumerRecord<byte[], byte[]> record : pollRecords(consumer)) {
+        if (Arrays.equals(record.key(), key)) {
+          lastRecord = record;
         }
       }
+      long nextOffset = consumer.position(partition);
+      if (nextOffset > offset) {
+        offset = nextOffset;
+        progressTimeNanos = System.nanoTime();
+      } else if (System.nanoTime() - progressTimeNanos > PROGRESS_TIMEOUT.toNanos()) {
+        throw new TimeoutException(
+            "%s stayed at offset %d of %d for %d s: a transaction is open, or the broker is no longer its leader"
+                .formatted(partition, offset, endOffset, PROGRESS_TIMEOUT.toSeconds()));
+      }
     }
-    return value == null ? SinkCheckpoint.ABSENT : SinkCheckpoint.decode(value);
+    return lastRecord;
+  }
+
+  private ConsumerRecords<byte[], byte[]> pollRecords(KafkaConsumer<byte[], byte[]> consumer) {
+    try {
+      return consumer.poll(POLL_TIMEOUT);
+    } catch (OffsetOutOfRangeException exception) {
+      throw new NotLeaderOrFollowerException(
+          "the broker that answers for " + partition + " lacks acknowledged offsets", exception);
+    }
   }
 }

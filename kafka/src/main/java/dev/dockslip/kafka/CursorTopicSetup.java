@@ -1,7 +1,5 @@
 package dev.dockslip.kafka;
 
-import static java.util.Objects.requireNonNull;
-
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -107,14 +105,7 @@ final class CursorTopicSetup {
   }
 
   private Config readConfig(String topic) throws InterruptedException {
-    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-    try {
-      return KafkaRequests.awaitResult(
-          requireNonNull(admin.describeConfigs(List.of(resource)).values().get(resource)));
-    } catch (AuthorizationException exception) {
-      throw new IllegalStateException(
-          "the sink needs the DescribeConfigs permission for topic " + topic, exception);
-    }
+    return KafkaRequests.readTopicConfig(admin, topic);
   }
 
   /** Returns once a broker knows the topic. */

@@ -6,11 +6,15 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.Future;
+import org.apache.kafka.clients.admin.AdminClient;
+import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.RecordBatchTooLargeException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.jspecify.annotations.Nullable;
@@ -22,13 +26,44 @@ final class InvalidRecordPolicy implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(InvalidRecordPolicy.class);
 
   private final SourceSettings settings;
+  private final AdminClient admin;
   private final Future<?> stopRequest;
   private final @Nullable KafkaProducer<byte[], byte[]> producer;
 
-  InvalidRecordPolicy(SourceSettings settings, KafkaClients clients, Future<?> stopRequest) {
+  InvalidRecordPolicy(
+      SourceSettings settings, KafkaClients clients, AdminClient admin, Future<?> stopRequest) {
+    this.admin = admin;
     this.settings = settings;
     this.stopRequest = stopRequest;
     producer = settings.deadLetterTopic() == null ? null : clients.createProducer(null);
+  }
+
+  /**
+   * Throws {@link IllegalStateException} if the dead-letter topic is absent or compacted.
+   * Compaction would keep one fragment of a record, one record of a key, and no tombstone.
+   */
+  void checkTopic() throws InterruptedException {
+    String topic = settings.deadLetterTopic();
+    if (topic == null) {
+      return;
+    }
+    Config config =
+        KafkaRequests.retryRequest(
+            "describe topic " + topic,
+            stopRequest,
+            () -> {
+              try {
+                return KafkaRequests.readTopicConfig(admin, topic);
+              } catch (UnknownTopicOrPartitionException _) {
+                throw new IllegalStateException("topic " + topic + " does not exist");
+              }
+            });
+    String policy = config.get(TopicConfig.CLEANUP_POLICY_CONFIG).value();
+    if (policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT)) {
+      throw new IllegalStateException(
+          "dead-letter topic %s has cleanup.policy=%s, which would discard dead letters; expected delete"
+              .formatted(topic, policy));
+    }
   }
 
   /** Returns once the copy is durable, so that the source's position may pass {@code record}. */
@@ -40,6 +75,7 @@ final class InvalidRecordPolicy implements AutoCloseable {
           "record %s cannot be an event: %s; set source.%s.dead-letter-topic to move such records there and continue"
               .formatted(origin, cause, settings.name()));
     }
+    checkTopic();
     var copy = new DeadLetter(origin, cause);
     try {
       copy.sendRecord(record.key(), record.value(), record.headers());

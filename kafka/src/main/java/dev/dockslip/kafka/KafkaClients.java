@@ -79,8 +79,11 @@ public class KafkaClients {
 
   /** Returns a consumer of committed records, which belongs to no group and never resets. */
   public KafkaConsumer<byte[], byte[]> createConsumer() {
-    return new KafkaConsumer<>(
-        mergeProperties(ConsumerConfig.configNames(), CONSUMER_DEFAULTS, CONSUMER_REQUIREMENTS));
+    return new KafkaConsumer<>(createConsumerProperties());
+  }
+
+  TopicIdReader createTopicIdReader() {
+    return new TopicIdReader(new ConsumerConfig(createConsumerProperties()));
   }
 
   /** Returns an idempotent producer, which is transactional if it has a {@code transactionalId}. */
@@ -90,6 +93,10 @@ public class KafkaClients {
       merged.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);
     }
     return new KafkaProducer<>(merged);
+  }
+
+  private Map<String, Object> createConsumerProperties() {
+    return mergeProperties(ConsumerConfig.configNames(), CONSUMER_DEFAULTS, CONSUMER_REQUIREMENTS);
   }
 
   private Map<String, Object> createProducerProperties() {

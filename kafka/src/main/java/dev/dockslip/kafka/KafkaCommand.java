@@ -31,6 +31,10 @@ public final class KafkaCommand extends ContinuousCommand {
 
   private record Started(List<String> sources, List<String> sinks) {}
 
+  private interface Task {
+    void run() throws InterruptedException;
+  }
+
   @Option(
       names = "--config",
       required = true,
@@ -42,6 +46,12 @@ public final class KafkaCommand extends ContinuousCommand {
       names = "--skip-deleted-records",
       description = "Start even if Kafka has deleted records that a source has not read.")
   boolean skipsDeletedRecords;
+
+  @Option(
+      names = "--skip-truncation-check",
+      description =
+          "Continue at the sources' stored offsets even if a log was truncated below them.")
+  boolean skipsTruncationCheck;
 
   /** Runs the {@code dockslip} command line, extended by this command. */
   public static void main(String[] arguments) {
@@ -58,42 +68,80 @@ public final class KafkaCommand extends ContinuousCommand {
     ConnectorConfiguration configuration = ConnectorConfiguration.load(configurationFile);
     KafkaClients clients = configuration.clients();
     List<CompletableFuture<Void>> runs = new ArrayList<>();
-    for (SourceSettings source : configuration.sources()) {
-      runs.add(
-          startConnector(
-              "source " + source.name(),
-              () -> new KafkaSource(source, skipsDeletedRecords, client, clients, stopRequest)));
-    }
     for (SinkSettings sink : configuration.sinks()) {
       runs.add(
           startConnector(
               "sink " + sink.name(), () -> new KafkaSink(sink, client, clients, stopRequest)));
     }
-    var started =
-        new Started(
-            configuration.sources().stream().map(SourceSettings::name).toList(),
-            configuration.sinks().stream().map(SinkSettings::name).toList());
-    printLine(started, "Starting sources " + started.sources() + " and sinks " + started.sinks());
-
-    CompletableFuture<?>[] allRuns = runs.toArray(CompletableFuture<?>[]::new);
     try {
-      CompletableFuture.anyOf(allRuns).join();
+      // Until a sink has its subscription, other consumers release the emits that a source causes.
+      List<CompletableFuture<Void>> events = new ArrayList<>(runs);
+      events.add(createSubscriptions(configuration.sinks(), client, stopRequest));
+      CompletableFuture.anyOf(toArray(events)).join();
+      if (stopRequest.isDone()) {
+        return;
+      }
+      for (SourceSettings source : configuration.sources()) {
+        runs.add(
+            startConnector(
+                "source " + source.name(),
+                () ->
+                    new KafkaSource(
+                        source,
+                        skipsDeletedRecords,
+                        skipsTruncationCheck,
+                        client,
+                        clients,
+                        stopRequest)));
+      }
+      var started =
+          new Started(
+              configuration.sources().stream().map(SourceSettings::name).toList(),
+              configuration.sinks().stream().map(SinkSettings::name).toList());
+      printLine(started, "Starting sources " + started.sources() + " and sinks " + started.sinks());
+      CompletableFuture.anyOf(toArray(runs)).join();
     } finally {
       stopRequest.complete(null);
-      CompletableFuture.allOf(allRuns)
+      CompletableFuture.allOf(toArray(runs))
           .handle((_, _) -> true)
           .completeOnTimeout(false, STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
           .join();
     }
   }
 
+  private static CompletableFuture<Void> createSubscriptions(
+      List<SinkSettings> sinks, DockslipClient client, CompletableFuture<Void> stopRequest) {
+    List<CompletableFuture<Void>> creations = new ArrayList<>();
+    for (SinkSettings sink : sinks) {
+      creations.add(
+          startTask(
+              "sink " + sink.name(),
+              () -> KafkaSink.createSubscription(sink, client, stopRequest)));
+    }
+    return CompletableFuture.allOf(toArray(creations));
+  }
+
+  private static CompletableFuture<?>[] toArray(List<CompletableFuture<Void>> futures) {
+    return futures.toArray(CompletableFuture<?>[]::new);
+  }
+
   static CompletableFuture<Void> startConnector(String description, Supplier<Connector> factory) {
-    Runnable task =
+    return startTask(
+        description,
         () -> {
           try (Connector connector = factory.get()) {
             connector.copyRecords();
+          }
+        });
+  }
+
+  private static CompletableFuture<Void> startTask(String description, Task body) {
+    Runnable task =
+        () -> {
+          try {
+            body.run();
           } catch (CancellationException _) {
-            // It was told to stop during an outage of Kafka. The next run resumes.
+            // It was told to stop during an outage. The next run resumes.
           } catch (RuntimeException | InterruptedException exception) {
             throw new IllegalStateException(
                 description + " stopped: " + describeFailure(exception), exception);

@@ -8,8 +8,11 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.AdminClient;
+import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InvalidPidMappingException;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
 import org.apache.kafka.common.errors.InvalidTxnStateException;
@@ -76,6 +79,17 @@ final class KafkaRequests {
           awaitResult(admin.describeTopics(List.of(topic)).allTopicNames()).get(topic));
     } catch (UnknownTopicOrPartitionException _) {
       throw new IllegalStateException("topic " + topic + " does not exist");
+    }
+  }
+
+  static Config readTopicConfig(AdminClient admin, String topic) throws InterruptedException {
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    try {
+      return awaitResult(
+          requireNonNull(admin.describeConfigs(List.of(resource)).values().get(resource)));
+    } catch (AuthorizationException exception) {
+      throw new IllegalStateException(
+          "the connector needs the DescribeConfigs permission for topic " + topic, exception);
     }
   }
 

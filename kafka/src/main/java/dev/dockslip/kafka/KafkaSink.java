@@ -5,6 +5,7 @@ import dev.dockslip.api.Output;
 import dev.dockslip.client.ConsumerSettings;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.EmitBatch;
+import dev.dockslip.client.ManualConsumer;
 import dev.dockslip.client.OutputConsumer;
 import dev.dockslip.kafka.SinkCheckpoint.Position;
 import java.time.Duration;
@@ -16,8 +17,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +42,12 @@ final class KafkaSink implements Connector {
    */
   private static final Duration TRANSACTION_PAUSE = Duration.ofMillis(4);
 
+  /**
+   * How long a batch may wait for Kafka before this instance leaves the subscription. An instance
+   * that cannot reach Kafka cannot learn of a successor, which needs all partitions.
+   */
+  private static final Duration MEMBERSHIP_TIMEOUT = Duration.ofSeconds(5);
+
   private record PendingBatch(EmitBatch<byte[]> batch, CompletableFuture<Void> commit) {}
 
   private final SinkSettings settings;
@@ -46,9 +55,6 @@ final class KafkaSink implements Connector {
   private final CompletableFuture<Void> stopRequest;
   private final TransactionWriter writer;
   private final ExecutorService handlerThreads = Executors.newVirtualThreadPerTaskExecutor();
-
-  /** Holds at most one batch per partition. */
-  private final BlockingQueue<PendingBatch> pendingBatches = new LinkedBlockingQueue<>();
 
   private volatile Map<Integer, Position> storedPositions = Map.of();
 
@@ -64,53 +70,107 @@ final class KafkaSink implements Connector {
         new TransactionWriter(settings, client.getPlacement().clusterId(), clients, stopRequest);
   }
 
+  /**
+   * Creates the sink's subscription on every partition, without Kafka. From then on, the cluster
+   * keeps the output's emits for it.
+   */
+  static void createSubscription(
+      SinkSettings settings, DockslipClient client, Future<?> stopRequest) {
+    ManualConsumer<byte[]> consumer =
+        client.getManualConsumer(new Output<>(settings.output(), Codec.bytes()), settings.name());
+    ClusterRequests.retryRequest(
+        "create the subscription of sink " + settings.name(),
+        stopRequest,
+        () ->
+            CompletableFuture.allOf(
+                client.getPlacement().partitions().stream()
+                    .map(partition -> consumer.claimPartition(partition.id()))
+                    .toArray(CompletableFuture<?>[]::new)));
+  }
+
   @Override
   public void copyRecords() throws InterruptedException {
     storedPositions = writer.claimSink();
-    OutputConsumer consumer =
-        client.subscribe(
-            new Output<>(settings.output(), Codec.bytes()),
-            ConsumerSettings.named(settings.name()).withExecutor(handlerThreads),
-            (partition, offered) ->
-                storedPositions
-                    .getOrDefault(partition, Position.of(offered))
-                    .toCursor(offered.epoch()),
-            this::awaitCommit);
-    LOGGER.info(
-        "Sink {} writes output {} to topic {}",
-        settings.name(),
-        settings.output(),
-        settings.topic());
-    CompletableFuture<Void> termination = consumer.getTermination();
-    try {
-      while (!termination.isDone()) {
-        if (stopRequest.isDone()) {
-          var _ = consumer.closeAsync();
+    while (!stopRequest.isDone()) {
+      new Membership().copyEmits();
+    }
+  }
+
+  /** One period as a member of the subscription. */
+  private final class Membership {
+    /** Holds at most one batch per partition. */
+    private final BlockingQueue<PendingBatch> pendingBatches = new LinkedBlockingQueue<>();
+
+    /** Completes when a batch has waited for {@link #MEMBERSHIP_TIMEOUT}. */
+    private final CompletableFuture<Void> expiry = new CompletableFuture<>();
+
+    /** Returns on a stop request, or once Kafka has committed the transaction that was too slow. */
+    void copyEmits() throws InterruptedException {
+      OutputConsumer consumer =
+          client.subscribe(
+              new Output<>(settings.output(), Codec.bytes()),
+              ConsumerSettings.named(settings.name()).withExecutor(handlerThreads),
+              (partition, offered) ->
+                  storedPositions
+                      .getOrDefault(partition, Position.of(offered))
+                      .toCursor(offered.epoch()),
+              this::awaitCommit);
+      var _ = expiry.thenRun(() -> leaveSubscription(consumer));
+      LOGGER.info(
+          "Sink {} writes output {} to topic {}",
+          settings.name(),
+          settings.output(),
+          settings.topic());
+      CompletableFuture<Void> termination = consumer.getTermination();
+      try {
+        while (!termination.isDone()) {
+          if (stopRequest.isDone()) {
+            var _ = consumer.closeAsync();
+          }
+          commitPendingBatches();
         }
-        commitPendingBatches();
+      } finally {
+        var _ = consumer.closeAsync();
       }
-    } finally {
+      if (termination.isCompletedExceptionally()) {
+        // A successor's acknowledgements delete the emits that follow this instance's cursors.
+        writer.checkNotSuperseded();
+      }
+      termination.join();
+    }
+
+    private void leaveSubscription(OutputConsumer consumer) {
+      LOGGER.warn(
+          "Sink {} leaves its subscription until Kafka commits, which has taken over {} s",
+          settings.name(),
+          MEMBERSHIP_TIMEOUT.toSeconds());
       var _ = consumer.closeAsync();
     }
-    if (termination.isCompletedExceptionally()) {
-      // A successor's acknowledgements delete the emits that follow this instance's cursors.
-      writer.checkNotSuperseded();
+
+    private void awaitCommit(EmitBatch<byte[]> batch)
+        throws InterruptedException, ExecutionException, TimeoutException {
+      PendingBatch pending = new PendingBatch(batch, new CompletableFuture<>());
+      pendingBatches.add(pending);
+      try {
+        pending.commit().get(MEMBERSHIP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+      } catch (TimeoutException exception) {
+        expiry.complete(null);
+        throw exception;
+      }
     }
-    termination.join();
-  }
 
-  private void awaitCommit(EmitBatch<byte[]> batch)
-      throws InterruptedException, ExecutionException {
-    PendingBatch pending = new PendingBatch(batch, new CompletableFuture<>());
-    pendingBatches.add(pending);
-    pending.commit().get();
-  }
-
-  private void commitPendingBatches() throws InterruptedException {
-    PendingBatch first = pendingBatches.poll(POLL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-    if (first != null) {
+    private void commitPendingBatches() throws InterruptedException {
+      PendingBatch first = pendingBatches.poll(POLL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+      if (first == null) {
+        return;
+      }
       List<PendingBatch> group = new ArrayList<>(List.of(first));
       pendingBatches.drainTo(group, MAX_TRANSACTION_BATCH_COUNT - 1);
+      if (expiry.isDone()) {
+        // They may overlap a batch that timed out. The next membership reads their emits again.
+        group.forEach(pending -> pending.commit().cancel(false));
+        return;
+      }
       storedPositions = writer.writeBatches(group.stream().map(PendingBatch::batch).toList());
       group.forEach(pending -> pending.commit().complete(null));
       Thread.sleep(TRANSACTION_PAUSE);

@@ -3,10 +3,13 @@ package dev.dockslip.kafka;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.client.DockslipClient;
+import dev.dockslip.client.DockslipException;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,26 +17,33 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.admin.AdminClient;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.LeaderNotAvailableException;
+import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Submits the committed records of one topic exactly once. All progress is stored in the cluster,
- * as the positions of named producers: one for each topic partition, and one whose position is the
- * fingerprint of the topic's id. A later instance fences this one by opening the same producers.
+ * as the positions of named producers: for each topic partition one with its offset and one with
+ * its leader epoch, and one whose position is the fingerprint of the topic's id. A later instance
+ * fences this one by opening the same producers, the last of these first.
  */
 final class KafkaSource implements Connector {
   private static final Logger LOGGER = LoggerFactory.getLogger(KafkaSource.class);
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(500);
   private static final long POSITION_UPDATE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final Duration DELIVERY_TIMEOUT = Duration.ofHours(12);
   private static final Duration FINAL_UPDATE_TIMEOUT = Duration.ofSeconds(5);
 
   /** Divided among the topic's partitions, down to the minimum. */
@@ -41,39 +51,86 @@ final class KafkaSource implements Connector {
 
   private static final long MIN_PARTITION_BUFFER_BYTES = 256 << 10;
 
+  /** This instance's hold on the source: the producer of the topic's fingerprint. */
+  private record Claim(Producer producer, long fingerprint) {
+    /** Stores the fingerprint, which fails if a later instance has started. */
+    void checkCurrent() {
+      producer.advancePosition(fingerprint).join();
+    }
+  }
+
   private final SourceSettings settings;
   private final boolean skipsDeletedRecords;
+  private final boolean skipsTruncationCheck;
   private final DockslipClient client;
+  private final KafkaClients clients;
   private final CompletableFuture<Void> stopRequest;
   private final AdminClient admin;
-  private final KafkaConsumer<byte[], byte[]> consumer;
   private final InvalidRecordPolicy invalidRecordPolicy;
+  private final TopicIdReader topicIdReader;
+  private KafkaConsumer<byte[], byte[]> consumer;
 
   /** Indexed by partition number. */
   private final List<SourcePartition> partitions = new ArrayList<>();
 
-  /**
-   * {@code skipsDeletedRecords} lets the source start even if retention has passed its position.
-   */
   KafkaSource(
       SourceSettings settings,
       boolean skipsDeletedRecords,
       DockslipClient client,
       KafkaClients clients,
       CompletableFuture<Void> stopRequest) {
+    this(settings, skipsDeletedRecords, false, client, clients, stopRequest);
+  }
+
+  /**
+   * {@code skipsDeletedRecords} lets the source start even if retention has passed its position,
+   * and {@code skipsTruncationCheck} even if other records have replaced those before its position.
+   */
+  KafkaSource(
+      SourceSettings settings,
+      boolean skipsDeletedRecords,
+      boolean skipsTruncationCheck,
+      DockslipClient client,
+      KafkaClients clients,
+      CompletableFuture<Void> stopRequest) {
     client.checkKeyType(settings.keyType());
     this.settings = settings;
     this.skipsDeletedRecords = skipsDeletedRecords;
+    this.skipsTruncationCheck = skipsTruncationCheck;
     this.client = client;
+    this.clients = clients;
     this.stopRequest = stopRequest;
     admin = clients.createAdmin();
     consumer = clients.createConsumer();
-    invalidRecordPolicy = new InvalidRecordPolicy(settings, clients, stopRequest);
+    topicIdReader = clients.createTopicIdReader();
+    invalidRecordPolicy = new InvalidRecordPolicy(settings, clients, admin, stopRequest);
   }
 
   @Override
   public void copyRecords() throws InterruptedException {
-    long fingerprint = restorePositions();
+    invalidRecordPolicy.checkTopic();
+    TopicDescription topic = describeTopic();
+    var claim =
+        new Claim(openProducer("topic-id", 1, () -> {}), computeFingerprint(topic.topicId()));
+    restorePositions(topic, claim);
+    while (!stopRequest.isDone()) {
+      try {
+        copyUntilStopped(claim);
+      } catch (CompletionException | DockslipException exception) {
+        if (!ClusterRequests.hasReason(exception, DockslipException.Reason.FENCED)) {
+          throw exception;
+        }
+        // A predecessor may open a producer between its last check of the claim and its end.
+        claim.checkCurrent();
+        LOGGER.warn(
+            "Source {} opens its producers again: {}", settings.name(), exception.getMessage());
+        partitions.clear();
+        addPartitions(describeTopic(), claim::checkCurrent);
+      }
+    }
+  }
+
+  private void copyUntilStopped(Claim claim) throws InterruptedException {
     LOGGER.info(
         "Source {} reads topic {} from offsets {}",
         settings.name(),
@@ -81,7 +138,7 @@ final class KafkaSource implements Connector {
         partitions.stream().map(SourcePartition::getNextOffset).toList());
     long updateTimeNanos = System.nanoTime();
     while (!stopRequest.isDone()) {
-      ConsumerRecords<byte[], byte[]> records = pollRecords(fingerprint);
+      ConsumerRecords<byte[], byte[]> records = pollRecords(claim);
       for (TopicPartition topicPartition : records.partitions()) {
         SourcePartition partition = partitions.get(topicPartition.partition());
         for (ConsumerRecord<byte[], byte[]> record : records.records(topicPartition)) {
@@ -92,7 +149,7 @@ final class KafkaSource implements Connector {
           .nextOffsets()
           .forEach(
               (topicPartition, next) ->
-                  partitions.get(topicPartition.partition()).skipTo(next.offset()));
+                  partitions.get(topicPartition.partition()).finishPoll(next));
       if (System.nanoTime() - updateTimeNanos >= 0) {
         updateTimeNanos = System.nanoTime() + POSITION_UPDATE_INTERVAL_NANOS;
         partitions.forEach(SourcePartition::updatePosition);
@@ -100,27 +157,40 @@ final class KafkaSource implements Connector {
     }
   }
 
-  /** Fences earlier instances, positions the consumer, and returns the topic's fingerprint. */
-  private long restorePositions() throws InterruptedException {
-    if (settings.deadLetterTopic() != null) {
-      describeTopic(settings.deadLetterTopic());
+  /** Fences the producers of earlier instances, and positions the consumer. */
+  private void restorePositions(TopicDescription topic, Claim claim) throws InterruptedException {
+    boolean isFirstRun = claim.producer().getResumePosition() == 0;
+    if (!isFirstRun) {
+      checkFingerprint(topic.topicId(), claim.producer().getResumePosition());
     }
-    TopicDescription topic = describeTopic(settings.topic());
-    try (Producer topicIdProducer =
-        client.openProducer(ProducerSettings.named(settings.getProducerPrefix() + "topic-id"))) {
-      boolean isFirstRun = topicIdProducer.getResumePosition() == 0;
-      if (!isFirstRun) {
-        checkFingerprint(topic, topicIdProducer.getResumePosition());
-      }
-      addPartitions(topic);
-      if (isFirstRun || skipsDeletedRecords) {
-        skipToStartOffsets(isFirstRun);
-        storePositions().join();
-      }
-      // Stored after the start offsets, so that from now on even position 0 is binding.
-      topicIdProducer.advancePosition(computeFingerprint(topic)).join();
+    // A first run must not store the fingerprint yet.
+    addPartitions(topic, isFirstRun ? () -> {} : claim::checkCurrent);
+    if (isFirstRun || skipsDeletedRecords) {
+      skipToStartOffsets(isFirstRun);
+      storePositions().join();
     }
-    return computeFingerprint(topic);
+    // Stores the fingerprint after the start offsets, so that from now on even position 0 is
+    // binding.
+    claim.checkCurrent();
+    adoptLeaderEpochs();
+    partitions.forEach(this::seekPartition);
+  }
+
+  /** Starts to track the partitions whose offsets were not reached by reading with an epoch. */
+  private void adoptLeaderEpochs() throws InterruptedException {
+    Map<TopicPartition, OffsetSpec> request = new HashMap<>();
+    for (SourcePartition partition : partitions) {
+      if (skipsTruncationCheck || partition.lacksLeaderEpoch()) {
+        request.put(partition.getTopicPartition(), OffsetSpec.latest());
+      }
+    }
+    KafkaRequests.retryRequest(
+            "list the offsets of topic " + settings.topic(),
+            stopRequest,
+            () -> KafkaRequests.awaitResult(admin.listOffsets(request).all()))
+        .forEach(
+            (topicPartition, end) ->
+                partitions.get(topicPartition.partition()).adoptLeaderEpoch(end));
   }
 
   private void skipToStartOffsets(boolean isFirstRun) throws InterruptedException {
@@ -145,7 +215,6 @@ final class KafkaSource implements Connector {
                     topicPartition);
               }
               partition.skipTo(startOffset);
-              consumer.seek(topicPartition, partition.getNextOffset());
             });
   }
 
@@ -153,71 +222,151 @@ final class KafkaSource implements Connector {
    * A consumer follows a recreated topic without notice, at its old offsets. The id is therefore
    * checked after each poll, and before the records are submitted.
    */
-  private ConsumerRecords<byte[], byte[]> pollRecords(long fingerprint)
-      throws InterruptedException {
-    ConsumerRecords<byte[], byte[]> records;
-    try {
-      records = consumer.poll(POLL_TIMEOUT);
-    } catch (OffsetOutOfRangeException exception) {
-      checkFingerprint(describeTopic(settings.topic()), fingerprint);
-      throw describeMissingOffset(exception);
-    }
-    TopicDescription topic = describeTopic(settings.topic());
-    checkFingerprint(topic, fingerprint);
+  private ConsumerRecords<byte[], byte[]> pollRecords(Claim claim) throws InterruptedException {
+    ConsumerRecords<byte[], byte[]> records =
+        KafkaRequests.retryRequest(
+            "read topic " + settings.topic(),
+            stopRequest,
+            () -> {
+              try {
+                return pollLeaders(claim.fingerprint());
+              } catch (RetriableException exception) {
+                checkFingerprint(describeTopic().topicId(), claim.fingerprint());
+                replaceConsumer();
+                throw exception;
+              }
+            });
+    TopicDescription topic = describeTopic();
+    checkFingerprint(topic.topicId(), claim.fingerprint());
     if (topic.partitions().size() > partitions.size()) {
-      addPartitions(topic);
+      addPartitions(topic, claim::checkCurrent);
     }
     return records;
   }
 
-  private void addPartitions(TopicDescription topic) {
-    int partitionCount = topic.partitions().size();
-    int previousCount = partitions.size();
-    for (int index = previousCount; index < partitionCount; index++) {
-      ProducerSettings producerSettings =
-          ProducerSettings.named(settings.getProducerPrefix() + index)
-              .withAcknowledgement(ProducerSettings.Acknowledgement.ACCEPTED)
-              .withDeliveryTimeout(DELIVERY_TIMEOUT)
-              .withMaxBufferedBytes(
-                  Math.max(MIN_PARTITION_BUFFER_BYTES, BUFFER_BYTES / partitionCount));
-      partitions.add(
-          new SourcePartition(
-              new TopicPartition(topic.name(), index),
-              settings.keyType(),
-              client.openProducer(producerSettings),
-              invalidRecordPolicy));
-    }
-    consumer.assign(partitions.stream().map(SourcePartition::getTopicPartition).toList());
-    for (SourcePartition partition : partitions.subList(previousCount, partitionCount)) {
-      consumer.seek(partition.getTopicPartition(), partition.getNextOffset());
+  /**
+   * Polls, and asks the leaders that have answered for the topic's id. Other brokers may be stale.
+   */
+  private ConsumerRecords<byte[], byte[]> pollLeaders(long fingerprint)
+      throws InterruptedException {
+    try {
+      ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
+      checkLeaders(records.nextOffsets().keySet(), fingerprint);
+      return records;
+    } catch (OffsetOutOfRangeException exception) {
+      checkFingerprint(describeTopic().topicId(), fingerprint);
+      if (exception instanceof LogTruncationException truncation
+          && truncation.divergentOffsets().isEmpty()) {
+        throw new NotLeaderOrFollowerException(
+            "the broker that answers for %s does not know the leader epoch that the source has read"
+                .formatted(exception.partitions()),
+            exception);
+      }
+      checkLeaders(exception.partitions(), fingerprint);
+      throw describeMissingOffset(exception);
     }
   }
 
-  private TopicDescription describeTopic(String topic) throws InterruptedException {
+  private void checkLeaders(Set<TopicPartition> polledPartitions, long fingerprint) {
+    if (polledPartitions.isEmpty()) {
+      return;
+    }
+    Map<Integer, Node> leadersByPartition = new HashMap<>();
+    consumer
+        .partitionsFor(settings.topic())
+        .forEach(info -> leadersByPartition.put(info.partition(), info.leader()));
+    Set<Node> leaders = new HashSet<>();
+    for (TopicPartition partition : polledPartitions) {
+      Node leader = leadersByPartition.get(partition.partition());
+      if (leader == null || leader.isEmpty()) {
+        throw new LeaderNotAvailableException(partition + " has no leader");
+      }
+      leaders.add(leader);
+    }
+    for (Node leader : leaders) {
+      checkFingerprint(topicIdReader.readTopicId(leader, settings.topic()), fingerprint);
+    }
+  }
+
+  /** Discards unsubmitted records, and the connection to a broker whose metadata may be stale. */
+  private void replaceConsumer() {
+    consumer.close(CloseOptions.timeout(Duration.ZERO));
+    consumer = clients.createConsumer();
+    assignPartitions(0);
+  }
+
+  /** Opens the producers of the new partitions, each after {@code checkClaim} has passed. */
+  private void addPartitions(TopicDescription topic, Runnable checkClaim) {
+    int partitionCount = topic.partitions().size();
+    int previousCount = partitions.size();
+    for (int index = previousCount; index < partitionCount; index++) {
+      var topicPartition = new TopicPartition(topic.name(), index);
+      Producer producer = openProducer(Integer.toString(index), partitionCount, checkClaim);
+      // Opened second, so that its epoch covers every record that a predecessor has submitted.
+      Producer epochProducer = openProducer(index + "/leader-epoch", partitionCount, checkClaim);
+      partitions.add(
+          new SourcePartition(
+              topicPartition,
+              settings.keyType(),
+              producer,
+              new LeaderEpochTracker(topicPartition, epochProducer),
+              invalidRecordPolicy));
+    }
+    assignPartitions(previousCount);
+  }
+
+  private Producer openProducer(String suffix, int partitionCount, Runnable checkClaim) {
+    ProducerSettings producerSettings =
+        ProducerSettings.named(settings.getProducerPrefix() + suffix)
+            .withAcknowledgement(ProducerSettings.Acknowledgement.ACCEPTED)
+            .withDeliveryTimeout(ClusterRequests.OUTAGE_TIMEOUT)
+            .withMaxBufferedBytes(
+                Math.max(MIN_PARTITION_BUFFER_BYTES, BUFFER_BYTES / partitionCount));
+    return ClusterRequests.retryRequest(
+        "open producer " + producerSettings.name(),
+        stopRequest,
+        () -> {
+          checkClaim.run();
+          return client.openProducerAsync(producerSettings);
+        });
+  }
+
+  private void assignPartitions(int firstNewIndex) {
+    consumer.assign(partitions.stream().map(SourcePartition::getTopicPartition).toList());
+    partitions.subList(firstNewIndex, partitions.size()).forEach(this::seekPartition);
+  }
+
+  private void seekPartition(SourcePartition partition) {
+    consumer.seek(partition.getTopicPartition(), partition.getSeekPosition());
+  }
+
+  private TopicDescription describeTopic() throws InterruptedException {
+    String topic = settings.topic();
     return KafkaRequests.retryRequest(
         "describe topic " + topic, stopRequest, () -> KafkaRequests.describeTopic(admin, topic));
   }
 
-  private void checkFingerprint(TopicDescription topic, long expectedFingerprint) {
-    if (computeFingerprint(topic) != expectedFingerprint) {
+  private void checkFingerprint(Uuid topicId, long expectedFingerprint) {
+    if (computeFingerprint(topicId) != expectedFingerprint) {
       throw new IllegalStateException(
           "topic %s was recreated or is in another Kafka cluster: the stored offsets do not belong to its id %s; rename the source to read it as a new topic"
-              .formatted(topic.name(), topic.topicId()));
+              .formatted(settings.topic(), topicId));
     }
   }
 
   private IllegalStateException describeMissingOffset(OffsetOutOfRangeException exception) {
-    Map.Entry<TopicPartition, Long> missing =
-        exception.offsetOutOfRangePartitions().entrySet().iterator().next();
-    TopicPartition partition = missing.getKey();
-    long offset = missing.getValue();
+    Set<TopicPartition> affected =
+        exception instanceof LogTruncationException truncation
+            ? truncation.divergentOffsets().keySet()
+            : exception.partitions();
+    TopicPartition partition = affected.iterator().next();
+    long offset = requireNonNull(exception.offsetOutOfRangePartitions().get(partition));
     long firstOffset = requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition));
-    return new IllegalStateException(
-        offset < firstOffset
-            ? "offsets %d to %d of %s were deleted before the source read them; to continue without them, run once with --skip-deleted-records"
-                .formatted(offset, firstOffset - 1, partition)
-            : "%s ends before the source's offset %d, so Kafka has lost records; new records at those offsets would count as duplicates"
-                .formatted(partition, offset));
+    return offset < firstOffset
+        ? new IllegalStateException(
+            "offsets %d to %d of %s were deleted before the source read them; to continue without them, run once with --skip-deleted-records"
+                .formatted(offset, firstOffset - 1, partition))
+        : LeaderEpochTracker.createTruncationException(partition, offset);
   }
 
   private CompletableFuture<Void> storePositions() {
@@ -228,8 +377,7 @@ final class KafkaSource implements Connector {
   }
 
   /** Returns a positive number, with 62 bits of the topic's random id. */
-  private static long computeFingerprint(TopicDescription topic) {
-    Uuid id = topic.topicId();
+  private static long computeFingerprint(Uuid id) {
     return ((id.getMostSignificantBits() ^ id.getLeastSignificantBits()) >>> 1) | 1;
   }
 
@@ -245,6 +393,7 @@ final class KafkaSource implements Connector {
     }
     invalidRecordPolicy.close();
     consumer.close();
+    topicIdReader.close();
     admin.close(Duration.ZERO);
   }
 }

@@ -10,7 +10,9 @@ import dev.dockslip.protocol.Limits;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,7 +28,12 @@ final class SourcePartition {
   private final TopicPartition topicPartition;
   private final String keyType;
   private final Producer producer;
+  private final LeaderEpochTracker epochTracker;
   private final InvalidRecordPolicy invalidRecordPolicy;
+
+  /** Earlier instances have submitted no record at or above this offset. */
+  private final long submittedEndOffset;
+
   private CompletableFuture<Void> positionUpdate = CompletableFuture.completedFuture(null);
   private long storedOffset;
   private long nextOffset;
@@ -35,11 +42,14 @@ final class SourcePartition {
       TopicPartition topicPartition,
       String keyType,
       Producer producer,
+      LeaderEpochTracker epochTracker,
       InvalidRecordPolicy invalidRecordPolicy) {
     this.topicPartition = topicPartition;
     this.keyType = keyType;
     this.producer = producer;
+    this.epochTracker = epochTracker;
     this.invalidRecordPolicy = invalidRecordPolicy;
+    submittedEndOffset = producer.getHighestPosition();
     storedOffset = producer.getResumePosition();
     nextOffset = storedOffset;
   }
@@ -52,9 +62,37 @@ final class SourcePartition {
     return nextOffset;
   }
 
+  /** Returns the next offset, with the leader epoch against which the consumer validates it. */
+  OffsetAndMetadata getSeekPosition() {
+    return new OffsetAndMetadata(nextOffset, epochTracker.getEpoch(), "");
+  }
+
+  /** Returns whether the source has passed offsets without knowing their leader epoch. */
+  boolean lacksLeaderEpoch() {
+    return epochTracker.getEpoch().isEmpty() && getReadEndOffset() > 0;
+  }
+
+  /** Takes the offsets that were read to belong to the log that currently has {@code end}. */
+  void adoptLeaderEpoch(ListOffsetsResultInfo end) {
+    if (end.offset() < getReadEndOffset()) {
+      throw new IllegalStateException(
+          "%s ends at offset %d, before the source's offset %d, so Kafka has lost records, unless the broker that answered is cut off from its controller; new records at those offsets would count as duplicates"
+              .formatted(topicPartition, end.offset(), getReadEndOffset()));
+    }
+    end.leaderEpoch().ifPresent(epochTracker::adoptEpoch);
+  }
+
   /** Blocks while the cluster applies backpressure. */
   void submitRecord(ConsumerRecord<byte[], byte[]> record) throws InterruptedException {
     long offset = record.offset();
+    skipTo(offset);
+    if (record.leaderEpoch().isPresent()) {
+      int epoch = record.leaderEpoch().get();
+      if (offset >= submittedEndOffset) {
+        epochTracker.checkUnreadRecord(epoch, offset);
+      }
+      observeEpoch(epoch, offset);
+    }
     Submission submission;
     try {
       submission =
@@ -69,6 +107,12 @@ final class SourcePartition {
             .submit(submission.withPosition(offset + 1))
             .thenAccept(outcome -> logFailure(offset, outcome));
     nextOffset = offset + 1;
+  }
+
+  /** Passes the offsets before {@code next}, which follows the records of a poll. */
+  void finishPoll(OffsetAndMetadata next) {
+    next.leaderEpoch().ifPresent(epoch -> observeEpoch(epoch, next.offset() - 1));
+    skipTo(next.offset());
   }
 
   /** Passes offsets that hold no event, such as transaction markers and aborted records. */
@@ -93,6 +137,14 @@ final class SourcePartition {
   /** Completes once every submitted record is durable, and the next offset is stored. */
   CompletableFuture<Void> storePosition() {
     return producer.advancePosition(nextOffset);
+  }
+
+  private void observeEpoch(int epoch, long offset) {
+    epochTracker.observeEpoch(epoch, offset, submittedEndOffset, () -> storePosition().join());
+  }
+
+  private long getReadEndOffset() {
+    return Math.max(nextOffset, submittedEndOffset);
   }
 
   private void logFailure(long offset, Outcome outcome) {

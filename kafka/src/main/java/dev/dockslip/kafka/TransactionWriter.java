@@ -45,7 +45,7 @@ final class TransactionWriter implements AutoCloseable {
     this.stopRequest = stopRequest;
     transactionalId = "dockslip/" + clusterId + "/" + settings.output() + "/" + settings.name();
     admin = clients.createAdmin();
-    cursorTopic = new CursorTopic(settings.cursorTopic(), transactionalId, clients, admin);
+    cursorTopic = new CursorTopic(settings.cursorTopic(), transactionalId, clients);
   }
 
   /** Supersedes earlier instances, and returns the stored positions by partition. */
@@ -78,7 +78,7 @@ final class TransactionWriter implements AutoCloseable {
   }
 
   /** Throws {@link IllegalStateException} if a later instance is known to have claimed the sink. */
-  void checkNotSuperseded() throws InterruptedException {
+  void checkNotSuperseded() {
     checkEpoch(cursorTopic.readStableCheckpoint());
   }
 
@@ -97,7 +97,7 @@ final class TransactionWriter implements AutoCloseable {
     KafkaProducer<byte[], byte[]> newProducer = clients.createProducer(transactionalId);
     producer = newProducer;
     newProducer.initTransactions();
-    SinkCheckpoint stored = cursorTopic.readLatestCheckpoint();
+    SinkCheckpoint stored = cursorTopic.readLatestCheckpoint(newProducer);
     if (!hasCommitted) {
       checkpoint = new SinkCheckpoint(stored.epoch() + 1, stored.positions());
     } else if (stored.epoch() < checkpoint.epoch()) {

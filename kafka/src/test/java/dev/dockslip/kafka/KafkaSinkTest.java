@@ -11,7 +11,6 @@ import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.server.cluster.ChildProcess;
 import dev.dockslip.server.cluster.JavaCommand;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -53,7 +52,6 @@ class KafkaSinkTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "KAFKA-F2", message = "subscriptions of partition")
   void subscriptionExistsBeforeSourceOfSameFileSubmits() throws Exception {
     String inputTopic = name + "-input";
     fixture.broker.createTopic(inputTopic, 1);
@@ -112,7 +110,6 @@ class KafkaSinkTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "KAFKA-F5", message = "all emits after the takeover")
   void successorTakesAllPartitionsFromInstanceThatCannotReachKafka() throws Exception {
     var isCutOff = new AtomicBoolean();
     var reconnection = new CompletableFuture<Void>();
@@ -150,7 +147,6 @@ class KafkaSinkTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "KAFKA-F8", message = "records read")
   void restartReadsOnlyEndOfCursorTopic() throws Exception {
     createCursorTopic();
     claimSink(fixture.broker.getClients());

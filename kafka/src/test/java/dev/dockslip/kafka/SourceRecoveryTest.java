@@ -8,7 +8,6 @@ import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.server.cluster.LocalNode;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +38,6 @@ class SourceRecoveryTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "KAFKA-F12", message = "has continued")
   void supersededSourceDoesNotFenceSuccessorOnAddedPartition() throws Exception {
     try (var source = RunningConnector.startSource(topic, fixture.client, clients)) {
       expectEventCount(source, 1);
@@ -54,7 +52,6 @@ class SourceRecoveryTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "KAFKA-F12", type = RuntimeException.class, message = "FENCED")
   void sourceReopensPartitionThatPredecessorHasOpenedLate() throws Exception {
     try (var source = RunningConnector.startSource(topic, fixture.client, clients)) {
       expectEventCount(source, 1);
@@ -67,7 +64,6 @@ class SourceRecoveryTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "KAFKA-F12", type = RuntimeException.class, message = "OpenProducer")
   void waitsForClusterToOpenAddedPartition() throws Exception {
     ClientSettings settings = ClientSettings.DEFAULTS.withRequestTimeout(REQUEST_TIMEOUT);
     try (var client = DockslipClient.connect(fixture.cluster.getClientAddresses(), settings);
@@ -89,7 +85,6 @@ class SourceRecoveryTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "LEADS-F14", message = "has continued")
   void stopsInsteadOfCopyingRecordToCompactedTopic() throws Exception {
     String deadLetterTopic = topic + "-invalid";
     fixture.broker.createTopic(deadLetterTopic, 1);

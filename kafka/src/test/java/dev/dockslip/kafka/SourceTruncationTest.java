@@ -5,7 +5,6 @@ import static dev.dockslip.kafka.KafkaFixture.sendPings;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -69,16 +68,12 @@ class SourceTruncationTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bugs = {"KAFKA-F9", "K15"},
-      message = "has continued")
   void stopsAtTruncationBelowResumePosition() throws InterruptedException {
     expectTruncation(STOPPED_TOPIC);
     expectTruncation(STOPPED_TOPIC);
   }
 
   @Test
-  @ExpectedFailure(bugs = "K15", message = "has continued")
   void stopsAtTruncationBetweenResumePositionAndLastAppliedRecord() throws InterruptedException {
     expectTruncation(KILLED_TOPIC);
     expectTruncation(KILLED_TOPIC);

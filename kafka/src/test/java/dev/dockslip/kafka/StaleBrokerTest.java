@@ -9,7 +9,6 @@ import dev.dockslip.client.EmitBatch;
 import dev.dockslip.client.Emitted;
 import dev.dockslip.kafka.SinkCheckpoint.Position;
 import dev.dockslip.kafka.local.LocalBroker;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -60,7 +59,6 @@ class StaleBrokerTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "KAFKA-F1", message = "sequence=1")
   void startingSinkReadsLatestCursor() throws InterruptedException {
     writeBatches(staleBroker.getClients(), 1);
     writeBatches(fixture.broker.getClients(), 5);
@@ -72,7 +70,6 @@ class StaleBrokerTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "LEADS-F2", message = "sequence=1")
   void runningSinkKeepsLatestCursorAfterFailedTransaction() throws Exception {
     // Both brokers have the same log, until the second instance has claimed the sink.
     writeBatches(fixture.broker.getClients(), 1);
@@ -91,7 +88,6 @@ class StaleBrokerTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "KAFKA-F10", type = RuntimeException.class, message = "lost records")
   void sourceContinuesAfterDeposedLeaderReportsShorterLog() throws Exception {
     sendPings(staleBroker, topic, 0, 1);
     sendPings(fixture.broker, topic, 0, 1);
@@ -111,7 +107,6 @@ class StaleBrokerTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "KAFKA-F13", message = "has continued")
   void sourceStopsAtRecreatedTopicThatStaleBrokerHides() throws Exception {
     sendPings(staleBroker, topic, 0, 2);
     try (var source =
