@@ -9,7 +9,7 @@ public final class FormatVersions {
   public static final int MIN = 2;
 
   /** The newest version. */
-  public static final int MAX = 2;
+  public static final int MAX = 3;
 
   private FormatVersions() {}
 }
