@@ -15,6 +15,7 @@ import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.transport.Connection;
 import dev.dockslip.server.Step.Action;
 import dev.dockslip.server.cluster.LocalNode;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -37,6 +38,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Clients that stall hold several times a node's memory limit of 256 MiB, unless it bounds them.
@@ -48,6 +51,8 @@ class StalledClientTest {
   private static final int ENTRY_COUNT = 4;
   private static final int ENTRY_BYTES = 900_000;
   private static final int CLIENT_COUNT = 44;
+  private static final int HEADER_CLIENT_COUNT = 700;
+  private static final String SHORT_HEADERS = "a:b\r\n".repeat(5200);
   private static final int READ_COUNT = 6;
   private static final Duration HALF_HTTP_IDLE_TIMEOUT = Duration.ofSeconds(30);
 
@@ -135,6 +140,40 @@ class StalledClientTest {
     }
 
     assertOtherClientsAreServed();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "GET /v1/cluster HTTP/1.1\r\n",
+        "POST /none HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n"
+      })
+  @ExpectedFailure(
+      bugs = "HTTP-F1",
+      type = java.util.concurrent.CompletionException.class,
+      message = "ConnectException")
+  void servesOthersWhileHttpClientsDoNotFinishTheirHeaders(String start) throws Exception {
+    sendOnNewSockets(start + SHORT_HEADERS);
+
+    assertOtherClientsAreServed();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/none", "/v1/events?producer=stalled"})
+  void servesOthersWhileHttpClientsSendManyHeadersAndNoBody(String path) throws Exception {
+    sendOnNewSockets(
+        "POST %s HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/x-ndjson\r\nContent-Length: 9\r\n%s\r\n"
+            .formatted(path, SHORT_HEADERS));
+
+    assertOtherClientsAreServed();
+  }
+
+  private void sendOnNewSockets(String text) throws IOException {
+    for (int count = 0; count < HEADER_CLIENT_COUNT; count++) {
+      Socket socket = new Socket(InetAddress.getLoopbackAddress(), getHttpUri("").getPort());
+      sockets.add(socket);
+      sendUnlessClosed(socket, text.getBytes(UTF_8));
+    }
   }
 
   /** Large reads may have to be repeated until the stalled clients are disconnected. */

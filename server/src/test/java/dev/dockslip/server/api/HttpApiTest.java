@@ -18,6 +18,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.server.ScriptedCluster;
 import dev.dockslip.server.Step;
+import dev.dockslip.server.http.RawHttp;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -32,6 +34,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** The routes on a healthy cluster. Successive requests go to different nodes. */
@@ -71,6 +75,48 @@ class HttpApiTest {
           .expectProblem(400, "invalid-request", "not_applied");
     }
     assertThat(cluster.readHistory("once")).containsExactly("x");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Idempotency-Key: Montréal-1",
+        "Idempotency-Key: 2\r\nPrevious-Idempotency-Key: Montréal-1"
+      })
+  @ExpectedFailure(bugs = "LEADS-F9", message = "to start with.*HTTP/1.1 400")
+  void idempotencyKeyOutsideAsciiIsRefused(String headers) throws IOException {
+    String response = sendRawRequests(formatEvent("non-ascii", headers));
+
+    assertThat(response).startsWith("HTTP/1.1 400").contains("ASCII", "not_applied");
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "HTTP-F9", message = "same order")
+  void pipelinedEventFollowsAnEarlierBatch() throws IOException {
+    for (int index = 0; index < 10; index++) {
+      String key = "after-batch-" + index;
+      sendRawRequests(
+          RawHttp.formatPost(
+                  "/v1/events?producer=" + key,
+                  "application/x-ndjson",
+                  "",
+                  createLine(1, key, RECORD.with("batch")))
+              + formatEvent(key, "Idempotency-Key: 1"));
+
+      assertThat(cluster.readHistory(key)).containsExactly("batch", "event");
+    }
+  }
+
+  private static String formatEvent(String key, String headers) {
+    return RawHttp.formatPost(
+        "/v1/keys/script/" + key + "/events",
+        "application/json",
+        headers + "\r\nConnection: close\r\n",
+        ApiClient.JSON.writeValueAsString(List.of(RECORD.with("event"))));
+  }
+
+  private static String sendRawRequests(String requests) throws IOException {
+    return RawHttp.sendRequests(cluster.nodes.getNode(1).getHttpUrl().getPort(), requests);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.client.netty.BufferBudget;
+import dev.dockslip.testsupport.ExpectedFailure;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -283,6 +284,33 @@ class HttpConnectionTest {
     channel.runPendingTasks();
 
     assertThat(uploadPartially(second)).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "LEADS-F4", message = "refusal count")
+  void refusalsThatWaitBehindARequestAreBounded() {
+    BufferBudget smallBudget = new BufferBudget(1 << 20, nanoTime::get);
+    EmbeddedChannel target =
+        new EmbeddedChannel(new HttpResponseEncoder(), new HttpRequestDecoder());
+    target.pipeline().addLast(new HttpConnection(target, routes, smallBudget));
+    sendText(target, createHead("POST /deferred", "") + createHead("GET /x", "").repeat(3000));
+
+    pendingResponses.getFirst().complete(ApiResponse.ofJson(List.of()));
+
+    String responses = sendText(target, "");
+    assertThat(responses.split("HTTP/1.1 404", -1).length).as("refusal count").isBetween(256, 1024);
+    assertThat(responses).containsOnlyOnce("connection: close");
+    assertThat(smallBudget.ensureCapacity(1 << 20, 1 << 20)).as("all memory is released").isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "HTTP-F2", message = "not_applied")
+  void invalidArgumentAfterAWriteHasStartedHasUnknownOutcome() {
+    sendText(channel, createHead("POST /deferred", ""));
+
+    pendingResponses.getFirst().completeExceptionally(new NumberFormatException("overflow"));
+
+    assertThat(sendText(channel, "")).contains("\"outcome\":\"unknown\"");
   }
 
   @Test
