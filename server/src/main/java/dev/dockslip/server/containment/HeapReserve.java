@@ -8,7 +8,7 @@ import java.lang.ref.WeakReference;
  * OutOfMemoryError}. Code that has filled the heap between two samples of {@link ResourceGuard}
  * sees that at its next poll, and the runtime's threads allocate from the freed memory meanwhile.
  */
-final class HeapReserve {
+public final class HeapReserve {
   /** At least eight of G1's regions. */
   static final int BYTE_COUNT = Math.clamp(HeapUsage.MAX_BYTES / 128, 8 << 20, 256 << 20);
 
@@ -21,6 +21,16 @@ final class HeapReserve {
 
   static boolean isHeapExhausted() {
     return probe.get() == null && isHeapNearlyFull();
+  }
+
+  /**
+   * Collects the garbage of code that has exhausted the heap, so that it is not held against the
+   * next callback. That callback's allocations would force the same collection.
+   */
+  public static void collectGarbageIfFreed() {
+    if (probe.get() == null) {
+      System.gc();
+    }
   }
 
   /** Also counts as a use, which keeps the JVM from freeing the reserve early. */

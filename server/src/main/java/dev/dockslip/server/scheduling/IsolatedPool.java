@@ -2,6 +2,7 @@ package dev.dockslip.server.scheduling;
 
 import dev.dockslip.engine.spi.HandlerRun;
 import dev.dockslip.engine.spi.PartitionWorker;
+import dev.dockslip.server.containment.HeapReserve;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
@@ -78,6 +79,9 @@ final class IsolatedPool {
     }
 
     void execute() {
+      if (run.isSuspect()) {
+        HeapReserve.collectGarbageIfFreed();
+      }
       try (RunMonitor monitor = watchdog.monitorCurrentThread(worker, this)) {
         if (monitor.execute(run)) {
           predictor.recordFastIsolatedRun(run);
