@@ -8,13 +8,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.protocol.message.Response;
 import dev.dockslip.server.Step.Action;
 import dev.dockslip.server.cluster.LocalNode;
 import dev.dockslip.server.config.ServerConfiguration;
+import dev.dockslip.server.journal.JournalJson;
 import dev.dockslip.server.status.ClusterReport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -51,6 +54,35 @@ class RestoredBackupTest {
           .map(RecordingService.Attempt::callId)
           .hasSize(4)
           .doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void journalNamesTheSourcePartitionOfAMessageAfterARestore() throws Exception {
+    try (ScriptedCluster cluster = new ScriptedCluster(directory, Map.of())) {
+      int partition = cluster.client.getPlacement().findPartition("sender").id();
+      cluster.nodes.getNodes().forEach(LocalNode::kill);
+      runShell("mkdir backup; cp -a node-? backup");
+      restoreBackup(cluster);
+      try (DockslipClient client = DockslipClient.connect(cluster.nodes.getClientAddresses());
+          Producer producer = client.openProducer(ProducerSettings.anonymous())) {
+        awaitResult(client.getAdmin().enableCalls());
+        awaitResult(
+            producer.submit(SCRIPTS, "sender", new Step[] {Action.SEND.with("receiver", "x")}));
+        Supplier<Response.JournalPage> readJournal =
+            () ->
+                awaitResult(
+                    client
+                        .getJournalReader()
+                        .readJournal(ScriptedApplication.MAILBOXES.name(), "receiver", 1));
+        waitUntil("the message has arrived", () -> !readJournal.get().records().isEmpty());
+
+        assertThat(
+                JournalJson.convertPage(readJournal.get())
+                    .at("/records/0/input/source_partition")
+                    .asInt())
+            .isEqualTo(partition);
+      }
     }
   }
 

@@ -56,7 +56,7 @@ final class Outbox {
   Outbox(LeaderContext context, long id, EmitStream stream) {
     this.context = context;
     this.id = id;
-    this.targetPartition = (int) id & ((1 << PARTITION_BITS) - 1);
+    this.targetPartition = getPartition(id);
     this.stream = stream;
     maxBytesPerSender =
         Math.min(
@@ -70,6 +70,11 @@ final class Outbox {
   /** Returns the id of the outbox to {@code partition}, or that of the producer which it is. */
   static long createId(int partition, long recoveryId) {
     return recoveryId << PARTITION_BITS | partition;
+  }
+
+  /** Returns the partition that {@link #createId} has put into {@code id}. */
+  static int getPartition(long id) {
+    return (int) id & ((1 << PARTITION_BITS) - 1);
   }
 
   /**

@@ -133,11 +133,16 @@ public record StoredRecord(
               IdempotencyTable.getIdempotencyKey(event),
               0,
               event.payload());
+      case Trigger.Event event when Producer.isOutboxId(event.producerId()) ->
+          new JournalRecord.Event(
+              JournalRecord.EventSource.MESSAGE,
+              Integer.toString(
+                  Outbox.getPartition(Long.parseLong(Producer.getName(event.producerId())))),
+              event.position(),
+              event.payload());
       case Trigger.Event event ->
           new JournalRecord.Event(
-              Producer.isOutboxId(event.producerId())
-                  ? JournalRecord.EventSource.MESSAGE
-                  : JournalRecord.EventSource.PRODUCER,
+              JournalRecord.EventSource.PRODUCER,
               Producer.getName(event.producerId()),
               event.position(),
               event.payload());
