@@ -75,7 +75,8 @@ final class ConditionalCommand {
                     .formatted(
                         request.getClass().getSimpleName(),
                         request.partition(),
-                        PartitionCall.UNANSWERED_ATTEMPT_SUFFIX)));
+                        PartitionCall.UNANSWERED_ATTEMPT_SUFFIX),
+                /* hasUnansweredAttempt= */ true));
       } else {
         long elapsedNanos = router.getLoop().getNanoTime() - startTimeNanos;
         sendRequest(response.version(), router.getRequestTimeout().minusNanos(elapsedNanos));

@@ -34,20 +34,35 @@ public final class DockslipException extends RuntimeException {
   }
 
   private final Reason reason;
+  private final boolean hasUnansweredAttempt;
 
   public DockslipException(Reason reason, String message) {
+    this(reason, message, /* hasUnansweredAttempt= */ false);
+  }
+
+  DockslipException(Reason reason, String message, boolean hasUnansweredAttempt) {
     super(message);
     this.reason = reason;
+    this.hasUnansweredAttempt = hasUnansweredAttempt;
   }
 
   /** Repeats {@code cause} with the stack trace of the current thread. */
   DockslipException(DockslipException cause) {
     super(cause.getMessage(), cause);
     this.reason = cause.reason;
+    this.hasUnansweredAttempt = cause.hasUnansweredAttempt;
   }
 
   public Reason getReason() {
     return reason;
+  }
+
+  /**
+   * Returns whether this refusal followed an attempt of the same request that was not answered, and
+   * may have taken effect.
+   */
+  public boolean hasUnansweredAttempt() {
+    return hasUnansweredAttempt;
   }
 
   /** Describes a {@code response} that ends {@code request} without success. */

@@ -133,9 +133,11 @@ final class PartitionCall<R extends Response> implements Route.Observer, ClientL
     DockslipException refusal = DockslipException.fromResponse(request, response);
     boolean command =
         request instanceof Request.ControlKey || request instanceof Request.ResolveCall;
-    return command && hasUnansweredAttempt()
+    return hasUnansweredAttempt()
         ? new DockslipException(
-            refusal.getReason(), refusal.getMessage() + UNANSWERED_ATTEMPT_SUFFIX)
+            refusal.getReason(),
+            refusal.getMessage() + (command ? UNANSWERED_ATTEMPT_SUFFIX : ""),
+            /* hasUnansweredAttempt= */ true)
         : refusal;
   }
 

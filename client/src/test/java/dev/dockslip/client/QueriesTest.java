@@ -91,7 +91,9 @@ class QueriesTest {
     cluster.getNode(3).sendNotification(cluster.electLeader(0, 3));
     cluster.takeRequest(Request.ControlKey.class).refuse(ErrorCode.CONFLICT);
 
-    assertThat(cluster.getFailure(skip)).hasMessageContaining("may have taken effect");
+    assertThat(cluster.getFailure(skip))
+        .hasMessageContaining("may have taken effect")
+        .matches(failure -> ((DockslipException) failure).hasUnansweredAttempt());
   }
 
   @Test

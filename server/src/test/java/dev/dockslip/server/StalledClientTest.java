@@ -15,7 +15,6 @@ import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.transport.Connection;
 import dev.dockslip.server.Step.Action;
 import dev.dockslip.server.cluster.LocalNode;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -148,10 +147,6 @@ class StalledClientTest {
         "GET /v1/cluster HTTP/1.1\r\n",
         "POST /none HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n"
       })
-  @ExpectedFailure(
-      bugs = "HTTP-F1",
-      type = java.util.concurrent.CompletionException.class,
-      message = "ConnectException")
   void servesOthersWhileHttpClientsDoNotFinishTheirHeaders(String start) throws Exception {
     sendOnNewSockets(start + SHORT_HEADERS);
 

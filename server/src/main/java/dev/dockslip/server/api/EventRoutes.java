@@ -30,6 +30,7 @@ final class EventRoutes {
   private static final Pattern QUOTED_STRING =
       Pattern.compile("\"(?:[ !#-\\[\\]-~]|\\\\[\"\\\\])*+\"");
 
+  private static final int MAX_ASCII_CHARACTER = 0x7f;
   private static final Duration DEFAULT_WAIT = Duration.ofSeconds(10);
   private static final int MAX_BATCH_BYTES = 32 << 20;
 
@@ -53,10 +54,7 @@ final class EventRoutes {
         Route.post("/v1/events", Role.PRODUCE)
             .acceptQuery("producer", "previous_position", "acknowledgement")
             .acceptBody(MAX_BATCH_BYTES, "application/x-ndjson", "application/jsonl")
-            .allowConcurrency(
-                request ->
-                    new Concurrency.Write(
-                        List.of(request.getParameter("producer")), /* namesPredecessor= */ true))
+            .allowConcurrency(request -> new Concurrency.Batch(request.getParameter("producer")))
             .handleChunks(request -> new BatchRequest(context, producers, request)));
   }
 
@@ -116,6 +114,13 @@ final class EventRoutes {
       throw new IllegalArgumentException("header " + name + " is repeated: " + values);
     }
     String value = values.getFirst();
+    // HTTP gives other bytes no encoding, so the same key would differ between clients.
+    if (value.chars().anyMatch(character -> character > MAX_ASCII_CHARACTER)) {
+      throw new IllegalArgumentException(
+          "header "
+              + name
+              + " has a character outside ASCII; percent-encode the key, in every client that sends it");
+    }
     if (!value.startsWith("\"")) {
       return value;
     }

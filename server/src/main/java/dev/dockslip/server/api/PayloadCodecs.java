@@ -5,8 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.dockslip.api.Codec;
 import dev.dockslip.server.http.Json;
 import dev.dockslip.server.journal.PayloadJson;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import tools.jackson.databind.util.RawValue;
 
 /** Codecs that decode any output's payloads to values that {@link Json#encode} embeds. */
@@ -14,16 +12,14 @@ final class PayloadCodecs {
   /** Reformats JSON without line breaks, which would split a server-sent event. */
   static final Codec<Object> SINGLE_LINE = Codec.of(Json::encode, PayloadJson::convertToJson);
 
-  /** Copies valid JSON without building a tree, since a page has up to 4 MiB of payloads. */
+  /** Copies valid JSON with its white space, since a page has up to 4 MiB of payloads. */
   static final Codec<Object> VERBATIM = Codec.of(Json::encode, PayloadCodecs::decodeVerbatim);
 
   private PayloadCodecs() {}
 
   private static Object decodeVerbatim(byte[] payload) {
-    // Jackson skips some malformed UTF-8 sequences without an error.
-    boolean isJson =
-        ByteBufUtil.isText(Unpooled.wrappedBuffer(payload), UTF_8)
-            && Json.findSyntaxError(payload) == null;
-    return isJson ? new RawValue(new String(payload, UTF_8)) : PayloadJson.convertToJson(payload);
+    return PayloadJson.isJson(payload)
+        ? new RawValue(new String(payload, UTF_8))
+        : PayloadJson.convertToJson(payload);
   }
 }

@@ -21,10 +21,14 @@ public sealed interface Concurrency {
    */
   record Write(List<String> resource, boolean namesPredecessor) implements Concurrency {}
 
+  /** Events of any keys, whose positions state their order among the producer's other batches. */
+  record Batch(String producer) implements Concurrency {}
+
   default boolean mayOverlap(Concurrency earlier) {
     return switch (this) {
       case Read _ -> earlier instanceof Read;
       case Exclusive _ -> false;
+      case Batch batch -> batch.equals(earlier);
       case Write write ->
           earlier instanceof Write other
               && (write.namesPredecessor() || !write.resource().equals(other.resource()));

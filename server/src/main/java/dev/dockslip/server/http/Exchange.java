@@ -8,7 +8,9 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One request, from its head to its response. Used on the HTTP loop only. */
@@ -19,6 +21,10 @@ final class Exchange {
   private final RequestMemory memory;
   private final Executor loop;
   private final RequestSequencer sequencer;
+
+  /** Tells whether the response of an earlier request has yet to be written. */
+  private final Predicate<Exchange> isQueued;
+
   private final Runnable responseListener;
   private Concurrency concurrency = new Concurrency.Exclusive();
   private boolean keepAlive;
@@ -32,7 +38,12 @@ final class Exchange {
   private @Nullable ApiResponse response;
 
   Exchange(
-      RequestMemory memory, Executor loop, RequestSequencer sequencer, Runnable responseListener) {
+      RequestMemory memory,
+      Executor loop,
+      RequestSequencer sequencer,
+      Predicate<Exchange> isQueued,
+      Runnable responseListener) {
+    this.isQueued = isQueued;
     this.sequencer = sequencer;
     this.memory = memory;
     this.loop = loop;
@@ -48,7 +59,7 @@ final class Exchange {
       RouteTable.Match match = routes.matchRequest(head);
       maxBodyBytes = match.route().maxBodyBytes();
       checkBodySize(HttpUtil.getContentLength(head, 0L));
-      memory.reserveBytes(OVERHEAD_BYTES);
+      memory.reserveBytes(Math.max(OVERHEAD_BYTES, estimateHeadBytes(head)));
       concurrency = match.route().concurrency().apply(match.request());
       bodyHandler = match.route().handler().apply(match.request());
       keepAlive = HttpUtil.isKeepAlive(head);
@@ -86,7 +97,7 @@ final class Exchange {
     BodyHandler handler = requireNonNull(bodyHandler);
     bodyHandler = null;
     try {
-      var _ = handler.finishRequest().whenCompleteAsync(this::completeRequest, loop);
+      var _ = handler.finishRequest().whenCompleteAsync(this::completeStartedRequest, loop);
     } catch (RuntimeException exception) {
       failRequest(exception);
     }
@@ -121,6 +132,18 @@ final class Exchange {
     return response;
   }
 
+  private static int estimateHeadBytes(HttpRequest head) {
+    int byteCount = head.uri().length();
+    for (var headers = head.headers().iteratorCharSequence(); headers.hasNext(); ) {
+      var header = headers.next();
+      byteCount +=
+          BudgetedRequestDecoder.HEADER_OVERHEAD_BYTES
+              + header.getKey().length()
+              + header.getValue().length();
+    }
+    return byteCount;
+  }
+
   private void checkBodySize(long byteCount) {
     if (byteCount > maxBodyBytes) {
       throw new Problem(
@@ -131,6 +154,19 @@ final class Exchange {
 
   private void failRequest(RuntimeException cause) {
     completeRequest(null, cause);
+  }
+
+  /** Only the route's own problem, or a partition's refusal, shows that a write had no effect. */
+  private void completeStartedRequest(@Nullable ApiResponse result, @Nullable Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    boolean isUnknown =
+        cause instanceof IllegalArgumentException && !(concurrency instanceof Concurrency.Read);
+    completeRequest(
+        result,
+        isUnknown
+            ? Problem.fromFailure(requireNonNull(cause))
+                .addMember("outcome", Outcome.Status.UNKNOWN)
+            : failure);
   }
 
   private void completeRequest(@Nullable ApiResponse result, @Nullable Throwable failure) {
@@ -154,16 +190,22 @@ final class Exchange {
             || content.status() == ProblemType.TIMEOUT.getStatus());
   }
 
-  /** Replaces a large response that does not fit. Every request is safe to repeat. */
+  /**
+   * Charges a response until it is written, which may wait for earlier requests. Replaces a large
+   * one that does not fit, since every request is safe to repeat. A small one that neither fits nor
+   * can be written at once is the connection's last.
+   */
   private ApiResponse reserveResponse(ApiResponse candidate) {
-    if (candidate instanceof ApiResponse.Content content
-        && content.body().length > OVERHEAD_BYTES) {
-      try {
-        memory.reserveBytes(content.body().length);
-      } catch (Problem problem) {
-        return problem.addMember("outcome", Outcome.Status.UNKNOWN).toResponse();
+    int bodyLength = candidate instanceof ApiResponse.Content content ? content.body().length : 0;
+    try {
+      memory.reserveBytes(Math.max(OVERHEAD_BYTES, bodyLength));
+      return candidate;
+    } catch (Problem problem) {
+      if (bodyLength > OVERHEAD_BYTES) {
+        return reserveResponse(problem.addMember("outcome", Outcome.Status.UNKNOWN).toResponse());
       }
+      keepAlive &= !isQueued.test(this);
+      return candidate;
     }
-    return candidate;
   }
 }

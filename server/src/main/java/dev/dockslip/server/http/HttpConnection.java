@@ -81,6 +81,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
               new RequestMemory(budget, upload),
               channel.eventLoop(),
               sequencer,
+              exchange -> !exchange.equals(exchanges.peek()),
               this::writeResponses);
       exchanges.add(incoming);
     }

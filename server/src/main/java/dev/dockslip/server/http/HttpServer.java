@@ -5,7 +5,6 @@ import dev.dockslip.client.netty.NettyNetwork;
 import dev.dockslip.client.netty.OutputAccounting;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.timeout.IdleStateHandler;
@@ -19,6 +18,9 @@ public final class HttpServer implements AutoCloseable {
   /** Lower than the Java clients' share, because a parsed request is larger than its body. */
   private static final int HEAP_BYTES_PER_BUFFER_BYTE = 32;
 
+  /** A budget closes connections at twice its size, so incomplete heads hold 1/32 of the heap. */
+  private static final int HEAP_BYTES_PER_HEAD_BYTE = 64;
+
   private static final int MAX_REQUEST_LINE_BYTES = 8 << 10;
   private static final int MAX_HEADER_BYTES = 16 << 10;
   private static final int MAX_CHUNK_BYTES = 64 << 10;
@@ -26,6 +28,14 @@ public final class HttpServer implements AutoCloseable {
 
   private final RouteTable routes;
   private final BufferBudget budget = BufferBudget.ofHeapFraction(HEAP_BYTES_PER_BUFFER_BYTE);
+
+  /**
+   * Separate, because a head arrives before its token is checked, and must not crowd out requests.
+   */
+  private final BufferBudget headBudget =
+      new BufferBudget(
+          Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_HEAD_BYTE, System::nanoTime);
+
   private final NettyNetwork.Acceptor listener;
 
   /** Listens on {@code address}. */
@@ -52,11 +62,12 @@ public final class HttpServer implements AutoCloseable {
             new OutputAccounting(budget.openTransfer(channel)),
             // HttpServerCodec would close a connection whose client pipelines deeply.
             new HttpResponseEncoder(),
-            new HttpRequestDecoder(
+            new BudgetedRequestDecoder(
                 new HttpDecoderConfig()
                     .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
                     .setMaxHeaderSize(MAX_HEADER_BYTES)
-                    .setMaxChunkSize(MAX_CHUNK_BYTES)),
+                    .setMaxChunkSize(MAX_CHUNK_BYTES),
+                headBudget.openTransfer(channel)),
             new HttpConnection(channel, routes, budget));
   }
 }

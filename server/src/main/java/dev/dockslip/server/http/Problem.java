@@ -3,6 +3,7 @@ package dev.dockslip.server.http;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.client.DockslipException;
+import dev.dockslip.client.Outcome;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
@@ -39,6 +40,9 @@ public final class Problem extends RuntimeException {
       case Problem problem -> problem;
       case CompletionException wrapper -> fromFailure(requireNonNull(wrapper.getCause()));
       case IllegalArgumentException _ -> new Problem(ProblemType.INVALID_REQUEST, detail);
+      case DockslipException exception when exception.hasUnansweredAttempt() ->
+          new Problem(classifyReason(exception.getReason()), detail)
+              .addMember("outcome", Outcome.Status.UNKNOWN);
       case DockslipException exception ->
           new Problem(classifyReason(exception.getReason()), detail);
       default -> {

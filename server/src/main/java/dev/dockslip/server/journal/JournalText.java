@@ -5,9 +5,9 @@ import dev.dockslip.protocol.message.JournalRecord;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import tools.jackson.databind.JsonNode;
 
 /** The form of a record that people read. */
 public final class JournalText {
@@ -47,13 +47,17 @@ public final class JournalText {
     if (change.previousValue() == null || change.value() == null) {
       return Aspect.describeStateChange(change);
     }
-    JsonNode previous = PayloadJson.convertToJson(change.previousValue());
-    JsonNode current = PayloadJson.convertToJson(change.value());
-    if (!previous.isObject() || !current.isObject()) {
-      return "change %s: %s -> %s".formatted(change.name(), previous, current);
+    Map<String, String> previous = PayloadJson.splitProperties(change.previousValue());
+    Map<String, String> current = PayloadJson.splitProperties(change.value());
+    if (previous == null || current == null) {
+      return "change %s: %s -> %s"
+          .formatted(
+              change.name(),
+              PayloadJson.convertToJson(change.previousValue()),
+              PayloadJson.convertToJson(change.value()));
     }
-    Set<String> fields = new LinkedHashSet<>(previous.propertyNames());
-    fields.addAll(current.propertyNames());
+    Set<String> fields = new LinkedHashSet<>(previous.keySet());
+    fields.addAll(current.keySet());
     List<String> differences =
         fields.stream()
             .filter(field -> !Objects.equals(previous.get(field), current.get(field)))

@@ -19,7 +19,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.server.ScriptedCluster;
 import dev.dockslip.server.Step;
 import dev.dockslip.server.http.RawHttp;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -83,7 +82,6 @@ class HttpApiTest {
         "Idempotency-Key: Montréal-1",
         "Idempotency-Key: 2\r\nPrevious-Idempotency-Key: Montréal-1"
       })
-  @ExpectedFailure(bugs = "LEADS-F9", message = "to start with.*HTTP/1.1 400")
   void idempotencyKeyOutsideAsciiIsRefused(String headers) throws IOException {
     String response = sendRawRequests(formatEvent("non-ascii", headers));
 
@@ -91,7 +89,6 @@ class HttpApiTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "HTTP-F9", message = "same order")
   void pipelinedEventFollowsAnEarlierBatch() throws IOException {
     for (int index = 0; index < 10; index++) {
       String key = "after-batch-" + index;

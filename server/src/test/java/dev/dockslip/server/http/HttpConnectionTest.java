@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.client.netty.BufferBudget;
-import dev.dockslip.testsupport.ExpectedFailure;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -287,7 +286,6 @@ class HttpConnectionTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "LEADS-F4", message = "refusal count")
   void refusalsThatWaitBehindARequestAreBounded() {
     BufferBudget smallBudget = new BufferBudget(1 << 20, nanoTime::get);
     EmbeddedChannel target =
@@ -304,7 +302,6 @@ class HttpConnectionTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "HTTP-F2", message = "not_applied")
   void invalidArgumentAfterAWriteHasStartedHasUnknownOutcome() {
     sendText(channel, createHead("POST /deferred", ""));
 
