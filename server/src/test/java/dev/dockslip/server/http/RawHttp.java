@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.dockslip.server.cluster.LoopbackPorts;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 
 /** Sends bytes that an HTTP client library would not send, or would send in another order. */
@@ -12,7 +13,7 @@ public final class RawHttp {
 
   /** Sends {@code requests} in UTF-8, and returns all responses. The last must ask to close. */
   public static String sendRequests(int port, String requests) throws IOException {
-    try (Socket socket = new Socket(LoopbackPorts.HOST, port)) {
+    try (Socket socket = new Socket(InetAddress.ofLiteral(LoopbackPorts.HOST), port)) {
       socket.getOutputStream().write(requests.getBytes(UTF_8));
       return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }
