@@ -1,0 +1,129 @@
+package dev.dockslip.api.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.dockslip.api.Codec;
+import dev.dockslip.testsupport.ExpectedFailure;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.Month;
+import java.util.Date;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** JSON from other programs decodes to the documented value, or is undecodable. */
+@SuppressWarnings("JavaUtilDate")
+class EventDecodingTest {
+  record Reading(
+      Date date,
+      @JsonFormat(pattern = "yyyy-MM-dd") Date day,
+      @JsonFormat(shape = JsonFormat.Shape.NUMBER) Date millis,
+      LocalDate localDate,
+      @JsonFormat(shape = JsonFormat.Shape.NUMBER_INT) LocalDate epochDay,
+      Month month,
+      byte level,
+      float ratio,
+      Map<String, Object> attributes) {}
+
+  @Test
+  @ExpectedFailure(bugs = "CLIENT-F17", message = "expected")
+  void numberForADateIsSeconds() {
+    assertThat(decodeReading("{\"date\":1700000000}").date().toInstant())
+        .isEqualTo(Instant.ofEpochSecond(1_700_000_000));
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CLIENT-F17", message = "Expecting code to raise a throwable")
+  void valueThatWouldChangeIsUndecodable() {
+    Map.of(
+            "date", List.of("1700000000000", "\"2026-02-30\"", "\"20260101\""),
+            "day", List.of("\"2026-02-30\""),
+            "localDate", List.of("1700000000"),
+            "level", List.of("200", "\"200\""),
+            "ratio", List.of("1e39"))
+        .forEach(
+            (name, values) ->
+                values.forEach(
+                    value ->
+                        assertThatThrownBy(
+                                () -> decodeReading("{\"%s\":%s}".formatted(name, value)))
+                            .hasMessageContaining(name)));
+  }
+
+  @Test
+  void formsThatTheCodecWritesAreRead() {
+    String json =
+        """
+        {"date":"1970-01-01T00:00:00.005Z","day":"1970-01-01","millis":7,"localDate":"1970-01-02",\
+        "epochDay":2,"month":1,"level":-128,"ratio":"Infinity","attributes":null}""";
+
+    assertThat(decodeReading(json))
+        .isEqualTo(
+            new Reading(
+                new Date(5),
+                new Date(0),
+                new Date(7),
+                LocalDate.ofEpochDay(1),
+                LocalDate.ofEpochDay(2),
+                Month.JANUARY,
+                Byte.MIN_VALUE,
+                Float.POSITIVE_INFINITY,
+                null));
+    assertThat(Codec.json(Reading.class).encode(decodeReading(json)))
+        .asString(UTF_8)
+        .isEqualTo(json);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "K11", message = "Expecting code to raise a throwable")
+  void repeatedPropertyWithAnotherValueIsUndecodable() {
+    assertThatThrownBy(() -> decodeReading("{\"level\":1,\"level\":2}"))
+        .hasMessageContaining("level");
+    assertThatThrownBy(() -> decodeReading("{\"attributes\":{\"cents\":1,\"cents\":2}}"))
+        .hasMessageContaining("cents");
+    assertThat(decodeReading("{\"level\":1,\"level\":1}").level()).isEqualTo((byte) 1);
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+  sealed interface Vehicle {}
+
+  record Truck(String type) implements Vehicle {}
+
+  @Test
+  void componentMayHaveTheNameOfTheTypeProperty() {
+    byte[] json = "{\"type\":\"Truck\",\"type\":\"reefer\"}".getBytes(UTF_8);
+
+    assertThat(Codec.json(Vehicle.class).decode(json)).isEqualTo(new Truck("reefer"));
+  }
+
+  /** A parser returns the same string for a name as long as the shared symbol table retains it. */
+  @Test
+  @ExpectedFailure(bugs = "HTTP-F13", message = "Expected not same")
+  void propertyNamesAreNotRetained() {
+    String longName = "n".repeat(40_000);
+    assertThat(decodeName(longName)).isNotSameAs(decodeName(longName));
+
+    String shortName = decodeName("s".repeat(1000));
+    for (int index = 0; index < 1000; index++) {
+      decodeName(shortName + index);
+    }
+    assertThat(decodeName(shortName)).isNotSameAs(shortName);
+  }
+
+  private static String decodeName(String name) {
+    return decodeReading("{\"attributes\":{\"%s\":1}}".formatted(name))
+        .attributes()
+        .keySet()
+        .iterator()
+        .next();
+  }
+
+  private static Reading decodeReading(String json) {
+    return Codec.json(Reading.class).decode(json.getBytes(UTF_8));
+  }
+}

@@ -1,0 +1,202 @@
+package dev.dockslip.api.codec;
+
+import static dev.dockslip.api.codec.StoredState.copyState;
+import static dev.dockslip.api.codec.StoredState.writeState;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.dockslip.api.Codec;
+import dev.dockslip.api.Output;
+import dev.dockslip.testsupport.ExpectedFailure;
+import java.time.DayOfWeek;
+import java.time.Month;
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+
+/** Values that come back equal, or whose write fails. */
+class SilentChangeTest {
+  sealed interface Decision {}
+
+  record Approved(int id) implements Decision {}
+
+  record Rejected() implements Decision {}
+
+  record Envelope<T>(T payload) {}
+
+  record Approvals(Approved first, List<Approved> others) {}
+
+  @Test
+  @ExpectedFailure(bugs = "CLIENT-F4", message = "expected")
+  void sealedValueInAnUntypedPositionKeepsItsTypeId() {
+    Envelope<?> envelope = new Envelope<>(Map.of("a", List.of(new Approved(1))));
+    String envelopeJson = "{\"payload\":{\"a\":[{\"@type\":\"Approved\",\"id\":1}]}}";
+
+    assertThat(JsonCodec.encodeReply(List.of(new Approved(1), new Rejected())))
+        .asString(UTF_8)
+        .isEqualTo("[{\"@type\":\"Approved\",\"id\":1},{\"@type\":\"Rejected\"}]");
+    assertThat(Output.of("out", Envelope.class).codec().encode(envelope))
+        .asString(UTF_8)
+        .isEqualTo(envelopeJson);
+    assertThat(JsonCodec.forMessages(Envelope.class).encodeOneWay(envelope))
+        .asString(UTF_8)
+        .isEqualTo(envelopeJson);
+    assertThat(JsonCodec.forMessages(Object.class).encodeOneWay(new Rejected()))
+        .asString(UTF_8)
+        .isEqualTo("{\"@type\":\"Rejected\"}");
+  }
+
+  @Test
+  void declaredSubtypeHasNoTypeId() {
+    assertThat(JsonCodec.encodeReply(new Approvals(new Approved(1), List.of(new Approved(2)))))
+        .asString(UTF_8)
+        .isEqualTo("{\"first\":{\"id\":1},\"others\":[{\"id\":2}]}");
+    assertThat(Codec.json(Approved[].class).encode(new Approved[] {new Approved(1)}))
+        .asString(UTF_8)
+        .isEqualTo("[{\"id\":1}]");
+  }
+
+  record Counts(Map<DayOfWeek, Integer> byDay) {}
+
+  @Test
+  @ExpectedFailure(bugs = "CLIENT-F5", message = "Expecting code to raise a throwable")
+  void nullEnumKeyIsRefused() {
+    assertRefused(new Counts(Collections.singletonMap(null, 1)), "Counts.byDay");
+  }
+
+  static final class Pair {
+    List<String> names = new ArrayList<>(List.of("a", "b"));
+    Map<String, Integer> counts = new HashMap<>(Map.of("c", 1));
+    List<String> otherNames;
+    Set<String> keys;
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CLIENT-F6", message = "Expecting code to raise a throwable")
+  void viewOfAnotherFieldIsRefused() {
+    List<Function<List<String>, List<String>>> views =
+        List.of(
+            Collections::unmodifiableList,
+            list -> Collections.unmodifiableList(Collections.synchronizedList(list)),
+            list -> list.subList(0, 1),
+            list -> Collections.unmodifiableList(list.subList(0, 1)));
+    for (Function<List<String>, List<String>> view : views) {
+      Pair pair = new Pair();
+      pair.otherNames = view.apply(pair.names);
+      assertRefused(pair, "Pair.otherNames");
+
+      pair.otherNames = view.apply(new ArrayList<>(List.of("x", "y")));
+      assertThat(copyState(Pair.class, pair).otherNames).isEqualTo(pair.otherNames);
+    }
+    Pair pair = new Pair();
+    pair.keys = pair.counts.keySet();
+    assertRefused(pair, "Pair.keys");
+  }
+
+  record Scans(AtomicInteger count) {}
+
+  record Trip(List<Scans> stops, Scans current) {}
+
+  static final class Trees {
+    JsonNode first = JsonNodeFactory.instance.objectNode();
+    JsonNode second = first;
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CLIENT-F6", message = "Expecting code to raise a throwable")
+  void sharedMutableObjectOfALibraryIsRefused() {
+    Scans scans = new Scans(new AtomicInteger());
+
+    assertRefused(new Trip(List.of(scans), scans), "Trip.current");
+    assertRefused(new Trees(), "Trees.second");
+  }
+
+  record Names(Set<String> set, Map<String, String> map, List<String> list) {}
+
+  static final class BoundedList extends AbstractList<String> {
+    private final List<String> elements = new ArrayList<>();
+
+    @Override
+    public boolean add(String element) {
+      return elements.size() < 2 && elements.add(element);
+    }
+
+    @Override
+    public String get(int index) {
+      return elements.get(index);
+    }
+
+    @Override
+    public int size() {
+      return elements.size();
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "K11", message = "Expecting code to raise a throwable")
+  void behaviorBehindAWrapperOrOfALibraryIsRefused() {
+    Map<String, String> accessOrdered = new LinkedHashMap<>(4, 1, true);
+
+    assertRefused(new Names(null, Collections.synchronizedMap(accessOrdered), null), "Names.map");
+    assertRefused(
+        new Names(Collections.newSetFromMap(new IdentityHashMap<>()), null, null), "Names.set");
+    assertRefused(new Names(null, null, new BoundedList()), "Names.list");
+  }
+
+  record Reversed(List<String> stops) {
+    Reversed {
+      Collections.reverse(stops);
+    }
+  }
+
+  @SuppressWarnings("ArrayRecordComponent")
+  record Scaled(long[] cents) {
+    Scaled {
+      cents[0] *= 100;
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "K11", message = "Expecting code to raise a throwable")
+  void constructorThatChangesItsArgumentIsRefused() {
+    assertRefused(new Reversed(new ArrayList<>(List.of("a", "b"))), "Reversed.stops");
+    assertRefused(new Scaled(new long[] {1}), "Scaled.cents");
+  }
+
+  record ConcurrentCounts(ConcurrentMap<Month, Integer> byMonth) {}
+
+  @Test
+  @ExpectedFailure(bugs = "K11", message = "Expecting actual")
+  void concurrentMapOfEnumsIteratesInTheirOrder() {
+    ConcurrentCounts counts = new ConcurrentCounts(new ConcurrentHashMap<>());
+    Arrays.stream(Month.values()).forEach(month -> counts.byMonth().put(month, 1));
+    Codec<ConcurrentCounts> codec = Codec.json(ConcurrentCounts.class);
+
+    assertThat(copyState(ConcurrentCounts.class, counts).byMonth().keySet())
+        .containsExactly(Month.values());
+    assertThat(codec.decode(codec.encode(counts)).byMonth().keySet())
+        .containsExactly(Month.values());
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <T> void assertRefused(T value, String path) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> writeState((Class<T>) value.getClass(), value))
+        .withMessageStartingWith(path);
+  }
+}

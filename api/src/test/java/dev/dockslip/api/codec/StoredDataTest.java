@@ -1,0 +1,411 @@
+package dev.dockslip.api.codec;
+
+import static dev.dockslip.api.codec.StoredState.copyState;
+import static dev.dockslip.api.codec.StoredState.readFormat1State;
+import static dev.dockslip.api.codec.StoredState.readState;
+import static dev.dockslip.api.codec.StoredState.writeState;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import dev.dockslip.api.Codec;
+import dev.dockslip.testsupport.ExpectedFailure;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.annotation.JsonNaming;
+import tools.jackson.databind.annotation.JsonSerialize;
+
+/** What a release has stored is read with the same meaning, or cannot be decoded. */
+class StoredDataTest {
+  record Balance(long balance) {}
+
+  static final class RenamedBalance {
+    private long balanceCents;
+
+    @JsonProperty("balance")
+    public long getBalance() {
+      return balanceCents;
+    }
+  }
+
+  static final class IgnoredBalance {
+    private long balanceCents;
+
+    @JsonIgnore
+    public long getBalance() {
+      return balanceCents;
+    }
+  }
+
+  @JsonIgnoreProperties(value = "balance", allowGetters = true)
+  static final class DroppedBalance {
+    private long balanceCents;
+
+    @JsonProperty
+    public long getBalance() {
+      return balanceCents;
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CLIENT-F3", message = "Expecting code to raise a throwable")
+  void propertyWithOnlyAGetterIsNotDropped() {
+    byte[] stored = writeState(Balance.class, new Balance(50_000));
+
+    for (Class<?> type : List.of(RenamedBalance.class, IgnoredBalance.class)) {
+      assertThatThrownBy(() -> readState(type, stored)).hasMessageContaining("\"balance\"");
+      assertThatThrownBy(() -> readFormat1State(type, "{\"balance\":50000}"))
+          .hasMessageContaining("\"balance\"");
+    }
+    assertThat(readState(DroppedBalance.class, stored).balanceCents).isZero();
+  }
+
+  record Order(int count) {
+    @JsonProperty
+    int getTotal() {
+      return 2 * count;
+    }
+  }
+
+  record OrderWithNote(int count, String note) {
+    @JsonProperty
+    int getTotal() {
+      return 2 * count;
+    }
+  }
+
+  record RepricedOrder(int count) {
+    @JsonProperty
+    int getTotal() {
+      return 3 * count;
+    }
+  }
+
+  @Test
+  void classWithADerivedPropertyCanGainAFieldOrChangeTheGetter() {
+    byte[] stored = writeState(Order.class, new Order(4));
+
+    assertThat(readState(OrderWithNote.class, stored)).isEqualTo(new OrderWithNote(4, null));
+    assertThat(readState(RepricedOrder.class, stored)).isEqualTo(new RepricedOrder(4));
+  }
+
+  enum Hazard {
+    FLAMMABLE
+  }
+
+  record Cargo(Set<Hazard> hazards) {
+    Cargo {
+      hazards = EnumSet.copyOf(hazards);
+    }
+  }
+
+  record Quantities(List<Map<Hazard, Integer>> byPallet) {
+    Quantities {
+      byPallet = byPallet.stream().<Map<Hazard, Integer>>map(EnumMap::new).toList();
+    }
+  }
+
+  static final class Dock {
+    final String name = "a";
+  }
+
+  record Tour(List<Dock> docks, Dock current) {
+    Tour {
+      if (!docks.contains(current)) {
+        throw new IllegalArgumentException("current is not in docks");
+      }
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CLIENT-F13", message = "Expecting code to raise a throwable")
+  void recordWhoseConstructorRejectsItsDecodedComponentsIsRefused() {
+    Dock dock = new Dock();
+
+    assertRefused(Cargo.class, new Cargo(EnumSet.noneOf(Hazard.class)));
+    assertRefused(Quantities.class, new Quantities(List.of(new EnumMap<>(Hazard.class))));
+    assertRefused(Tour.class, new Tour(List.of(dock), dock));
+    Cargo flammable = new Cargo(EnumSet.of(Hazard.FLAMMABLE));
+    assertThat(copyState(Cargo.class, flammable)).isEqualTo(flammable);
+  }
+
+  static final class Appointment implements Comparable<Appointment> {
+    String time = "";
+    transient int minute;
+
+    static Appointment createAppointment(int minute) {
+      Appointment appointment = new Appointment();
+      appointment.time = "08:" + minute;
+      appointment.minute = minute;
+      return appointment;
+    }
+
+    @Override
+    public int compareTo(Appointment other) {
+      return Integer.compare(minute, other.minute);
+    }
+  }
+
+  record Schedule(TreeSet<Appointment> appointments) {}
+
+  record ScheduleList(List<Appointment> appointments) {}
+
+  private static final List<Appointment> APPOINTMENTS =
+      List.of(Appointment.createAppointment(10), Appointment.createAppointment(20));
+
+  @Test
+  @ExpectedFailure(bugs = "LEADS-F6", message = "Expecting code to raise a throwable")
+  void setWhoseElementsWouldMergeIsRefused() {
+    assertRefused(Schedule.class, new Schedule(new TreeSet<>(APPOINTMENTS)));
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "LEADS-F6", message = "Expecting code to raise a throwable")
+  void storedSetWhoseElementsMergeCannotBeDecoded() {
+    byte[] stored = writeState(ScheduleList.class, new ScheduleList(APPOINTMENTS));
+
+    assertThatThrownBy(() -> readState(Schedule.class, stored))
+        .hasMessageContainingAll("appointments", "2 different elements");
+    assertThatThrownBy(() -> readState(Schedule.class, VersionedCodec.unpackValue(stored)))
+        .hasMessageContaining("2 different elements");
+  }
+
+  record NameList(List<String> names) {}
+
+  record NameSet(Set<String> names) {}
+
+  @Test
+  void listWithRepeatedElementsCanBecomeASet() {
+    byte[] stored = writeState(NameList.class, new NameList(List.of("b", "a", "b")));
+
+    assertThat(readState(NameSet.class, stored).names()).containsExactly("b", "a");
+  }
+
+  /** Sorted by sequence, and equal by facility. */
+  record Stop(int sequence, String facility) implements Comparable<Stop> {
+    @Override
+    public int compareTo(Stop other) {
+      return Integer.compare(sequence, other.sequence);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Stop stop && facility.equals(stop.facility);
+    }
+
+    @Override
+    public int hashCode() {
+      return facility.hashCode();
+    }
+  }
+
+  record Route(Set<Stop> stops, Map<Long, Set<String>> bids) {}
+
+  record RouteWithNote(Set<Stop> stops, Map<Long, Set<String>> bids, String note) {}
+
+  @Test
+  @ExpectedFailure(bugs = "LEADS-F6", message = "Expecting actual")
+  void sortedCollectionsStaySortedInAChangedClass() {
+    Route route =
+        new Route(
+            new TreeSet<>(List.of(new Stop(1, "depot"), new Stop(2, "depot"))),
+            new TreeMap<>(Map.of(7L, new LinkedHashSet<>(List.of("b", "a")))));
+
+    RouteWithNote copy = readState(RouteWithNote.class, writeState(Route.class, route));
+
+    assertThat(copy.stops().stream().map(Stop::sequence)).containsExactly(1, 2);
+    assertThat(copy.bids()).isInstanceOf(TreeMap.class);
+    assertThat(copy.bids().get(7L)).isInstanceOf(LinkedHashSet.class).containsExactly("b", "a");
+    assertThatIllegalArgumentException().isThrownBy(() -> Codec.json(Route.class).encode(route));
+  }
+
+  static class Account {
+    private long cents;
+
+    public long getCents() {
+      return cents;
+    }
+
+    public void setCents(long cents) {
+      this.cents = cents;
+    }
+  }
+
+  @SuppressWarnings({"HidingField", "UnusedVariable"})
+  static final class CarrierAccount extends Account {
+    private long cents;
+  }
+
+  static final class Load {
+    private long weight;
+
+    public long getWeight() {
+      return weight / 1000;
+    }
+
+    public void setWeight(long kilograms) {
+      weight = kilograms * 1000;
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "LEADS-F7", message = "expected")
+  void stateOfFormat1IsReadThroughTheAccessorsThatWroteIt() {
+    assertThat(readFormat1State(CarrierAccount.class, "{\"cents\":125}").getCents()).isEqualTo(125);
+    Load load = readFormat1State(Load.class, "{\"weight\":5}");
+    assertThat(copyState(Load.class, load).getWeight()).isEqualTo(5);
+  }
+
+  static class Booking {
+    @JsonProperty private boolean isHazmat;
+
+    public boolean isHazmat() {
+      return isHazmat;
+    }
+  }
+
+  @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
+  static final class SnakeCaseBooking extends Booking {}
+
+  @Test
+  @ExpectedFailure(
+      bugs = {"UPGRADE-F3", "LEADS-F8"},
+      message = "Expecting value to be true but was false")
+  void messageAcceptsBothNamesOfABooleanField() {
+    Codec<Booking> codec = Codec.json(Booking.class);
+    Booking booking = codec.decode("{\"hazmat\":true}".getBytes(UTF_8));
+    byte[] stored = writeState(Booking.class, booking);
+
+    assertThat(codec.decode("{\"isHazmat\":true}".getBytes(UTF_8)).isHazmat()).isTrue();
+    assertThat(VersionedCodec.fromCodec(codec).decodeStored(stored).isHazmat()).isTrue();
+    assertThat(
+            Codec.json(SnakeCaseBooking.class)
+                .decode("{\"is_hazmat\":true}".getBytes(UTF_8))
+                .isHazmat())
+        .isTrue();
+    assertThat(codec.encode(booking)).asString(UTF_8).isEqualTo("{\"hazmat\":true}");
+  }
+
+  sealed interface Rate {}
+
+  record FlatRate(long cents) implements Rate {}
+
+  static final class RateDeserializer extends ValueDeserializer<Rate> {
+    @Override
+    public Rate deserialize(JsonParser parser, DeserializationContext context) {
+      JsonNode node = context.readTree(parser);
+      return new FlatRate((node.isObject() ? node.get("cents") : node).asLong());
+    }
+  }
+
+  static final class RateSerializer extends ValueSerializer<Rate> {
+    @Override
+    public void serialize(Rate rate, JsonGenerator generator, SerializationContext context) {
+      generator.writeNumber(((FlatRate) rate).cents());
+    }
+  }
+
+  record Contract(
+      @JsonDeserialize(using = RateDeserializer.class) Rate base,
+      @JsonDeserialize(as = FlatRate.class) Rate fuel,
+      @JsonDeserialize(contentUsing = RateDeserializer.class) List<Rate> extras,
+      @JsonDeserialize(contentAs = FlatRate.class) Map<String, Rate> byLane,
+      @JsonSerialize(using = RateSerializer.class) @JsonDeserialize(using = RateDeserializer.class)
+          Rate toll) {}
+
+  @Test
+  @ExpectedFailure(
+      bugs = "UPGRADE-F7",
+      type = RuntimeException.class,
+      message = "Could not resolve subtype of")
+  void propertyWithItsOwnDeserializerNeedsNoTypeId() {
+    String json =
+        """
+        {"base":{"cents":1},"fuel":{"cents":2},"extras":[{"cents":3}],\
+        "byLane":{"a":{"cents":4}},"toll":5}""";
+    Contract expected =
+        new Contract(
+            new FlatRate(1),
+            new FlatRate(2),
+            List.of(new FlatRate(3)),
+            Map.of("a", new FlatRate(4)),
+            new FlatRate(5));
+
+    for (String form : List.of(json, json.replace("{\"c", "{\"@type\":\"FlatRate\",\"c"))) {
+      assertThat(readFormat1State(Contract.class, form)).isEqualTo(expected);
+      assertThat(Codec.json(Contract.class).decode(form.getBytes(UTF_8))).isEqualTo(expected);
+    }
+    assertThat(copyState(Contract.class, expected)).isEqualTo(expected);
+  }
+
+  sealed interface Phase {}
+
+  sealed interface Pickup extends Phase {
+    record Completed(String dock) implements Pickup {}
+  }
+
+  sealed interface AmbiguousPhase {
+    interface Pickup {
+      record Completed(String dock) implements AmbiguousPhase {}
+    }
+
+    interface Delivery {
+      record Completed(String dock) implements AmbiguousPhase {}
+    }
+
+    record Cancelled() implements AmbiguousPhase {}
+  }
+
+  sealed interface NamedPhase {
+    interface Pickup {
+      record Completed(String dock) implements NamedPhase {}
+    }
+
+    interface Delivery {
+      @JsonTypeName("Delivered")
+      record Completed(String dock) implements NamedPhase {}
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CLIENT-F7", message = "Expecting code to raise a throwable")
+  void typeIdOfSeveralClassesCannotBeDecoded() {
+    byte[] stored = writeState(Phase.class, new Pickup.Completed("a"));
+
+    assertThatThrownBy(() -> readState(AmbiguousPhase.class, stored))
+        .hasMessageContainingAll("Pickup$Completed", "Delivery$Completed", "@JsonTypeName");
+    assertThat(readState(NamedPhase.class, stored)).isEqualTo(new NamedPhase.Pickup.Completed("a"));
+    assertThat(copyState(AmbiguousPhase.class, new AmbiguousPhase.Cancelled()))
+        .isEqualTo(new AmbiguousPhase.Cancelled());
+  }
+
+  private static <T> void assertRefused(Class<T> type, T value) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> writeState(type, value))
+        .withMessageStartingWith(type.getSimpleName());
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Codec.json(type).encode(value))
+        .withMessageStartingWith(type.getSimpleName());
+  }
+}
