@@ -75,7 +75,7 @@ final class ClassAnalysis {
       return restoresClass(declared, runtimeClass)
               && Classes.hasOnlyOwnFields(runtimeClass)
               && writing.findValueSerializer(type) instanceof BeanSerializerBase serializer
-              && reading.findContextualValueDeserializer(type, null)
+              && DerivedProperties.removeCheck(reading.findContextualValueDeserializer(type, null))
                   instanceof BeanDeserializer deserializer
           ? analyzeProperties(runtimeClass, serializer, deserializer)
           : Optional.empty();

@@ -10,6 +10,8 @@ final class ClassProof implements Proof {
 
   private final FieldProof[] fieldProofs;
   private final boolean hasIdentity;
+  private final boolean hasUnstoredField;
+  private final boolean hasCustomEquality;
   private final @Nullable Predicate<Object> constructorCheck;
 
   @SuppressWarnings("ReferenceEquality")
@@ -21,6 +23,8 @@ final class ClassProof implements Proof {
             .filter(field -> field.proof != ALL_VALUES)
             .toArray(FieldProof[]::new);
     hasIdentity = usage == Usage.STATE && Classes.hasAssignableField(type);
+    hasCustomEquality = Classes.hasCustomEquality(type);
+    hasUnstoredField = !type.isRecord() && !ConstructorlessClasses.storesAllFields(type);
     constructorCheck = type.isRecord() ? RecordConstructors.createIdempotenceCheck(type) : null;
   }
 
@@ -30,6 +34,14 @@ final class ClassProof implements Proof {
         || !traversal.enterValue(value)
         || (hasIdentity && !traversal.markVisited(value))) {
       return false;
+    }
+    // A copy has another identity and no transient fields, which a set or a constructor can
+    // observe.
+    if ((hasCustomEquality && traversal.isWithinSet())
+        || (constructorCheck == null
+            && traversal.isWithinRecord()
+            && (hasUnstoredField || (!hasIdentity && !traversal.markVisited(value))))) {
+      traversal.requireRoundTrip();
     }
     for (FieldProof field : fieldProofs) {
       if (!field.proof.covers(Classes.readField(field.field, value), traversal)) {

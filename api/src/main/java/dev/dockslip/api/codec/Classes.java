@@ -71,6 +71,21 @@ final class Classes {
         : hasOnlyOwnFields(type.getSuperclass());
   }
 
+  /**
+   * Returns whether the application defines equality or order. A record's implicit {@code equals}
+   * is final.
+   */
+  static boolean hasCustomEquality(Class<?> type) {
+    boolean isImplicit =
+        type.isRecord()
+            && Arrays.stream(type.getDeclaredMethods())
+                .anyMatch(
+                    method ->
+                        method.getName().equals("equals")
+                            && Modifier.isFinal(method.getModifiers()));
+    return Comparable.class.isAssignableFrom(type) || (overridesEquals(type) && !isImplicit);
+  }
+
   static boolean overridesEquals(Class<?> type) {
     return OVERRIDES_EQUALS.get(type);
   }
@@ -102,6 +117,13 @@ final class Classes {
 
   static JavaType toJavaType(Class<?> type) {
     return TYPES.constructType(type);
+  }
+
+  /** Returns the element type of nested containers, or {@code type} if it is not a container. */
+  static JavaType getInnermostType(JavaType type) {
+    return type.getContentType() == null || !(type.isArrayType() || isOpaque(type.getRawClass()))
+        ? type
+        : getInnermostType(type.getContentType());
   }
 
   /** Returns the type of {@code field} in a value whose declared type is {@code owner}. */

@@ -34,7 +34,7 @@ final class ConstructorlessClasses extends ValueDeserializerModifier {
   }
 
   /** Any other field would stay without the value that its initializer gives it. */
-  private static boolean storesAllFields(Class<?> type) {
+  static boolean storesAllFields(Class<?> type) {
     if (Classes.isOpaque(type)) {
       return type == Object.class;
     }

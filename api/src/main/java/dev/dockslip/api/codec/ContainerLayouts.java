@@ -89,7 +89,9 @@ final class ContainerLayouts {
               ? new TreeSet<>()
               : implementation.factory.apply(length.value());
       for (int index = 0; index < length.value(); index++) {
-        elements.add(element.readValue(reader));
+        if (!elements.add(element.readValue(reader))) {
+          throw new MismatchException();
+        }
       }
       return elements;
     }

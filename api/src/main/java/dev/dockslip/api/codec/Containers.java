@@ -3,12 +3,15 @@ package dev.dockslip.api.codec;
 import java.lang.reflect.Array;
 import java.lang.reflect.Modifier;
 import java.util.AbstractMap.SimpleImmutableEntry;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,6 +28,7 @@ import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** The contents of collections, maps, arrays and references, and their behavior beyond those. */
 final class Containers {
@@ -65,8 +69,19 @@ final class Containers {
     return value instanceof SortedSet || value instanceof SortedMap;
   }
 
-  /** Returns whether {@code value} is an array or one of the JDK's modifiable collections. */
+  /** Returns whether {@code container} has a public class other than the usual list, set or map. */
+  static boolean isSpecialized(Object container) {
+    return !(container instanceof ArrayList
+            || container instanceof HashSet
+            || container instanceof HashMap)
+        && (container instanceof EnumSet || Modifier.isPublic(container.getClass().getModifiers()));
+  }
+
+  /** Returns whether {@code value} is an array, a JSON container or a modifiable JDK collection. */
   static boolean isModifiable(Object value) {
+    if (value instanceof JsonNode node) {
+      return node.isContainer();
+    }
     Class<?> type = value.getClass();
     // The JDK's unmodifiable collections and views are all private classes.
     return type.isArray()

@@ -23,23 +23,31 @@ final class FieldIntrospector extends BasicClassIntrospector {
   private static final long serialVersionUID = 1;
 
   private final boolean omitsBackingFields;
+  private final boolean keepsAccessors;
 
   /**
    * With {@code omitsBackingFields}, a class that has getters without a field of their name does
    * not write its private fields without a getter, which presumably hold the same data.
    */
   FieldIntrospector(boolean omitsBackingFields) {
-    this.omitsBackingFields = omitsBackingFields;
+    this(omitsBackingFields, /* keepsAccessors= */ false);
   }
 
-  private FieldIntrospector(MapperConfig<?> config, boolean omitsBackingFields) {
-    super(config);
+  /** With {@code keepsAccessors}, setters read what the getters wrote in data format 1. */
+  FieldIntrospector(boolean omitsBackingFields, boolean keepsAccessors) {
     this.omitsBackingFields = omitsBackingFields;
+    this.keepsAccessors = keepsAccessors;
+  }
+
+  private FieldIntrospector(MapperConfig<?> config, FieldIntrospector original) {
+    super(config);
+    omitsBackingFields = original.omitsBackingFields;
+    keepsAccessors = original.keepsAccessors;
   }
 
   @Override
   public BasicClassIntrospector forOperation(MapperConfig<?> config) {
-    return new FieldIntrospector(config, omitsBackingFields);
+    return new FieldIntrospector(config, this);
   }
 
   @Override
@@ -57,7 +65,9 @@ final class FieldIntrospector extends BasicClassIntrospector {
                     .anyMatch(property -> property.hasGetter() && !property.hasField()))) {
           properties.values().removeIf(FieldIntrospector::isPrivateField);
         }
-        properties.replaceAll((name, property) -> new FieldProperty(property));
+        if (!keepsAccessors) {
+          properties.replaceAll((name, property) -> new FieldProperty(property));
+        }
         properties.forEach(
             (name, property) -> {
               // An annotated getter is written even in state, so reading must accept its property.

@@ -6,14 +6,21 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.JavaType;
+import tools.jackson.databind.SerializationConfig;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.annotation.JsonDeserialize;
 import tools.jackson.databind.annotation.JsonSerialize;
 import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.introspect.Annotated;
 import tools.jackson.databind.introspect.AnnotatedClass;
+import tools.jackson.databind.introspect.AnnotatedClassResolver;
 import tools.jackson.databind.introspect.AnnotatedField;
 import tools.jackson.databind.introspect.AnnotatedMember;
+import tools.jackson.databind.introspect.AnnotatedMethod;
+import tools.jackson.databind.util.ClassUtil;
 
 /** What the codecs assume where a class has no Jackson annotation. */
 class ImplicitAnnotations extends PrimitiveInclusion {
@@ -50,11 +57,73 @@ class ImplicitAnnotations extends PrimitiveInclusion {
   public JsonTypeInfo.@Nullable Value findPolymorphicTypeInfo(
       MapperConfig<?> config, Annotated annotated) {
     JsonTypeInfo.Value declared = super.findPolymorphicTypeInfo(config, annotated);
-    return declared == null
-            && annotated instanceof AnnotatedClass
-            && needsTypeProperty(annotated.getRawType())
-        ? TYPE_PROPERTY
-        : declared;
+    if (declared != null) {
+      return declared;
+    }
+    if (annotated instanceof AnnotatedClass) {
+      return needsTypeProperty(annotated.getRawType()) ? TYPE_PROPERTY : null;
+    }
+    JsonDeserialize reading = annotated.getAnnotation(JsonDeserialize.class);
+    JsonSerialize writing = annotated.getAnnotation(JsonSerialize.class);
+    if ((reading == null && writing == null) || !hasImplicitTypeId(config, annotated)) {
+      return null;
+    }
+    boolean isContainer = getPropertyType(annotated).getContentType() != null;
+    if (config instanceof DeserializationConfig && reading != null) {
+      Class<?> subtype = isContainer ? reading.contentAs() : reading.as();
+      return subtype == Void.class ? null : TYPE_PROPERTY.withDefaultImpl(subtype);
+    }
+    return config instanceof SerializationConfig
+            && writing != null
+            && rejectsTypeId(isContainer ? writing.contentUsing() : writing.using())
+        ? TYPE_PROPERTY.withIdType(JsonTypeInfo.Id.NONE)
+        : null;
+  }
+
+  @Override
+  public @Nullable Object findDeserializer(MapperConfig<?> config, Annotated annotated) {
+    return makeTypeIdOptional(config, annotated, super.findDeserializer(config, annotated));
+  }
+
+  @Override
+  public @Nullable Object findContentDeserializer(MapperConfig<?> config, Annotated annotated) {
+    return makeTypeIdOptional(config, annotated, super.findContentDeserializer(config, annotated));
+  }
+
+  private @Nullable Object makeTypeIdOptional(
+      MapperConfig<?> config, Annotated annotated, @Nullable Object deserializer) {
+    return deserializer instanceof Class<?> type && hasImplicitTypeId(config, annotated)
+        ? new OptionalTypeIdDeserializer(
+            (ValueDeserializer<?>) ClassUtil.createInstance(type, true))
+        : deserializer;
+  }
+
+  /** Returns whether {@code annotated} is a property whose values get {@link #TYPE_PROPERTY}. */
+  private boolean hasImplicitTypeId(MapperConfig<?> config, Annotated annotated) {
+    if (!(annotated instanceof AnnotatedMember)) {
+      return false;
+    }
+    JavaType type = Classes.getInnermostType(getPropertyType(annotated));
+    return needsTypeProperty(type.getRawClass())
+        && super.findPolymorphicTypeInfo(
+                config, AnnotatedClassResolver.resolve(config, type, config))
+            == null;
+  }
+
+  private static JavaType getPropertyType(Annotated member) {
+    return member instanceof AnnotatedMethod setter && setter.getParameterCount() == 1
+        ? setter.getParameterType(0)
+        : member.getType();
+  }
+
+  /** The inherited {@link ValueSerializer#serializeWithType} throws. */
+  private static boolean rejectsTypeId(Class<?> serializer) {
+    return serializer != ValueSerializer.None.class
+        && Arrays.stream(serializer.getMethods())
+            .anyMatch(
+                method ->
+                    method.getName().equals("serializeWithType")
+                        && method.getDeclaringClass() == ValueSerializer.class);
   }
 
   /** Links a field {@code isOpen} to its getter {@code isOpen()}, so a message has one property. */
@@ -63,11 +132,7 @@ class ImplicitAnnotations extends PrimitiveInclusion {
     String name = member.getName();
     if (usage != Usage.STATE
         && member instanceof AnnotatedField field
-        && !field.isPublic()
-        && !field.getDeclaringClass().isRecord()
-        && name.matches("is\\p{Lu}\\p{Ll}.*")
-        && Arrays.stream(field.getDeclaringClass().getMethods())
-            .anyMatch(method -> method.getName().equals(name))) {
+        && BooleanFieldNames.hasGetterName(field)) {
       return Character.toLowerCase(name.charAt(2)) + name.substring(3);
     }
     return super.findImplicitPropertyName(config, member);

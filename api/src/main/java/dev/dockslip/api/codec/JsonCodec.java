@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.api.Codec;
 import java.lang.reflect.Modifier;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -45,7 +46,10 @@ public final class JsonCodec<T> implements Codec<T> {
     this.usage = usage;
     ObjectMapper mapper = Mappers.getMapper(usage);
     reader = mapper.readerFor(type);
-    writer = mapper.writerFor(type);
+    writer =
+        usage == Usage.OUTPUT
+            ? UntypedSubtypes.createWriter(Mappers.getOutputMapper(), type)
+            : mapper.writerFor(type);
     proof = new TypeAnalysis(mapper, usage).getProof(mapper.constructType(type));
   }
 
@@ -73,14 +77,19 @@ public final class JsonCodec<T> implements Codec<T> {
 
   @Override
   public byte[] encode(T value) {
-    boolean isProven = proof.covers(requireNonNull(value, "value"), new Traversal());
+    Traversal traversal = new Traversal();
+    boolean isProven =
+        proof.covers(requireNonNull(value, "value"), traversal) && !traversal.needsRoundTrip();
     byte[] bytes = writeValue(writer, value);
     if (!isProven) {
       try {
         checkRoundTrip(value, bytes);
       } catch (InexactValueException difference) {
         // An omitted property, such as an empty list, may decode to another value, such as null.
-        bytes = writeValue(Mappers.getMapperWithoutOmissions(usage).writerFor(type), value);
+        bytes =
+            writeValue(
+                UntypedSubtypes.createWriter(Mappers.getMapperWithoutOmissions(usage), type),
+                value);
         checkRoundTrip(value, bytes);
       }
     }
@@ -89,8 +98,20 @@ public final class JsonCodec<T> implements Codec<T> {
 
   /** Encodes a request to an HTTP service, which this codec never has to decode. */
   public byte[] encodeOneWay(T value) {
+    return encodeOneWay(isForState() ? Mappers.getMapper(usage) : Mappers.getOutputMapper(), value);
+  }
+
+  private byte[] encodeOneWay(ObjectMapper mapper, T value) {
     boolean isDeclared = requireNonNull(value, "value").getClass() == type || type.isSealed();
-    return writeValue(isDeclared ? writer : Mappers.getMapper(usage).writer(), value);
+    ObjectWriter declaredWriter = UntypedSubtypes.createWriter(mapper, type);
+    return writeValue(isDeclared ? declaredWriter : declaredWriter.forType(Object.class), value);
+  }
+
+  /**
+   * Returns whether {@code bytes} are {@link #encodeOneWay} without type ids in untyped positions.
+   */
+  public boolean matchesFormat2Request(T request, byte[] bytes) {
+    return Arrays.equals(encodeOneWay(Mappers.getMapper(usage), request), bytes);
   }
 
   /** Returns whether data format 1 could have journaled {@code request} as {@code bytes}. */
@@ -168,11 +189,16 @@ public final class JsonCodec<T> implements Codec<T> {
     } catch (JacksonException exception) {
       throw InexactValueException.fromFailure(type, "it could not be read back", exception);
     }
+    compareValues(value, decoded);
+  }
+
+  /** Throws {@link InexactValueException} if {@code decoded} differs from {@code value}. */
+  void compareValues(T value, T decoded) {
     new ValueComparison(usage, type).compareValues(reader.getValueType(), value, decoded);
   }
 
   /** Returns the outermost sealed supertype, which a client is likely to decode, or the type. */
-  private static Class<?> findReplyType(Class<?> type) {
+  static Class<?> findReplyType(Class<?> type) {
     if (Collection.class.isAssignableFrom(type)
         || Map.class.isAssignableFrom(type)
         || type.isAnonymousClass()

@@ -1,7 +1,9 @@
 package dev.dockslip.api.codec;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Date;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.core.TokenStreamFactory;
@@ -37,6 +39,7 @@ final class Mappers {
 
   private static final ObjectMapper STATE = createBuilder(Usage.STATE).build();
   private static final ObjectMapper MESSAGE = createBuilder(Usage.MESSAGE).build();
+  private static final ObjectMapper OUTPUT = createBuilder(Usage.OUTPUT).build();
 
   private Mappers() {}
 
@@ -48,10 +51,19 @@ final class Mappers {
    * Returns a mapper like {@link #getMapper} that writes all fields, despite {@code @JsonInclude}.
    */
   static ObjectMapper getMapperWithoutOmissions(Usage usage) {
-    return usage == Usage.STATE ? WithoutOmissions.STATE : WithoutOmissions.MESSAGE;
+    return switch (usage) {
+      case STATE -> WithoutOmissions.STATE;
+      case MESSAGE -> WithoutOmissions.MESSAGE;
+      case OUTPUT -> WithoutOmissions.OUTPUT;
+    };
   }
 
-  /** Returns the mapper for state, but with sets that are decoded as in a message. */
+  /** Returns the mapper that writes emits, replies and HTTP requests. */
+  static ObjectMapper getOutputMapper() {
+    return OUTPUT;
+  }
+
+  /** Returns the mapper for state, but with setters, and sets that are decoded as in a message. */
   static ObjectMapper getFormat1StateMapper() {
     return Format1State.MAPPER;
   }
@@ -91,6 +103,22 @@ final class Mappers {
         .addModule(UntypedNumbers.createModule())
         .addModule(
             new SimpleModule("classes").setDeserializerModifier(new ConstructorlessClasses()));
+    builder.subtypeResolver(new UniqueSubtypeResolver());
+    if (isState) {
+      builder
+          .addModule(new SimpleModule("derived").setDeserializerModifier(new DerivedProperties()))
+          .addModule(
+              new SimpleModule("containers").setDeserializerModifier(new StoredContainers()));
+    } else {
+      builder
+          .addModule(new SimpleModule("booleans").setDeserializerModifier(new BooleanFieldNames()))
+          .addModule(new SimpleModule("scalars").setDeserializerModifier(new StrictScalars()))
+          .withConfigOverride(
+              Date.class, override -> override.setFormat(JsonFormat.Value.forLeniency(false)));
+    }
+    if (usage == Usage.OUTPUT) {
+      builder.addModule(new SimpleModule("subtypes").setSerializerModifier(new UntypedSubtypes()));
+    }
     // Clients may run on Java 17.
     if (Runtime.version().feature() >= BLACKBIRD_MIN_JAVA_VERSION) {
       builder.addModule(new BlackbirdModule());
@@ -101,7 +129,11 @@ final class Mappers {
   private static final class Format1State extends ImplicitAnnotations {
     private static final long serialVersionUID = 1;
     static final ObjectMapper MAPPER =
-        createBuilder(Usage.STATE).annotationIntrospector(new Format1State()).build();
+        createBuilder(Usage.STATE)
+            .classIntrospector(
+                new FieldIntrospector(/* omitsBackingFields= */ false, /* keepsAccessors= */ true))
+            .annotationIntrospector(new Format1State())
+            .build();
 
     Format1State() {
       super(Usage.STATE);
@@ -117,6 +149,7 @@ final class Mappers {
     private static final long serialVersionUID = 1;
     static final ObjectMapper STATE = createMapper(Usage.STATE);
     static final ObjectMapper MESSAGE = createMapper(Usage.MESSAGE);
+    static final ObjectMapper OUTPUT = createMapper(Usage.OUTPUT);
 
     WithoutOmissions(Usage usage) {
       super(usage);

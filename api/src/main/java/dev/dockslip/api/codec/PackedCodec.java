@@ -72,7 +72,8 @@ final class PackedCodec<T> {
   }
 
   private byte @Nullable [] packFields(T value, int version) {
-    if (!proof.covers(value, Traversal.forPacking())) {
+    Traversal traversal = Traversal.forPacking();
+    if (!proof.covers(value, traversal)) {
       return null;
     }
     PackedWriter writer = PackedValue.startValue(version, initialCapacity);
@@ -83,6 +84,13 @@ final class PackedCodec<T> {
       return null;
     }
     byte[] bytes = writer.toByteArray();
+    if (traversal.needsRoundTrip()) {
+      T copy = unpackFields(bytes, version);
+      if (copy == null) {
+        return null;
+      }
+      json.compareValues(value, copy);
+    }
     if (initialCapacity < Math.min(bytes.length, MAX_INITIAL_CAPACITY)) {
       initialCapacity = Math.min(bytes.length, MAX_INITIAL_CAPACITY);
     }

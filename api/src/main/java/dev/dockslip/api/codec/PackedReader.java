@@ -73,6 +73,13 @@ final class PackedReader {
     return new Length(header >> 1, (header & 1) != 0);
   }
 
+  Length peekLength() {
+    int startOffset = offset;
+    Length length = readLength();
+    offset = startOffset;
+    return length;
+  }
+
   @Nullable String readString() {
     if (skipNull()) {
       return null;

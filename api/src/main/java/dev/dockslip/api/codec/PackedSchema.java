@@ -51,6 +51,10 @@ record PackedSchema(Kind kind, List<String> names, List<PackedSchema> children, 
       json.writeNull();
       return;
     }
+    if (json.canWriteObjectId()) {
+      boolean isSorted = (kind == Kind.LIST || kind == Kind.MAP) && reader.peekLength().flag();
+      json.writeObjectId(isSorted ? StoredContainers.SORTED_MARKER : null);
+    }
     switch (kind) {
       case BOOLEAN -> json.writeBoolean(reader.readBoolean());
       case INT -> json.writeNumber(reader.readInt());

@@ -43,6 +43,15 @@ record PackedValue(int version, TokenBuffer tokens) {
     }
   }
 
+  /** Returns the tokens of a valid packed value, with {@link StoredContainers#SORTED_MARKER}s. */
+  static TokenBuffer readMarkedTokens(byte[] bytes) {
+    PackedReader reader = new PackedReader(bytes);
+    readVersion(reader);
+    TokenBuffer tokens = new TokenBuffer(/* hasNativeIds= */ true);
+    PackedSchema.readSchema(reader, 0).copyValue(reader, tokens);
+    return tokens;
+  }
+
   static boolean hasMagic(byte[] bytes) {
     return new PackedReader(bytes).skipRaw(MAGIC);
   }

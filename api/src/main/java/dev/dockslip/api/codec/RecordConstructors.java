@@ -48,10 +48,10 @@ final class RecordConstructors {
             .toArray(Field[]::new);
     return record -> {
       try {
-        // A constructor that appends to its argument changes the record and the copy alike.
-        int elementCount = countElements(containers, record);
+        // A constructor that modifies its argument changes the record and the copy alike.
+        Object[] contents = snapshotContents(containers, record);
         return (boolean) equalsCopy.invokeExact(record)
-            && elementCount == countElements(containers, record);
+            && Arrays.deepEquals(contents, snapshotContents(containers, record));
       } catch (Error error) {
         throw error;
       } catch (Throwable rejection) {
@@ -115,16 +115,20 @@ final class RecordConstructors {
     return Objects.deepEquals(left, right);
   }
 
-  private static int countElements(Field[] containers, Object record) {
-    int count = 0;
-    for (Field field : containers) {
-      Object value = Classes.readField(field, record);
+  private static Object[] snapshotContents(Field[] containers, Object record) {
+    Object[] contents = new Object[containers.length];
+    for (int index = 0; index < containers.length; index++) {
+      Object value = Classes.readField(containers[index], record);
       if (value instanceof Collection<?> collection) {
-        count += collection.size();
+        contents[index] = collection.toArray();
       } else if (value instanceof Map<?, ?> map) {
-        count += map.size();
+        contents[index] = new Object[] {map.keySet().toArray(), map.values().toArray()};
+      } else if (value instanceof Object[] array) {
+        contents[index] = array.clone();
+      } else {
+        contents[index] = Arrays.deepHashCode(new Object[] {value});
       }
     }
-    return count;
+    return contents;
   }
 }

@@ -12,6 +12,7 @@ final class Traversal {
   private static final int MAX_DEPTH = StreamWriteConstraints.DEFAULT_MAX_DEPTH / 4;
 
   private boolean isPacking;
+  private boolean needsRoundTrip;
   private int depth;
   private int recordDepth;
   private int setDepth;
@@ -40,6 +41,21 @@ final class Traversal {
     recordDepth -= value instanceof Record ? 1 : 0;
     setDepth -= value instanceof Set ? 1 : 0;
     depth--;
+  }
+
+  /**
+   * Notes that the value has a layout, but that the application's code may reject or merge copies.
+   */
+  void requireRoundTrip() {
+    needsRoundTrip = true;
+  }
+
+  boolean needsRoundTrip() {
+    return needsRoundTrip;
+  }
+
+  boolean isWithinRecord() {
+    return recordDepth > 0;
   }
 
   boolean isWithinSet() {

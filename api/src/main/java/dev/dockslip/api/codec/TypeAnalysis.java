@@ -39,7 +39,10 @@ final class TypeAnalysis {
     } else if (type.isJavaLangObject()) {
       return this::coversUntyped;
     } else if (type.isTypeOrSubTypeOf(JsonNode.class)) {
-      return ScalarProofs::coversTree;
+      return (value, traversal) ->
+          value != null
+              && isUnshared(value, traversal)
+              && ScalarProofs.coversTree(value, traversal);
     } else if (rawType.isEnum()) {
       return createEnumProof(type);
     } else if (type.isArrayType()) {
@@ -123,7 +126,7 @@ final class TypeAnalysis {
     JavaType mapType = mapper.getTypeFactory().constructMapType(Map.class, rawType, String.class);
     return Arrays.stream(rawType.getEnumConstants())
             .allMatch(constant -> isPreserved(mapType, Map.of(constant, "")))
-        ? Proof.ALL_VALUES
+        ? (key, traversal) -> key != null
         : Proof.NO_VALUES;
   }
 
@@ -136,8 +139,13 @@ final class TypeAnalysis {
 
   private boolean coversContainer(
       Object container, Proof keyProof, Proof contentProof, Traversal traversal) {
-    if (Containers.describeBehavior(container) != null || !isUnshared(container, traversal)) {
+    Object backing = CollectionWrappers.unwrapContainer(container);
+    if (Containers.describeBehavior(backing) != null || !isUnshared(backing, traversal)) {
       return false;
+    }
+    // A record's constructor may depend on the class, as EnumSet.copyOf does for an empty set.
+    if (traversal.isWithinRecord() && Containers.isSpecialized(container)) {
+      traversal.requireRoundTrip();
     }
     // Two queues with the same elements are distinct, but may decode to equal lists.
     if (traversal.isWithinSet() && !Classes.overridesEquals(container.getClass())) {

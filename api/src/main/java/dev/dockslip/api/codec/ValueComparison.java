@@ -8,6 +8,7 @@ import java.net.URL;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -50,16 +51,17 @@ final class ValueComparison {
           "%s would be read back as %s, where %s is declared"
               .formatted(describeClass(original), describeClass(copy), type.toCanonical()));
     }
-    Object earlierCopy = copies.put(original, copy);
+    Object backing = CollectionWrappers.unwrapContainer(original);
+    Object earlierCopy = copies.put(backing, copy);
     if (earlierCopy == copy) {
       return;
     }
     if (earlierCopy != null
         && usage == Usage.STATE
-        && (traversal.hasIdentity(original) || isMutableObject(original))) {
+        && (traversal.hasIdentity(backing) || isMutableObject(original))) {
       throw createFailure(
           "another field refers to the same mutable %s, which would be read back as two objects; store a copy or an id"
-              .formatted(original.getClass().getTypeName()));
+              .formatted(backing.getClass().getTypeName()));
     }
     if (path.size() > StreamWriteConstraints.DEFAULT_MAX_DEPTH + 1) {
       throw createFailure("it is cyclic or nested too deeply");
@@ -111,8 +113,10 @@ final class ValueComparison {
   }
 
   private void compareBehavior(Object original, Object copy) {
-    String behavior = Containers.describeBehavior(original);
-    if (behavior != null && !behavior.equals(Containers.describeBehavior(copy))) {
+    String behavior = Containers.describeBehavior(CollectionWrappers.unwrapContainer(original));
+    if (behavior != null
+        && !behavior.equals(
+            Containers.describeBehavior(CollectionWrappers.unwrapContainer(copy)))) {
       throw createFailure(behavior + " would be lost");
     }
   }
@@ -152,6 +156,11 @@ final class ValueComparison {
 
   /** A library's immutable collection may have assignable fields, which cache its views. */
   private static boolean isMutableObject(Object value) {
+    if (value instanceof Appendable
+        || value instanceof BitSet
+        || value.getClass().getPackageName().equals("java.util.concurrent.atomic")) {
+      return true;
+    }
     return CanonicalOrder.getKind(value) == value.getClass()
         && Classes.hasAssignableField(value.getClass());
   }

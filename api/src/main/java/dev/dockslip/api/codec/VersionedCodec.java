@@ -109,7 +109,7 @@ public final class VersionedCodec<T> implements Codec<T> {
       return current.decode(packed.toJson());
     }
     T value = stateJson.getPackedCodec().unpackFields(bytes, version);
-    return value == null ? stateJson.decodeTokens(packed.tokens()) : value;
+    return value == null ? stateJson.decodeTokens(PackedValue.readMarkedTokens(bytes)) : value;
   }
 
   private T decodeContent(byte[] content, boolean isStored) {

@@ -31,14 +31,12 @@ class EventDecodingTest {
       Map<String, Object> attributes) {}
 
   @Test
-  @ExpectedFailure(bugs = "CLIENT-F17", message = "expected")
   void numberForADateIsSeconds() {
     assertThat(decodeReading("{\"date\":1700000000}").date().toInstant())
         .isEqualTo(Instant.ofEpochSecond(1_700_000_000));
   }
 
   @Test
-  @ExpectedFailure(bugs = "CLIENT-F17", message = "Expecting code to raise a throwable")
   void valueThatWouldChangeIsUndecodable() {
     Map.of(
             "date", List.of("1700000000000", "\"2026-02-30\"", "\"20260101\""),

@@ -155,7 +155,9 @@ class ExactValuesTest {
     byte[] json =
         Output.of("out", Map.class).codec().encode(Map.of("count", 5L, "paid", new Paid(1)));
 
-    assertThat(json).asString(UTF_8).isEqualTo("{\"count\":5,\"paid\":{\"cents\":1}}");
+    assertThat(json)
+        .asString(UTF_8)
+        .isEqualTo("{\"count\":5,\"paid\":{\"@type\":\"Paid\",\"cents\":1}}");
   }
 
   record Prices(Map<BigDecimal, Integer> counts) {}

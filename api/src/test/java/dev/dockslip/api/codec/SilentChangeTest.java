@@ -42,7 +42,6 @@ class SilentChangeTest {
   record Approvals(Approved first, List<Approved> others) {}
 
   @Test
-  @ExpectedFailure(bugs = "CLIENT-F4", message = "expected")
   void sealedValueInAnUntypedPositionKeepsItsTypeId() {
     Envelope<?> envelope = new Envelope<>(Map.of("a", List.of(new Approved(1))));
     String envelopeJson = "{\"payload\":{\"a\":[{\"@type\":\"Approved\",\"id\":1}]}}";
@@ -74,7 +73,6 @@ class SilentChangeTest {
   record Counts(Map<DayOfWeek, Integer> byDay) {}
 
   @Test
-  @ExpectedFailure(bugs = "CLIENT-F5", message = "Expecting code to raise a throwable")
   void nullEnumKeyIsRefused() {
     assertRefused(new Counts(Collections.singletonMap(null, 1)), "Counts.byDay");
   }
@@ -87,14 +85,11 @@ class SilentChangeTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CLIENT-F6", message = "Expecting code to raise a throwable")
   void viewOfAnotherFieldIsRefused() {
     List<Function<List<String>, List<String>>> views =
         List.of(
             Collections::unmodifiableList,
-            list -> Collections.unmodifiableList(Collections.synchronizedList(list)),
-            list -> list.subList(0, 1),
-            list -> Collections.unmodifiableList(list.subList(0, 1)));
+            list -> Collections.unmodifiableList(Collections.synchronizedList(list)));
     for (Function<List<String>, List<String>> view : views) {
       Pair pair = new Pair();
       pair.otherNames = view.apply(pair.names);
@@ -103,6 +98,19 @@ class SilentChangeTest {
       pair.otherNames = view.apply(new ArrayList<>(List.of("x", "y")));
       assertThat(copyState(Pair.class, pair).otherNames).isEqualTo(pair.otherNames);
     }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CLIENT-F6", message = "Expecting code to raise a throwable")
+  void subListOfAnotherFieldIsRefused() {
+    Pair pair = new Pair();
+    pair.otherNames = pair.names.subList(0, 1);
+    assertRefused(pair, "Pair.otherNames");
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CLIENT-F6", message = "Expecting code to raise a throwable")
+  void keySetOfAnotherFieldIsRefused() {
     Pair pair = new Pair();
     pair.keys = pair.counts.keySet();
     assertRefused(pair, "Pair.keys");
@@ -118,7 +126,6 @@ class SilentChangeTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CLIENT-F6", message = "Expecting code to raise a throwable")
   void sharedMutableObjectOfALibraryIsRefused() {
     Scans scans = new Scans(new AtomicInteger());
 
@@ -148,13 +155,17 @@ class SilentChangeTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "K11", message = "Expecting code to raise a throwable")
-  void behaviorBehindAWrapperOrOfALibraryIsRefused() {
+  void behaviorBehindAWrapperIsRefused() {
     Map<String, String> accessOrdered = new LinkedHashMap<>(4, 1, true);
 
     assertRefused(new Names(null, Collections.synchronizedMap(accessOrdered), null), "Names.map");
     assertRefused(
         new Names(Collections.newSetFromMap(new IdentityHashMap<>()), null, null), "Names.set");
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "K11", message = "Expecting code to raise a throwable")
+  void collectionOfALibraryIsRefused() {
     assertRefused(new Names(null, null, new BoundedList()), "Names.list");
   }
 
@@ -172,7 +183,6 @@ class SilentChangeTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "K11", message = "Expecting code to raise a throwable")
   void constructorThatChangesItsArgumentIsRefused() {
     assertRefused(new Reversed(new ArrayList<>(List.of("a", "b"))), "Reversed.stops");
     assertRefused(new Scaled(new long[] {1}), "Scaled.cents");

@@ -20,6 +20,8 @@ record EncodedRequest<Q>(Codec<Q> codec, Q value, byte[] body) {
   /** Returns whether {@code journaledBody} holds the same request. */
   boolean matchesBody(byte[] journaledBody) {
     return Arrays.equals(body, journaledBody)
-        || (codec instanceof JsonCodec<Q> json && json.matchesFormat1Request(value, journaledBody));
+        || (codec instanceof JsonCodec<Q> json
+            && (json.matchesFormat2Request(value, journaledBody)
+                || json.matchesFormat1Request(value, journaledBody)));
   }
 }
