@@ -3,6 +3,7 @@ package dev.dockslip.verification.scenarios;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.dockslip.api.Application;
+import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.protocol.TraceContext;
@@ -20,7 +21,13 @@ final class RecordingServices implements ServiceTransport {
 
   /** {@code index} counts the attempts of all services, and {@code processId} is the sender's. */
   record Attempt(
-      int index, String service, String callId, String request, long nanos, int processId) {}
+      int index,
+      String service,
+      ServiceEndpoint endpoint,
+      String callId,
+      String request,
+      long nanos,
+      int processId) {}
 
   /** Returns an attempt's answer, or null to drop it. */
   Function<Attempt, @Nullable AttemptResult> responder = RecordingServices::answerWithIndex;
@@ -50,6 +57,7 @@ final class RecordingServices implements ServiceTransport {
         new Attempt(
             attempts.size(),
             service.name(),
+            service.endpoint(),
             callId,
             new String(request, UTF_8),
             simulator.getNowNanos(),

@@ -1,0 +1,171 @@
+package dev.dockslip.verification.scenarios;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.api.Application;
+import dev.dockslip.api.CallResult;
+import dev.dockslip.api.CallTimeoutException;
+import dev.dockslip.api.Context;
+import dev.dockslip.api.KeyedHandler;
+import dev.dockslip.api.ServiceEndpoint;
+import dev.dockslip.api.ServicePolicy;
+import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.testsupport.ExpectedFailure;
+import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A call keeps the endpoint, timeouts and result handler of the version that made it. */
+class CallVersionTest extends SimulatedScenario {
+  private static final ServicePolicy SLOW_POLICY =
+      ServicePolicy.DEFAULT
+          .withTimeout(Duration.ofSeconds(30))
+          .withMaxProcessingTime(Duration.ofSeconds(30));
+  private static final ServicePolicy FAST_POLICY =
+      ServicePolicy.DEFAULT
+          .withTimeout(Duration.ofSeconds(1))
+          .withMaxProcessingTime(Duration.ofSeconds(1));
+
+  private final Application slowVersion = createVersion("v1", SLOW_POLICY);
+  private final Application fastVersion = createVersion("v2", FAST_POLICY);
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sync", "async", "bounded"})
+  @ExpectedFailure(bugs = "UPGRADE-F1", message = "v2")
+  void openCallKeepsItsEndpointAndResultHandler(String event) {
+    services.responder = _ -> RecordingServices.UNAVAILABLE;
+    startCall(event);
+
+    deployToAll(fastVersion.withOtherVersion(slowVersion));
+    services.responder = CallVersionTest::answerWithHost;
+
+    assertEmits("key", "v1 got v1");
+    assertThat(services.getAttempts()).map(CallVersionTest::getHost).containsOnly("v1");
+    processEvent("key", event);
+    assertEmits("key", "v1 got v1", "v2 got v2");
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "UPGRADE-F1", message = "v2 got v1")
+  void resultThatWaitsInTheInboxRunsOnTheVersionOfItsCall() {
+    services.responder = _ -> RecordingServices.UNAVAILABLE;
+    startCall("async");
+    awaitResult(client.getAdmin().pauseKey(ITEMS.name(), "key"));
+    services.responder = CallVersionTest::answerWithHost;
+    pollUntil("the result is in the inbox", () -> readKey("key").inboxSize() == 1);
+
+    deployToAll(fastVersion.withOtherVersion(slowVersion));
+    awaitResult(client.getAdmin().retryKey(ITEMS.name(), "key"));
+
+    assertEmits("key", "v1 got v1");
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "UPGRADE-F1", message = "timeout after")
+  void attemptHasTheTimeoutOfItsVersion() {
+    services.responder = _ -> RecordingServices.UNAVAILABLE;
+    startCall("sync");
+
+    deployToAll(fastVersion.withOtherVersion(slowVersion));
+    services.latency = Duration.ofSeconds(20);
+    services.responder = CallVersionTest::answerWithHost;
+
+    assertEmits("key", "v1 got v1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  @ExpectedFailure(bugs = "LEADS-F11", message = "time of the stop")
+  void stopWaitsForTheTimeoutOfTheSendersVersion(boolean isSenderConfigured) {
+    services.responder = _ -> null;
+    startCall("sync");
+    Instant attemptEndTime = getTrueTime().plus(SLOW_POLICY.timeout());
+
+    deployToAll(isSenderConfigured ? fastVersion.withOtherVersion(slowVersion) : fastVersion);
+    awaitResult(client.getAdmin().stopCall(ITEMS.name(), "key", services.getCallIds().getFirst()));
+
+    assertThat(getTrueTime()).as("time of the stop").isAfter(attemptEndTime);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  @ExpectedFailure(bugs = "CALLS-F1", message = "dead letters")
+  void refusalWaitsForTheTimeoutAndProcessingTimeOfTheSendersVersion(boolean isSenderConfigured) {
+    services.responder =
+        attempt -> attempt.index() == 0 ? null : new AttemptResult.Refused(422, new byte[0]);
+    startCall("sync");
+    Instant processingEndTime = getTrueTime().plus(Duration.ofSeconds(60));
+
+    deployToAll(isSenderConfigured ? fastVersion.withOtherVersion(slowVersion) : fastVersion);
+    runFor(Duration.between(getTrueTime(), processingEndTime));
+
+    assertThat(listDeadLetters()).as("dead letters").isEmpty();
+    pollUntil("the refusal is final", () -> !listDeadLetters().isEmpty());
+  }
+
+  private static Application createVersion(String version, ServicePolicy policy) {
+    KeyedHandler<String> handler =
+        new KeyedHandler<>() {
+          @Override
+          public void onEvent(Context context, String event) {
+            switch (event) {
+              case "async" -> context.callAsync("hold", PAYMENTS, event);
+              case "bounded" -> callWithBoundedWait(context);
+              default -> emitResponse(context, context.call("hold", PAYMENTS, event));
+            }
+          }
+
+          @Override
+          public void onCallResult(Context context, CallResult result) {
+            emitResponse(context, result.decodeResponse(PAYMENTS));
+          }
+
+          private void callWithBoundedWait(Context context) {
+            try {
+              emitResponse(context, context.call("hold", PAYMENTS, "", Duration.ofMillis(100)));
+            } catch (CallTimeoutException _) {
+              // The result arrives in onCallResult.
+            }
+          }
+
+          private void emitResponse(Context context, String response) {
+            context.emit(LOG, version + " got " + response);
+          }
+        };
+    return Application.builder()
+        .addKeyType(ITEMS, handler)
+        .addOutput(LOG, SUBSCRIPTION)
+        .addService(PAYMENTS, URI.create("http://" + version + "/simulated"), policy)
+        .build()
+        .withVersion(version);
+  }
+
+  private static String getHost(RecordingServices.Attempt attempt) {
+    return ((ServiceEndpoint.Http) attempt.endpoint()).uri().getHost();
+  }
+
+  private static AttemptResult answerWithHost(RecordingServices.Attempt attempt) {
+    return new AttemptResult.Definite(0, getHost(attempt).getBytes(UTF_8));
+  }
+
+  private List<?> listDeadLetters() {
+    return awaitResult(client.getAdmin().listDeadLetters(10));
+  }
+
+  private void startCall(String event) {
+    startCluster();
+    deployToAll(slowVersion);
+    var _ = submitEvent("key", event);
+    waitUntil("the call is sent", () -> !services.getAttempts().isEmpty());
+  }
+
+  private void deployToAll(Application version) {
+    cluster.getNodes().forEach(node -> node.setApplication(version));
+    restartAllNodes(Duration.ofSeconds(1));
+  }
+}
