@@ -100,7 +100,7 @@ abstract class KeyScheduler {
     Input input = key.inbox.remove();
     Trigger trigger = new Trigger.Event("producer", input.position(), input.payload(), null);
     long time = PartitionEvents.START_MILLIS + nowNanos / 1_000_000;
-    return new Invocation(input.position(), time, 0, trigger, List.of(), VersionPin.NONE, 0, false);
+    return new Invocation(input.position(), time, 0, trigger, List.of(), VersionPin.NONE, 0, false, 0);
   }
 
   final void openCall(

@@ -12,7 +12,7 @@ import java.util.TreeMap;
  *
  * @param outputs the declared subscriptions of each output
  * @param version identifies the code, in the journal of every invocation that makes a call
- * @param otherVersions by version; each finishes the invocations whose latest call it made
+ * @param otherVersions by version; each finishes the calls that it made, and their invocations
  */
 public record Application(
     Map<String, KeyTypeBinding<?>> keyTypes,

@@ -6,6 +6,7 @@ import dev.dockslip.client.netty.NettyEventLoop;
 import dev.dockslip.client.netty.NettyNetwork;
 import dev.dockslip.engine.Node;
 import dev.dockslip.engine.NodeEnvironment;
+import dev.dockslip.engine.call.ServiceBindings;
 import dev.dockslip.engine.replication.ForcedRecovery;
 import dev.dockslip.protocol.message.Shortage;
 import dev.dockslip.server.api.HttpApi;
@@ -230,7 +231,7 @@ public final class DockslipServer implements AutoCloseable {
     Executor backgroundExecutor =
         startThreadPool("background", Math.max(2, configuration.workerThreadCount() / 2));
     ThreadedServiceTransport serviceTransport =
-        new ThreadedServiceTransport(application.services().values());
+        new ThreadedServiceTransport(new ServiceBindings(application).listAll());
     closeActions.push(serviceTransport);
     ThreadedWorkerScheduler scheduler =
         new ThreadedWorkerScheduler(
@@ -311,9 +312,10 @@ public final class DockslipServer implements AutoCloseable {
   private void handOverLeadership(Node node, Application application) throws InterruptedException {
     runOnEventLoop(node.getShutdown()::start);
     long maxAttemptNanos =
-        application.services().values().stream()
-            .mapToLong(service -> service.policy().timeout().toNanos())
-            .reduce(0, Math::max);
+        new ServiceBindings(application)
+            .listAll().stream()
+                .mapToLong(service -> service.policy().timeout().toNanos())
+                .reduce(0, Math::max);
     long deadlineNanos = System.nanoTime() + maxAttemptNanos + HANDOVER_TIMEOUT.toNanos();
     do {
       Thread.sleep(HANDOVER_POLL_INTERVAL);

@@ -8,6 +8,12 @@ final class Attempt {
   /** The time at which the request was passed to the transport. */
   long startNanos;
 
+  /** The time at which a sent attempt counts as unanswered. */
+  long endNanos;
+
+  /** Orders the sent attempts that have the same {@link #endNanos}. */
+  long sequence;
+
   Attempt(PendingCall call) {
     this.call = call;
     priority = call.getPriority();

@@ -3,10 +3,10 @@ package dev.dockslip.engine.call;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.dockslip.api.CallResult;
-import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.spi.Violation;
 import dev.dockslip.protocol.Limits;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
@@ -23,11 +23,9 @@ final class AttemptEvaluator {
 
   record Retry(String reason, long delayMillis) implements Decision {}
 
-  private final ServicePolicy policy;
   private final RandomGenerator random;
 
-  AttemptEvaluator(ServicePolicy policy, RandomGenerator random) {
-    this.policy = policy;
+  AttemptEvaluator(RandomGenerator random) {
     this.random = random;
   }
 
@@ -49,11 +47,7 @@ final class AttemptEvaluator {
       }
       case AttemptResult.Definite definite -> new Complete(definite);
       case AttemptResult.Refused(int status, _) when mayOverlapEarlierAttempt(attempt) ->
-          createRetry(
-              call,
-              "refused with status %s, but an earlier attempt may still run (maxProcessingTime is %s)"
-                  .formatted(status, policy.maxProcessingTime()),
-              0);
+          deferRefusal(call, status, nowNanos);
       case AttemptResult.Refused(int status, byte[] body) ->
           evaluateResult(attempt, new AttemptResult.Definite(status, body), nowNanos);
       case AttemptResult.Violated violated
@@ -73,17 +67,47 @@ final class AttemptEvaluator {
       case AttemptResult.Ambiguous(String reason, _) when call.isAtMostOnce() ->
           new Complete(createUnknownOutcome(reason));
       case AttemptResult.Ambiguous(String reason, long retryAfterMillis) -> {
-        call.lastAmbiguityNanos = nowNanos;
+        call.recordAmbiguity(nowNanos);
         yield createRetry(call, reason, retryAfterMillis);
       }
     };
   }
 
   private boolean mayOverlapEarlierAttempt(Attempt attempt) {
-    Long ambiguityNanos = attempt.call.lastAmbiguityNanos;
-    return ambiguityNanos != null
-        && attempt.startNanos - ambiguityNanos
-            < TimeUnit.NANOSECONDS.convert(policy.maxProcessingTime());
+    return getRemainingOverlap(attempt.call, attempt.startNanos).isPositive();
+  }
+
+  /** Returns how long after {@code nanos} an attempt with an unknown outcome may still run. */
+  private static Duration getRemainingOverlap(PendingCall call, long nanos) {
+    Long ambiguityNanos = call.lastAmbiguityNanos;
+    return ambiguityNanos == null
+        ? Duration.ZERO
+        : Duration.ofNanos(TimeUnit.NANOSECONDS.convert(call.maxProcessingTime))
+            .minusNanos(nanos - ambiguityNanos);
+  }
+
+  /**
+   * Each retry that ends with an unknown outcome restarts the wait for the refusal, so the delay
+   * doubles until only the retry at the wait's end is left. Retries continue until the deadline.
+   */
+  private Retry deferRefusal(PendingCall call, int status, long nowNanos) {
+    if (call.firstRefusalNanos == null) {
+      call.firstRefusalNanos = nowNanos;
+    }
+    Retry retry =
+        createRetry(
+            call,
+            "refused with status %s, but an earlier attempt may still run (maxProcessingTime is %s)"
+                .formatted(status, call.maxProcessingTime),
+            0);
+    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - call.firstRefusalNanos);
+    long overlapMillis = getRemainingOverlap(call, nowNanos).toMillis() + 1;
+    long sendableMillis =
+        call.deadline
+            - call.getTimeout().toMillis()
+            - call.owner.getClockBounds().getLatestMillis(nowNanos);
+    long delayMillis = Math.min(elapsedMillis, Math.min(overlapMillis, sendableMillis / 2));
+    return new Retry(retry.reason(), Math.max(retry.delayMillis(), delayMillis));
   }
 
   /**

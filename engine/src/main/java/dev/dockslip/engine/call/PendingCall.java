@@ -1,8 +1,10 @@
 package dev.dockslip.engine.call;
 
+import dev.dockslip.api.Application;
 import dev.dockslip.engine.invocation.CallRequest;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.protocol.TraceContext;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,7 @@ public final class PendingCall {
   private static final int FAILING_ATTEMPT_COUNT = 3;
 
   final CallOwner owner;
+  final Application.ServiceBinding service;
   final CallRequest request;
   final @Nullable TraceContext traceContext;
   final long deadline;
@@ -23,11 +26,20 @@ public final class PendingCall {
   boolean isResumed;
   boolean isInherited;
 
+  /** How long an attempt of an earlier leader can be in flight. */
+  Duration inheritedTimeout = Duration.ZERO;
+
+  /** How long the service may process any attempt after it was abandoned. */
+  Duration maxProcessingTime;
+
   /** Whether an attempt has had an inconclusive violation. */
   boolean isSuspect;
 
-  /** The time at which the last attempt with an unknown outcome was abandoned, if there was one. */
+  /** The time by which all attempts with an unknown outcome are abandoned, if there was one. */
   @Nullable Long lastAmbiguityNanos;
+
+  /** The time of the first refusal that an earlier attempt kept from being final, if any. */
+  @Nullable Long firstRefusalNanos;
 
   /** The new calls that this one reports: itself or, if it is resumed, those that spilled. */
   int newCallCount = 1;
@@ -41,6 +53,7 @@ public final class PendingCall {
   /**
    * Creates a call that has had no attempt.
    *
+   * @param service gives the endpoint and timeout. The limits are those of the current version
    * @param deadline epoch milliseconds by which every attempt must have ended
    * @param isBacklog whether it yields most of a limited service to live calls
    * @param callback receives the definite result, an ambiguous one once the deadline has passed, or
@@ -48,12 +61,15 @@ public final class PendingCall {
    */
   public PendingCall(
       CallOwner owner,
+      Application.ServiceBinding service,
       CallRequest request,
       @Nullable TraceContext traceContext,
       long deadline,
       boolean isBacklog,
       Consumer<AttemptResult.CallOutcome> callback) {
     this.owner = owner;
+    this.service = service;
+    maxProcessingTime = service.policy().maxProcessingTime();
     this.request = request;
     this.traceContext = traceContext;
     this.deadline = deadline;
@@ -95,9 +111,14 @@ public final class PendingCall {
     newCallCount = spilledCount;
   }
 
-  /** Marks a call for which an earlier leader may have started an attempt. */
-  public void markInherited() {
+  /**
+   * Marks a call for which an earlier leader may have started an attempt, under a policy with at
+   * most {@code timeout} and {@code maxProcessingTime}.
+   */
+  public void markInherited(Duration timeout, Duration maxProcessingTime) {
     isInherited = true;
+    inheritedTimeout = timeout;
+    this.maxProcessingTime = maxProcessingTime;
   }
 
   /** Marks an at-most-once call, whose every attempt waits until {@code marker} is set. */
@@ -107,6 +128,17 @@ public final class PendingCall {
 
   public boolean isAtMostOnce() {
     return marker != null;
+  }
+
+  Duration getTimeout() {
+    return service.policy().timeout();
+  }
+
+  /** Notes an attempt with an unknown outcome, which is abandoned by {@code abandonNanos}. */
+  void recordAmbiguity(long abandonNanos) {
+    if (lastAmbiguityNanos == null || abandonNanos - lastAmbiguityNanos > 0) {
+      lastAmbiguityNanos = abandonNanos;
+    }
   }
 
   Priority getPriority() {

@@ -15,9 +15,11 @@ import java.util.Collection;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -25,7 +27,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the attempts of one service's calls. The partitions bound how many calls it holds. */
+/**
+ * Runs the attempts of one service's calls. The partitions bound how many calls it holds. The calls
+ * of all application versions share the limits of {@code service}, the current binding.
+ */
 final class ServiceQueue {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServiceQueue.class);
   private static final long RECHECK_DELAY_MILLIS = 20;
@@ -60,7 +65,13 @@ final class ServiceQueue {
   /** The at-most-once attempts whose markers have committed. They wait for a permit. */
   private final Queue<Attempt> markedAttempts = new ArrayDeque<>();
 
-  private final LinkedHashSet<Attempt> sentAttempts = new LinkedHashSet<>();
+  private final NavigableSet<Attempt> sentAttempts =
+      new TreeSet<>(
+          (first, second) ->
+              first.endNanos != second.endNanos
+                  ? Long.signum(first.endNanos - second.endNanos)
+                  : Long.compare(first.sequence, second.sequence));
+  private long sentCount;
   private long sweepNanos;
   private long nextWarningNanos;
   private long turnCount;
@@ -82,7 +93,7 @@ final class ServiceQueue {
     backlogPermits = new PermitHolder(service, /* isBacklog= */ true, network);
     this.eventLoop = eventLoop;
     this.transport = transport;
-    evaluator = new AttemptEvaluator(service.policy(), random);
+    evaluator = new AttemptEvaluator(random);
     sweepNanos = eventLoop.getNanoTime();
     nextWarningNanos = sweepNanos;
   }
@@ -95,7 +106,8 @@ final class ServiceQueue {
     }
     call.submitNanos = eventLoop.getNanoTime();
     if (call.isInherited) {
-      call.lastAmbiguityNanos = call.submitNanos;
+      // The end of a term does not abandon its attempts.
+      call.recordAmbiguity(call.submitNanos + call.inheritedTimeout.toNanos());
     }
     pacer.addTokens(call.newCallCount);
     if (limiter.isProbing()) {
@@ -126,7 +138,7 @@ final class ServiceQueue {
     long nowNanos = eventLoop.getNanoTime();
     return sentAttempts.stream()
         .filter(attempt -> attempt.call.owner.equals(owner))
-        .mapToLong(attempt -> computeEndNanos(attempt.startNanos) - nowNanos)
+        .mapToLong(attempt -> attempt.endNanos - nowNanos)
         .reduce(hasAttempt ? 1 : 0, Math::max);
   }
 
@@ -136,11 +148,10 @@ final class ServiceQueue {
     if (limiter.isCircuitOpen()) {
       pacer.resetDrainRate();
     }
-    while (!sentAttempts.isEmpty()
-        && nowNanos - computeEndNanos(sentAttempts.getFirst().startNanos) >= 0) {
+    while (!sentAttempts.isEmpty() && nowNanos - sentAttempts.getFirst().endNanos >= 0) {
+      Attempt attempt = sentAttempts.getFirst();
       finishAttempt(
-          sentAttempts.getFirst(),
-          new AttemptResult.Ambiguous("no answer within " + service.policy().timeout(), 0));
+          attempt, new AttemptResult.Ambiguous("no answer within " + attempt.call.getTimeout(), 0));
     }
     while (!delayedCalls.isEmpty() && nowNanos - delayedCalls.element().nextAttemptNanos >= 0) {
       enqueueCall(delayedCalls.remove());
@@ -182,10 +193,6 @@ final class ServiceQueue {
 
   private PermitHolder getPermits(Priority priority) {
     return priority == Priority.LIVE ? livePermits : backlogPermits;
-  }
-
-  private long computeEndNanos(long startNanos) {
-    return startNanos + service.policy().timeout().toNanos();
   }
 
   private void enqueueCall(PendingCall call) {
@@ -258,11 +265,10 @@ final class ServiceQueue {
 
   private boolean isSendable(PendingCall call, long nowNanos) {
     long latestEndTime =
-        call.owner.getClockBounds().getLatestMillis(nowNanos)
-            + service.policy().timeout().toMillis();
+        call.owner.getClockBounds().getLatestMillis(nowNanos) + call.getTimeout().toMillis();
     return call.owner.hasLease()
         && !call.owner.areCallsSuspended()
-        && call.owner.allowsAttemptUntil(computeEndNanos(nowNanos))
+        && call.owner.allowsAttemptUntil(nowNanos + call.getTimeout().toNanos())
         && call.stopCallback == null
         && latestEndTime < call.deadline;
   }
@@ -340,10 +346,12 @@ final class ServiceQueue {
     CallRequest request = attempt.call.request;
     getPermits(attempt.priority).usePermit();
     attempt.startNanos = eventLoop.getNanoTime();
+    attempt.endNanos = attempt.startNanos + attempt.call.getTimeout().toNanos();
+    attempt.sequence = ++sentCount;
     attempt.call.attemptCount.incrementAndGet();
     sentAttempts.add(attempt);
     transport.send(
-        service,
+        attempt.call.service,
         request.callId(),
         request.body(),
         attempt.call.traceContext,

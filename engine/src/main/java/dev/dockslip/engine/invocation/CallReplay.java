@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.dockslip.api.CallRefusedException;
 import dev.dockslip.api.CallResult;
 import dev.dockslip.api.CallTimeoutException;
+import dev.dockslip.api.TerminalException;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.protocol.Limits;
 import java.time.Duration;
@@ -19,6 +20,8 @@ final class CallReplay {
   private final List<JournaledCall> journal;
   private final String journaledVersion;
   private final String runningVersion;
+  private final boolean isRedriven;
+  private final int redrivenCallCount;
   private final StableIds ids;
   private final RunGuard guard;
   private int callCount;
@@ -28,6 +31,8 @@ final class CallReplay {
     journal = invocation.calls();
     journaledVersion = invocation.pin().version();
     this.runningVersion = runningVersion;
+    isRedriven = invocation.redriven();
+    redrivenCallCount = invocation.redrivenCallCount();
     this.ids = ids;
     this.guard = guard;
   }
@@ -99,11 +104,32 @@ final class CallReplay {
     byteCount += call.request().body().length;
   }
 
-  /** Aborts the run if it returned without making every journaled call. */
+  /**
+   * Aborts the run if it returned without making every journaled call. A redrive runs on the key's
+   * current state, so it may omit the calls that were refused.
+   */
   void checkFullyReplayed() {
-    if (isReplaying()) {
+    if (isRedriven ? findCallWithEffect(callCount) != null : isReplaying()) {
       throw abortAsDivergent("it returned before that call");
     }
+  }
+
+  /**
+   * Describes what the handler threw. If that was before a journaled call that may have taken
+   * effect, the handler cannot have accounted for that call, so its key must not continue.
+   */
+  RunResult.Failed describeFailure(Throwable throwable) {
+    boolean isTerminal = throwable instanceof TerminalException;
+    RunResult.Failed failure =
+        RunResult.Failed.fromThrowable(
+            isTerminal ? RunResult.Recovery.DEAD_LETTER : RunResult.Recovery.RETRY, throwable);
+    JournaledCall call = findCallWithEffect(Math.max(callCount, redrivenCallCount));
+    return call == null
+        ? failure
+        : new RunResult.Failed(
+            isTerminal ? RunResult.Recovery.PAUSE : RunResult.Recovery.RETRY_THEN_PAUSE,
+            describeDivergence(call, "it failed before that call with " + failure.error()),
+            throwable);
   }
 
   /**
@@ -111,19 +137,18 @@ final class CallReplay {
    * without a trace of that call and could make it again under a new id, so it pauses instead.
    */
   RunResult.Failed describeUncaughtRefusal(CallRefusedException refusal) {
-    for (JournaledCall call : journal) {
-      if (call.mayHaveEffect()) {
-        boolean hasSucceeded = call.result() != null && call.result().refusalStatus() == 0;
-        return new RunResult.Failed(
-            RunResult.Recovery.PAUSE,
-            "call '%s' with id %s %s, and the handler did not catch the refusal of another call: %s"
-                .formatted(
-                    call.request().name(),
-                    call.request().callId(),
-                    hasSucceeded ? "took effect" : "may take effect",
-                    refusal),
-            refusal);
-      }
+    JournaledCall call = findCallWithEffect(0);
+    if (call != null) {
+      boolean hasSucceeded = call.result() != null && call.result().refusalStatus() == 0;
+      return new RunResult.Failed(
+          RunResult.Recovery.PAUSE,
+          "call '%s' with id %s %s, and the handler did not catch the refusal of another call: %s"
+              .formatted(
+                  call.request().name(),
+                  call.request().callId(),
+                  hasSucceeded ? "took effect" : "may take effect",
+                  refusal),
+          refusal);
     }
     return RunResult.Failed.fromThrowable(RunResult.Recovery.DEAD_LETTER, refusal);
   }
@@ -145,18 +170,36 @@ final class CallReplay {
         ids.deriveId(StableIds.Purpose.CALL, name, occurrence).toString(), name, service, body);
   }
 
+  /** Returns the first call from {@code startIndex} on that may have taken effect, or null. */
+  private @Nullable JournaledCall findCallWithEffect(int startIndex) {
+    for (JournaledCall call : journal.subList(startIndex, journal.size())) {
+      if (call.mayHaveEffect()) {
+        return call;
+      }
+    }
+    return null;
+  }
+
+  /** A redrive returns to the dead letters, unless a call that it has added may have an effect. */
   private Error abortAsDivergent(String difference) {
-    CallRequest request = journal.get(callCount).request();
+    return guard.abort(
+        new RunResult.Failed(
+            isRedriven && findCallWithEffect(redrivenCallCount) == null
+                ? RunResult.Recovery.DEAD_LETTER
+                : RunResult.Recovery.PAUSE,
+            describeDivergence(journal.get(callCount), difference),
+            null));
+  }
+
+  private String describeDivergence(JournaledCall call, String difference) {
+    CallRequest request = call.request();
     String versions =
         journaledVersion.equals(runningVersion)
             ? ""
             : ". Application version %s made the call and version %s ran now; make the former available, then retry"
                 .formatted(journaledVersion, runningVersion);
-    return guard.abortWithPause(
-        InvocationContext.DIVERGENCE_PREFIX
-            + "the journal has call '%s' to service '%s' with id %s, but %s%s"
-                .formatted(
-                    request.name(), request.service(), request.callId(), difference, versions),
-        null);
+    return InvocationContext.DIVERGENCE_PREFIX
+        + "the journal has call '%s' to service '%s' with id %s, but %s%s"
+            .formatted(request.name(), request.service(), request.callId(), difference, versions);
   }
 }

@@ -14,8 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param id assigned by the partition from 1; 0 for an inbox item that has not started
  * @param time the lower bound of the time at its start, in epoch milliseconds
  * @param clockUncertainty the milliseconds from {@code time} to the upper bound
- * @param pin stored only if there are calls
+ * @param pin a record has it only if there are calls
  * @param redriven whether it comes from the dead letters, so that its input is already consumed
+ * @param redrivenCallCount the calls that it had in the dead letters. Its key has already continued
+ *     without their results. A record does not have it
  */
 public record Invocation(
     long id,
@@ -25,10 +27,35 @@ public record Invocation(
     List<JournaledCall> calls,
     VersionPin pin,
     int failureCount,
-    boolean redriven) {
+    boolean redriven,
+    int redrivenCallCount) {
   /** Returns an invocation that has not started. */
   public static Invocation createUnstarted(Trigger trigger) {
-    return new Invocation(0, 0, 0, trigger, List.of(), VersionPin.NONE, 0, false);
+    return createUnstarted(trigger, VersionPin.NONE);
+  }
+
+  /**
+   * Returns an invocation that has not started, and that will run on the version of {@code pin}.
+   */
+  public static Invocation createUnstarted(Trigger trigger, VersionPin pin) {
+    return new Invocation(0, 0, 0, trigger, List.of(), pin, 0, false, 0);
+  }
+
+  /** Reads what {@link #writeRowTo} has written, which must end the row. */
+  public static Invocation readRowFrom(ByteReader reader) {
+    Invocation body = readFrom(reader);
+    return reader.hasRemaining()
+        ? new Invocation(
+            body.id,
+            body.time,
+            body.clockUncertainty,
+            body.trigger,
+            body.calls,
+            VersionPin.readFrom(reader),
+            body.failureCount,
+            body.redriven,
+            reader.readVarintAsInt())
+        : body;
   }
 
   public static Invocation readFrom(ByteReader reader) {
@@ -45,7 +72,8 @@ public record Invocation(
         calls,
         calls.isEmpty() ? VersionPin.NONE : VersionPin.readFrom(reader),
         reader.readVarintAsInt(),
-        reader.readBoolean());
+        reader.readBoolean(),
+        /* redrivenCallCount= */ 0);
   }
 
   public ByteWriter writeTo(ByteWriter writer) {
@@ -55,6 +83,16 @@ public record Invocation(
       pin.writeTo(writer);
     }
     return writer.writeVarint(failureCount).writeBoolean(redriven);
+  }
+
+  /** Like {@link #writeTo}, with an optional trailer of the fields that only further runs need. */
+  public ByteWriter writeRowTo(ByteWriter writer) {
+    writeTo(writer);
+    if (redrivenCallCount > 0 || (calls.isEmpty() && !pin.equals(VersionPin.NONE))) {
+      pin.writeTo(writer);
+      writer.writeVarint(redrivenCallCount);
+    }
+    return writer;
   }
 
   /** Returns this invocation with a call that application {@code version} has reached. */
@@ -69,7 +107,8 @@ public record Invocation(
         newCalls,
         new VersionPin(version, false),
         failureCount,
-        redriven);
+        redriven,
+        redrivenCallCount);
   }
 
   /** Returns this invocation with the result of its open call, which must be {@code callId}. */
@@ -91,12 +130,28 @@ public record Invocation(
     newCalls.add(
         new JournaledCall(openCall.request(), result, /* hasWaitTimedOut= */ result == null));
     return new Invocation(
-        id, time, clockUncertainty, trigger, newCalls, pin, failureCount, redriven);
+        id,
+        time,
+        clockUncertainty,
+        trigger,
+        newCalls,
+        pin,
+        failureCount,
+        redriven,
+        redrivenCallCount);
   }
 
   public Invocation withFailureCount(int newFailureCount) {
     return new Invocation(
-        id, time, clockUncertainty, trigger, calls, pin, newFailureCount, redriven);
+        id,
+        time,
+        clockUncertainty,
+        trigger,
+        calls,
+        pin,
+        newFailureCount,
+        redriven,
+        redrivenCallCount);
   }
 
   /** Returns this invocation after application {@code version} has given it up to an operator. */
@@ -109,10 +164,11 @@ public record Invocation(
         calls,
         pin.afterFailureOf(version),
         failureCount,
-        redriven);
+        redriven,
+        redrivenCallCount);
   }
 
   public Invocation toRedriven() {
-    return new Invocation(id, time, clockUncertainty, trigger, calls, pin, 0, true);
+    return new Invocation(id, time, clockUncertainty, trigger, calls, pin, 0, true, calls.size());
   }
 }

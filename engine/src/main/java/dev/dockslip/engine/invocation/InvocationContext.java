@@ -89,11 +89,7 @@ public final class InvocationContext implements Context {
     } catch (CallRefusedException refusal) {
       result = calls.describeUncaughtRefusal(refusal);
     } catch (Throwable throwable) {
-      RunResult.Recovery recovery =
-          throwable instanceof TerminalException
-              ? RunResult.Recovery.DEAD_LETTER
-              : RunResult.Recovery.RETRY;
-      result = RunResult.Failed.fromThrowable(recovery, throwable);
+      result = calls.describeFailure(throwable);
     }
     return guard.finish(result);
   }

@@ -52,6 +52,8 @@ public sealed interface RunResult {
   enum Recovery {
     /** Follow the handler's failure policy. */
     RETRY,
+    /** Follow the failure policy, but pause the key whatever its final action is. */
+    RETRY_THEN_PAUSE,
     /** The input can never succeed. */
     DEAD_LETTER,
     /** Only a person can tell what is right. */

@@ -172,8 +172,9 @@ final class StateViews {
     try {
       return requireNonNull(
           VersionedCodec.fromCodec(codec).decodeStored(bytes), "the codec returned null");
-    } catch (RuntimeException exception) {
-      throw guard.abortWithPause("state '" + name + "' cannot be decoded: " + exception, exception);
+    } catch (Throwable failure) {
+      String error = RunResult.Failed.fromThrowable(RunResult.Recovery.PAUSE, failure).error();
+      throw guard.abortWithPause("state '" + name + "' cannot be decoded: " + error, failure);
     }
   }
 }

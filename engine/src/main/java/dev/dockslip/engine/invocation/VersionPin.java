@@ -5,12 +5,13 @@ import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 
 /**
- * The application version that made an invocation's latest call.
+ * The application version that made an invocation's latest call, or else the call whose result it
+ * handles.
  *
  * @param isReleased whether that version has failed, so that the next run tries the current one
  */
 public record VersionPin(String version, boolean isReleased) {
-  /** That of an invocation without calls, which always runs on the current version. */
+  /** That of an event or timer without calls, which always runs on the current version. */
   public static final VersionPin NONE = new VersionPin("", true);
 
   static VersionPin readFrom(ByteReader reader) {

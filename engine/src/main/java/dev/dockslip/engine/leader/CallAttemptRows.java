@@ -60,14 +60,14 @@ final class CallAttemptRows {
         new ByteWriter().writeVarint(Math.max(sequence, lastAttemptedSequence)).toByteArray());
   }
 
-  void addCall(long sequence, String service) {
-    if (isAtMostOnce(service)) {
+  void addCall(long sequence, StoredCall call) {
+    if (isAtMostOnce(call)) {
       journal.insert(createMarkerKey(sequence), encodeMarker(/* isSet= */ false));
     }
   }
 
-  void removeCall(long sequence, String service) {
-    if (isAtMostOnce(service) || findInheritedMarker(sequence) != null) {
+  void removeCall(long sequence, StoredCall call) {
+    if (isAtMostOnce(call) || findInheritedMarker(sequence) != null) {
       journal.delete(createMarkerKey(sequence));
     }
   }
@@ -76,9 +76,9 @@ final class CallAttemptRows {
    * Marks {@code call} as at-most-once and as inherited, where those apply. A call with a marker
    * stays at-most-once under an application version whose policy differs.
    */
-  void configureCall(long sequence, String service, PendingCall call) {
+  void configureCall(long sequence, StoredCall storedCall, PendingCall call) {
     byte[] marker = findInheritedMarker(sequence);
-    if (marker != null || isAtMostOnce(service)) {
+    if (marker != null || isAtMostOnce(storedCall)) {
       call.markAtMostOnce(new Marker(createMarkerKey(sequence)));
     }
     boolean mayHaveAttempt =
@@ -86,7 +86,10 @@ final class CallAttemptRows {
             ? sequence <= lastAttemptedSequence
             : !Arrays.equals(marker, encodeMarker(/* isSet= */ false));
     if (mayHaveAttempt) {
-      call.markInherited();
+      String service = storedCall.request().service();
+      call.markInherited(
+          context.services().getMaxTimeout(service, storedCall.origin()),
+          context.services().getMaxProcessingTime(service, storedCall.origin()));
     }
   }
 
@@ -94,8 +97,14 @@ final class CallAttemptRows {
     return sequence <= lastInheritedSequence ? journal.get(createMarkerKey(sequence)) : null;
   }
 
-  private boolean isAtMostOnce(String service) {
-    Application.ServiceBinding binding = context.application().services().get(service);
+  /** The current version counts too: it may have found that the service does not deduplicate. */
+  private boolean isAtMostOnce(StoredCall call) {
+    String service = call.request().service();
+    return isAtMostOnce(context.application().services().get(service))
+        || isAtMostOnce(context.services().selectBinding(service, call.origin()));
+  }
+
+  private static boolean isAtMostOnce(Application.@Nullable ServiceBinding binding) {
     return binding != null && binding.policy().isAtMostOnce();
   }
 

@@ -2,7 +2,9 @@ package dev.dockslip.engine.leader;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dockslip.api.Application;
 import dev.dockslip.api.ServicePolicy;
+import dev.dockslip.engine.call.CallOrigin;
 import dev.dockslip.engine.call.PendingCall;
 import dev.dockslip.engine.invocation.CallRequest;
 import dev.dockslip.engine.journal.Journal;
@@ -94,26 +96,30 @@ final class CallQueues {
   /**
    * Adds a call, which is sent after the commit.
    *
+   * @param application the version that makes the call
    * @param maxWait the bound on the handler's wait for a synchronous call, if any
    */
   void add(
       KeyId keyId,
+      Application application,
       CallRequest request,
       boolean isAsync,
       @Nullable Duration maxWait,
       boolean isBacklog,
       @Nullable TraceContext traceContext) {
+    ServicePolicy policy = requireNonNull(application.services().get(request.service())).policy();
     StoredCall call =
         new StoredCall(
             keyId,
             request,
             isAsync,
-            computeDeadline(request),
+            computeDeadline(policy),
             traceContext,
             context.clock().getTime(),
             maxWait == null ? TimeIndex.NO_TIME : context.clock().computeEndTime(maxWait),
             /* stopTime= */ TimeIndex.NO_TIME,
-            StoredCall.Attempts.NONE);
+            StoredCall.Attempts.NONE,
+            CallOrigin.of(application, policy));
     CallQueue queue = requireNonNull(queues.get(new QueueId(request.service(), isBacklog)));
     long sequence = ++journal.getHeader().lastCallSequence;
 
@@ -195,9 +201,7 @@ final class CallQueues {
   }
 
   /** No attempt precedes the clock's lower bound, so the window is counted from that bound. */
-  private long computeDeadline(CallRequest request) {
-    ServicePolicy policy =
-        requireNonNull(context.application().services().get(request.service())).policy();
+  private long computeDeadline(ServicePolicy policy) {
     return context.clock().getTime()
         + TimeUnit.MILLISECONDS.convert(policy.idempotencyWindow()) / 10 * 9;
   }
@@ -268,7 +272,7 @@ final class CallQueues {
     private void resumeCall(long sequence, StoredCall call) {
       submittedSequence = sequence;
       if (!call.isStopped() && !activeCalls.containsKey(sequence)) {
-        PendingCall pendingCall = addToWindow(sequence, call);
+        PendingCall pendingCall = addToWindow(sequence, results.addMissingVersion(call));
         pendingCall.markResumed(spilledCount);
         spilledCount = 0;
         context.host().submitCall(pendingCall);
@@ -287,6 +291,7 @@ final class CallQueues {
   private final class ActiveCall {
     private final CallQueue queue;
     private final long sequence;
+    private final Application.ServiceBinding service;
     private final long startTime;
     private final int requestBytes;
     private final StoredCall.Attempts inheritedAttempts;
@@ -299,6 +304,8 @@ final class CallQueues {
     ActiveCall(CallQueue queue, long sequence, StoredCall call) {
       this.queue = queue;
       this.sequence = sequence;
+      service =
+          requireNonNull(context.services().selectBinding(call.request().service(), call.origin()));
       isRowComplete = call.startTime() != StoredCall.UNKNOWN_START_TIME;
       startTime = isRowComplete ? call.startTime() : context.clock().getTime();
       requestBytes = call.request().body().length;
@@ -346,12 +353,13 @@ final class CallQueues {
       PendingCall newCall =
           new PendingCall(
               host,
+              service,
               call.request(),
               call.traceContext(),
               call.deadline(),
               queue.isBacklog,
               result -> host.post(() -> finishCall(result)));
-      table.getAttemptRows().configureCall(sequence, call.request().service(), newCall);
+      table.getAttemptRows().configureCall(sequence, call, newCall);
       if (sequence > lastInheritedSequence) {
         newCall.setRenewalCallback(() -> host.post(this::renewDeadline));
       }
@@ -368,7 +376,8 @@ final class CallQueues {
       }
 
       pendingCall =
-          createPendingCall(updateRow(call -> call.withDeadline(computeDeadline(call.request()))));
+          createPendingCall(
+              updateRow(call -> call.withDeadline(computeDeadline(service.policy()))));
       pendingCall.markResumed(/* spilledCount= */ 0);
       journal.afterCommit(() -> context.host().submitCall(pendingCall));
     }

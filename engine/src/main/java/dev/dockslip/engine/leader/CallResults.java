@@ -3,6 +3,7 @@ package dev.dockslip.engine.leader;
 import dev.dockslip.engine.invocation.CallRequest;
 import dev.dockslip.engine.invocation.Invocation;
 import dev.dockslip.engine.invocation.Trigger;
+import dev.dockslip.engine.invocation.VersionPin;
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.Table;
@@ -24,6 +25,8 @@ import org.slf4j.LoggerFactory;
  */
 final class CallResults {
   private static final Logger LOGGER = LoggerFactory.getLogger(CallResults.class);
+  private static final String STOP_CAUSE = "was stopped by an operator";
+  private static final int MAX_REASON_LENGTH = 1024;
 
   private final LeaderContext context;
   private final Journal journal;
@@ -49,11 +52,7 @@ final class CallResults {
 
   /** Records that the last attempt of a stopped call has ended without a definite result. */
   void recordStop(StoredCall call) {
-    String lastError = call.attempts().lastError();
-    addUnresolvedCall(
-        call,
-        "was stopped by an operator",
-        lastError.isEmpty() ? "no failed attempt is recorded" : lastError);
+    addUnresolvedCall(call, STOP_CAUSE, call.attempts().lastError());
   }
 
   /** Lets the invocation that waits for {@code call} continue without its result. */
@@ -65,8 +64,22 @@ final class CallResults {
     keys.save(row);
   }
 
+  /** Gives an awaited call whose row has no version the one that its invocation is pinned to. */
+  StoredCall addMissingVersion(StoredCall call) {
+    if (call.isAsync() || !call.origin().version().isEmpty()) {
+      return call;
+    }
+    VersionPin pin = keys.getOpenInvocation(keys.load(call.keyId())).pin();
+    return call.withOrigin(call.origin().withVersion(pin.version()));
+  }
+
   /** Deletes one of the unresolved calls that {@code row} counts, without a result. */
   StoredCall removeFirstUnresolvedCall(KeyRow row) {
+    row.expiredCallCount--;
+    return StoredCall.readFrom(new ByteReader(journal.removeBacklog(findFirstExpiredKey(row))));
+  }
+
+  private byte[] findFirstExpiredKey(KeyRow row) {
     byte[] prefix = Table.EXPIRED_CALL.startKey(row.id).toByteArray();
     List<byte[]> rowKeys = new ArrayList<>();
     journal.scan(
@@ -76,9 +89,7 @@ final class CallResults {
           rowKeys.add(key);
           return false;
         });
-
-    row.expiredCallCount--;
-    return StoredCall.readFrom(new ByteReader(journal.removeBacklog(rowKeys.getFirst())));
+    return rowKeys.getFirst();
   }
 
   boolean isUnresolved(KeyId keyId, String callId) {
@@ -100,16 +111,38 @@ final class CallResults {
             new ByteReader(journal.removeBacklog(createExpiredKey(keyId, request.callId()))));
     KeyRow row = keys.load(keyId);
     row.expiredCallCount--;
-    if (!row.isPaused()) {
-      row.error = "";
+    if (!isPausedByFailure(row)) {
+      row.error = row.expiredCallCount == 0 ? "" : describeFirstUnresolvedCall(row);
     }
     deliverResult(row, call, new AttemptResult.Definite(request.refusalStatus(), request.body()));
   }
 
+  /** Returns whether {@code row.error} is that of a failed run, which outlasts unresolved calls. */
+  private boolean isPausedByFailure(KeyRow row) {
+    return row.isSuspended
+        && row.hasOpenInvocation
+        && !row.isWaitingForCall
+        && keys.getOpenInvocation(row).failureCount() > 0;
+  }
+
+  private String describeFirstUnresolvedCall(KeyRow row) {
+    StoredCall call =
+        StoredCall.readFrom(new ByteReader(journal.getExisting(findFirstExpiredKey(row))));
+    return describeUnresolvedCall(
+        call, call.isStopped() ? STOP_CAUSE : "has ended", call.attempts().lastError());
+  }
+
+  private static String describeUnresolvedCall(StoredCall call, String cause, String lastError) {
+    String reason =
+        lastError.isEmpty()
+            ? "no failed attempt is recorded"
+            : lastError.substring(0, Math.min(lastError.length(), MAX_REASON_LENGTH));
+    return "%s %s with an unknown outcome (%s), and %s"
+        .formatted(call.describe(), cause, reason, KeyRow.UNRESOLVED_CALL_SUFFIX);
+  }
+
   private void addUnresolvedCall(StoredCall call, String cause, String lastError) {
-    String error =
-        "%s %s with an unknown outcome (%s), and must be resolved"
-            .formatted(call.describe(), cause, lastError);
+    String error = describeUnresolvedCall(call, cause, lastError);
     KeyId keyId = call.keyId();
     journal.putBacklog(
         createExpiredKey(keyId, call.request().callId()), call.writeTo(new ByteWriter()));
@@ -118,7 +151,9 @@ final class CallResults {
 
     KeyRow row = keys.load(keyId);
     row.expiredCallCount++;
-    row.error = error;
+    if (!isPausedByFailure(row)) {
+      row.error = error;
+    }
     keys.save(row);
   }
 
@@ -132,9 +167,12 @@ final class CallResults {
               result.refusalStatus(),
               result.body(),
               call.traceContext());
+      String version = call.origin().version();
+      VersionPin pin =
+          version.isEmpty() ? VersionPin.NONE : new VersionPin(version, /* isReleased= */ false);
       long arrivalTime = context.clock().getTimerTime(context.clock().getNanoTime());
       keys.appendToInbox(
-          row, new KeyStore.InboxItem(arrivalTime, Invocation.createUnstarted(trigger)));
+          row, new KeyStore.InboxItem(arrivalTime, Invocation.createUnstarted(trigger, pin)));
     } else {
       keys.putOpenInvocation(
           row, keys.getOpenInvocation(row).withCallResult(request.callId(), result));

@@ -40,7 +40,7 @@ final class CallTable {
   void add(byte[] rowKey, StoredCall call) {
     putRow(rowKey, call);
     putIndexRow(rowKey, call);
-    attemptRows.addCall(getSequence(rowKey), call.request().service());
+    attemptRows.addCall(getSequence(rowKey), call);
   }
 
   void putIndexRow(byte[] rowKey, StoredCall call) {
@@ -55,7 +55,7 @@ final class CallTable {
   StoredCall remove(byte[] rowKey) {
     StoredCall call = removeRow(rowKey);
     journal.delete(createIndexKey(call.keyId(), call.request().callId()));
-    attemptRows.removeCall(getSequence(rowKey), call.request().service());
+    attemptRows.removeCall(getSequence(rowKey), call);
     return call;
   }
 

@@ -1,7 +1,5 @@
 package dev.dockslip.engine.leader;
 
-import dev.dockslip.api.Application;
-import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.protocol.message.ErrorCode;
@@ -65,7 +63,7 @@ final class CallTimeouts {
     StoredCall call = table.get(rowKey);
 
     if (call.waitEndTime() <= call.stopTime()) {
-      table.replace(rowKey, call.toAsync());
+      table.replace(rowKey, results.addMissingVersion(call).toAsync());
       results.recordWaitTimeout(call);
     } else if (!finishStop(rowKey, call)) {
       putStopTime(rowKey, call);
@@ -101,8 +99,6 @@ final class CallTimeouts {
   }
 
   private Duration getAttemptTimeout(StoredCall call) {
-    Application.ServiceBinding service =
-        context.application().services().get(call.request().service());
-    return (service == null ? ServicePolicy.DEFAULT : service.policy()).timeout();
+    return context.services().getMaxTimeout(call.request().service(), call.origin());
   }
 }

@@ -27,7 +27,8 @@ final class DeadLetters {
 
   void add(KeyId keyId, Invocation invocation, String error) {
     journal.putBacklog(
-        createKey(keyId, invocation.id()), invocation.writeTo(new ByteWriter().writeString(error)));
+        createKey(keyId, invocation.id()),
+        invocation.writeRowTo(new ByteWriter().writeString(error)));
     Trigger trigger = invocation.trigger();
     List<String> callIds =
         invocation.calls().stream().map(call -> call.request().callId()).toList();
@@ -60,7 +61,7 @@ final class DeadLetters {
     }
     ByteReader reader = new ByteReader(journal.removeBacklog(key));
     reader.skip(reader.readVarintAsInt());
-    return Invocation.readFrom(reader);
+    return Invocation.readRowFrom(reader);
   }
 
   /**

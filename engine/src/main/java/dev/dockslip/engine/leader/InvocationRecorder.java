@@ -202,6 +202,7 @@ final class InvocationRecorder {
     for (CallRequest request : effects.asyncCalls) {
       calls.add(
           row.id,
+          run.getApplication(),
           request,
           /* isAsync= */ true,
           /* maxWait= */ null,
@@ -224,6 +225,7 @@ final class InvocationRecorder {
     row.isWaitingForCall = true;
     calls.add(
         row.id,
+        run.getApplication(),
         request,
         /* isAsync= */ false,
         maxWait,
@@ -236,10 +238,11 @@ final class InvocationRecorder {
     context.host().getMetrics().countFailedRun();
     int failureCount = run.invocation.failureCount() + 1;
     RunResult.Recovery recovery = failure.recovery();
-    if (recovery == RunResult.Recovery.RETRY) {
+    if (recovery == RunResult.Recovery.RETRY || recovery == RunResult.Recovery.RETRY_THEN_PAUSE) {
       FailurePolicy policy =
           requireNonNull(run.getApplication().keyTypes().get(run.getKeyType())).failurePolicy();
       if (failureCount < policy.maxAttempts()) {
+        recovery = RunResult.Recovery.RETRY;
         long initialMillis =
             Math.min(MAX_BACKOFF_MILLIS, TimeUnit.MILLISECONDS.convert(policy.initialBackoff()));
         long backoffMillis =
@@ -250,6 +253,7 @@ final class InvocationRecorder {
       } else {
         recovery =
             policy.finalAction() == FailurePolicy.Action.PAUSE_KEY
+                    || recovery == RunResult.Recovery.RETRY_THEN_PAUSE
                 ? RunResult.Recovery.PAUSE
                 : RunResult.Recovery.DEAD_LETTER;
       }

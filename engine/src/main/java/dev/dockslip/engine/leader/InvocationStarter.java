@@ -63,7 +63,8 @@ final class InvocationStarter {
     }
     return item.invocation().redriven()
         ? new Execution(environment, row, item.invocation(), Execution.Source.INBOX)
-        : startInvocation(row, item.invocation().trigger(), Execution.Source.INBOX);
+        : startInvocation(
+            row, item.invocation().trigger(), item.invocation().pin(), Execution.Source.INBOX);
   }
 
   /**
@@ -96,6 +97,11 @@ final class InvocationStarter {
   }
 
   private Execution startInvocation(KeyRow row, Trigger trigger, Execution.Source source) {
+    return startInvocation(row, trigger, VersionPin.NONE, source);
+  }
+
+  private Execution startInvocation(
+      KeyRow row, Trigger trigger, VersionPin pin, Execution.Source source) {
     PartitionHeader header = context.journal().getHeader();
     LeaderClock clock = context.clock();
     if (header.firstInvocationTime == 0) {
@@ -108,14 +114,7 @@ final class InvocationStarter {
         environment,
         row,
         new Invocation(
-            id,
-            clock.getTime(),
-            clock.getUncertainty(),
-            trigger,
-            List.of(),
-            VersionPin.NONE,
-            0,
-            false),
+            id, clock.getTime(), clock.getUncertainty(), trigger, List.of(), pin, 0, false, 0),
         source);
   }
 }

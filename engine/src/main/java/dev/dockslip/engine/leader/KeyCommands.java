@@ -107,6 +107,10 @@ final class KeyCommands {
               + " waits for a call that may have taken effect; it needs a result first, so stop and resolve the call");
     }
     runQueue.cancelRun(row.id);
+    if (!row.isSuspended || row.isPausedByOperator) {
+      // A failure that pauses the key has already chosen the version of the next run.
+      invocation = invocation.withFailedVersion(invocation.pin().version());
+    }
     String error = row.describeError();
     row.isSuspended = false;
     row.isPausedByOperator = false;

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A key's main row: its place in the journal, what it waits for, and its inline data. */
 final class KeyRow {
+  /** Ends an {@link #error} that describes an unresolved call. */
+  static final String UNRESOLVED_CALL_SUFFIX = "must be resolved";
+
   private static final int HAS_OPEN_INVOCATION = 1;
   private static final int WAITING_FOR_CALL = 1 << 1;
   private static final int SUSPENDED = 1 << 2;
@@ -161,9 +164,15 @@ final class KeyRow {
 
   /** Returns why the key is paused or its last run failed, or an empty string. */
   String describeError() {
-    return isPausedByOperator
-        ? "paused by an operator" + (error.isEmpty() ? "" : "; last error: " + error)
-        : error;
+    String description =
+        isPausedByOperator
+            ? "paused by an operator" + (error.isEmpty() ? "" : "; last error: " + error)
+            : error;
+    return expiredCallCount == 0 || error.endsWith(UNRESOLVED_CALL_SUFFIX)
+        ? description
+        : description
+            + "; the key also has a call with an unknown outcome, which "
+            + UNRESOLVED_CALL_SUFFIX;
   }
 
   /** Makes the entry with {@code estimatedIndex} the head of the key's journal. */

@@ -82,14 +82,15 @@ final class KeyStore {
 
   void appendToInbox(KeyRow row, InboxItem item) {
     byte[] key = createInboxKey(row, row.inboxTail++);
-    ByteWriter value = item.invocation().writeTo(scratch.clear().writeVarint(item.arrivalTime()));
+    ByteWriter value =
+        item.invocation().writeRowTo(scratch.clear().writeVarint(item.arrivalTime()));
     journal.insert(key, value.toByteArray());
     inboxQuota.countAddedItem(row, key.length + value.getSize());
   }
 
   InboxItem getInboxHead(KeyRow row) {
     ByteReader reader = new ByteReader(journal.getExisting(createInboxKey(row, row.inboxHead)));
-    return new InboxItem(reader.readVarint(), Invocation.readFrom(reader));
+    return new InboxItem(reader.readVarint(), Invocation.readRowFrom(reader));
   }
 
   void removeInboxHead(KeyRow row) {
@@ -103,7 +104,8 @@ final class KeyStore {
   }
 
   Invocation getOpenInvocation(KeyRow row) {
-    return Invocation.readFrom(new ByteReader(journal.getExisting(createOpenInvocationKey(row))));
+    return Invocation.readRowFrom(
+        new ByteReader(journal.getExisting(createOpenInvocationKey(row))));
   }
 
   /** Pins {@code invocation} as the key's next, or replaces the pinned one with a later version. */
@@ -111,7 +113,7 @@ final class KeyStore {
     if (row.hasOpenInvocation) {
       removeOpenInvocation(row);
     }
-    journal.putBacklog(createOpenInvocationKey(row), invocation.writeTo(scratch.clear()));
+    journal.putBacklog(createOpenInvocationKey(row), invocation.writeRowTo(scratch.clear()));
     row.hasOpenInvocation = true;
   }
 

@@ -2,6 +2,7 @@ package dev.dockslip.engine.leader;
 
 import dev.dockslip.api.Application;
 import dev.dockslip.engine.NodeSettings;
+import dev.dockslip.engine.call.ServiceBindings;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.limit.EngineLimits;
@@ -22,6 +23,10 @@ record LeaderContext(
     LeaderClock clock) {
   Application application() {
     return invocations.application();
+  }
+
+  ServiceBindings services() {
+    return new ServiceBindings(application());
   }
 
   EngineLimits limits() {

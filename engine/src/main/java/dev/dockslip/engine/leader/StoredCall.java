@@ -1,5 +1,6 @@
 package dev.dockslip.engine.leader;
 
+import dev.dockslip.engine.call.CallOrigin;
 import dev.dockslip.engine.invocation.CallRequest;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.Table;
@@ -27,7 +28,8 @@ record StoredCall(
     long startTime,
     long waitEndTime,
     long stopTime,
-    Attempts attempts) {
+    Attempts attempts,
+    CallOrigin origin) {
 
   /** The {@code startTime} of a row of format 1, which ends after its trace context. */
   static final long UNKNOWN_START_TIME = 0;
@@ -58,7 +60,8 @@ record StoredCall(
         readOptionalTime(reader),
         reader.hasRemaining()
             ? new Attempts(reader.readVarint(), reader.readString())
-            : Attempts.NONE);
+            : Attempts.NONE,
+        reader.hasRemaining() ? CallOrigin.readFrom(reader) : CallOrigin.UNKNOWN);
   }
 
   ByteWriter writeTo(ByteWriter writer) {
@@ -67,7 +70,7 @@ record StoredCall(
     writer.writeVarint(startTime);
     writeOptionalTime(waitEndTime, writer);
     writeOptionalTime(stopTime, writer);
-    return writer.writeVarint(attempts.count()).writeString(attempts.lastError());
+    return origin.writeTo(writer.writeVarint(attempts.count()).writeString(attempts.lastError()));
   }
 
   boolean isStopped() {
@@ -94,7 +97,8 @@ record StoredCall(
         startTime,
         waitEndTime,
         stopTime,
-        attempts);
+        attempts,
+        origin);
   }
 
   StoredCall withStartTime(long newStartTime) {
@@ -107,7 +111,8 @@ record StoredCall(
         newStartTime,
         waitEndTime,
         stopTime,
-        attempts);
+        attempts,
+        origin);
   }
 
   StoredCall withStopTime(long newStopTime) {
@@ -120,7 +125,8 @@ record StoredCall(
         startTime,
         waitEndTime,
         newStopTime,
-        attempts);
+        attempts,
+        origin);
   }
 
   StoredCall withAttempts(Attempts newAttempts) {
@@ -133,7 +139,22 @@ record StoredCall(
         startTime,
         waitEndTime,
         stopTime,
-        newAttempts);
+        newAttempts,
+        origin);
+  }
+
+  StoredCall withOrigin(CallOrigin newOrigin) {
+    return new StoredCall(
+        keyId,
+        request,
+        isAsync,
+        deadline,
+        traceContext,
+        startTime,
+        waitEndTime,
+        stopTime,
+        attempts,
+        newOrigin);
   }
 
   StoredCall toAsync() {
@@ -146,7 +167,8 @@ record StoredCall(
         startTime,
         TimeIndex.NO_TIME,
         stopTime,
-        attempts);
+        attempts,
+        origin);
   }
 
   private static long readOptionalTime(ByteReader reader) {

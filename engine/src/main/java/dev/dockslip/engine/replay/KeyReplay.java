@@ -4,6 +4,7 @@ import dev.dockslip.api.Application;
 import dev.dockslip.api.codec.VersionedCodec;
 import dev.dockslip.engine.invocation.CallRequest;
 import dev.dockslip.engine.invocation.Effects;
+import dev.dockslip.engine.invocation.Invocation;
 import dev.dockslip.engine.invocation.InvocationContext;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.engine.invocation.KeyData;
@@ -91,8 +92,10 @@ public final class KeyReplay {
       return null;
     }
     long unknownReadCount = rows.getUnknownReadCount();
-    RunResult result =
-        new InvocationContext(environment, keyId, record.invocation(), data).runHandler(null);
+    // A record does not say which calls its redrive has added, so all count as the dead letter's.
+    Invocation invocation =
+        record.invocation().redriven() ? record.invocation().toRedriven() : record.invocation();
+    RunResult result = new InvocationContext(environment, keyId, invocation, data).runHandler(null);
     if (rows.getUnknownReadCount() > unknownReadCount) {
       unknownStateCount++;
       return null;
@@ -120,15 +123,16 @@ public final class KeyReplay {
               NO_ELEMENT,
               Aspect.describeRequest(call.callId(), call.name(), call.service(), call.body()));
       case RunResult.Failed failure
-          when failure.recovery() != RunResult.Recovery.PAUSE && !record.error().isEmpty() ->
-          null;
-      case RunResult.Failed failure
-          when failure.error().startsWith(InvocationContext.DIVERGENCE_PREFIX) ->
+          when failure.error().startsWith(InvocationContext.DIVERGENCE_PREFIX)
+              && !record.error().startsWith(InvocationContext.DIVERGENCE_PREFIX) ->
           createDifference(
               recorded,
               Aspect.CALLS,
               String.join("; ", Aspect.CALLS.describeElements(recorded)),
               failure.error());
+      case RunResult.Failed failure
+          when failure.recovery() != RunResult.Recovery.PAUSE && !record.error().isEmpty() ->
+          null;
       case RunResult.Failed failure ->
           createDifference(recorded, Aspect.OUTCOME, recordedOutcome, "failed: " + failure.error());
       case RunResult.Succeeded _ when !record.error().isEmpty() ->

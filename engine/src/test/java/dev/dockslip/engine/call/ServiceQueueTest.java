@@ -39,6 +39,7 @@ class ServiceQueueTest {
   private final EngineMetrics metrics = new EngineMetrics();
   private final Host host = new Host();
   private final PermitIssuer issuer = new PermitIssuer("service", host);
+  private Application.ServiceBinding service;
   private ServiceQueue queue = createQueue(POLICY);
   private @Nullable AttemptResult automaticAnswer;
   private long nowMillis;
@@ -243,14 +244,9 @@ class ServiceQueueTest {
 
   private ServiceQueue createQueue(ServicePolicy policy) {
     ServiceEndpoint endpoint = new ServiceEndpoint.Local((_, request) -> request);
+    service = new Application.ServiceBinding("service", endpoint, policy);
 
-    return new ServiceQueue(
-        new Application.ServiceBinding("service", endpoint, policy),
-        host,
-        host,
-        host,
-        new SplittableRandom(1),
-        metrics);
+    return new ServiceQueue(service, host, host, host, new SplittableRandom(1), metrics);
   }
 
   private void submitCalls(int count, boolean isBacklog) {
@@ -262,7 +258,7 @@ class ServiceQueueTest {
   private PendingCall submitCall(String callId, boolean isBacklog) {
     CallRequest request = new CallRequest(callId, "name", "service", new byte[0]);
     PendingCall call =
-        new PendingCall(host, request, null, DEADLINE_MILLIS, isBacklog, results::add);
+        new PendingCall(host, service, request, null, DEADLINE_MILLIS, isBacklog, results::add);
     queue.submitCall(call);
     return call;
   }

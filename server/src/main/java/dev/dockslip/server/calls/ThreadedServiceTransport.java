@@ -10,9 +10,8 @@ import dev.dockslip.protocol.TraceContext;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,14 +26,18 @@ public final class ThreadedServiceTransport implements ServiceTransport, AutoClo
    */
   private static final int SPILL_ATTEMPT_COUNT = 32;
 
-  private final Map<String, List<HttpServiceClient>> httpClients = new HashMap<>();
+  /** Not by name, because application versions may bind one name to different endpoints. */
+  private final IdentityHashMap<Application.ServiceBinding, List<HttpServiceClient>> httpClients =
+      new IdentityHashMap<>();
+
   private final FunctionRunner functions = new FunctionRunner();
 
   public ThreadedServiceTransport(Collection<Application.ServiceBinding> services) {
     for (Application.ServiceBinding service : services) {
-      if (service.endpoint() instanceof ServiceEndpoint.Http endpoint) {
+      if (service.endpoint() instanceof ServiceEndpoint.Http endpoint
+          && !httpClients.containsKey(service)) {
         httpClients.put(
-            service.name(),
+            service,
             Stream.generate(
                     () ->
                         new HttpServiceClient(service.name(), endpoint, service.policy().timeout()))
@@ -53,15 +56,15 @@ public final class ThreadedServiceTransport implements ServiceTransport, AutoClo
       Consumer<AttemptResult> callback) {
     switch (service.endpoint()) {
       case ServiceEndpoint.Http _ ->
-          chooseClient(service.name()).send(callId, request, traceContext, callback);
+          chooseClient(service).send(callId, request, traceContext, callback);
       case ServiceEndpoint.Local endpoint ->
           functions.startAttempt(endpoint, service.policy().timeout(), callId, request, callback);
     }
   }
 
-  private HttpServiceClient chooseClient(String serviceName) {
+  private HttpServiceClient chooseClient(Application.ServiceBinding service) {
     return Collections.min(
-        requireNonNull(httpClients.get(serviceName)),
+        requireNonNull(httpClients.get(service)),
         Comparator.comparingInt(client -> client.getQueuedAttemptCount() / SPILL_ATTEMPT_COUNT));
   }
 

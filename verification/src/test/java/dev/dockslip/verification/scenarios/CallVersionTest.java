@@ -11,7 +11,6 @@ import dev.dockslip.api.KeyedHandler;
 import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.engine.spi.AttemptResult;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
@@ -36,7 +35,6 @@ class CallVersionTest extends SimulatedScenario {
 
   @ParameterizedTest
   @ValueSource(strings = {"sync", "async", "bounded"})
-  @ExpectedFailure(bugs = "UPGRADE-F1", message = "v2")
   void openCallKeepsItsEndpointAndResultHandler(String event) {
     services.responder = _ -> RecordingServices.UNAVAILABLE;
     startCall(event);
@@ -51,7 +49,6 @@ class CallVersionTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "UPGRADE-F1", message = "v2 got v1")
   void resultThatWaitsInTheInboxRunsOnTheVersionOfItsCall() {
     services.responder = _ -> RecordingServices.UNAVAILABLE;
     startCall("async");
@@ -66,7 +63,6 @@ class CallVersionTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "UPGRADE-F1", message = "timeout after")
   void attemptHasTheTimeoutOfItsVersion() {
     services.responder = _ -> RecordingServices.UNAVAILABLE;
     startCall("sync");
@@ -80,7 +76,6 @@ class CallVersionTest extends SimulatedScenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  @ExpectedFailure(bugs = "LEADS-F11", message = "time of the stop")
   void stopWaitsForTheTimeoutOfTheSendersVersion(boolean isSenderConfigured) {
     services.responder = _ -> null;
     startCall("sync");
@@ -94,7 +89,6 @@ class CallVersionTest extends SimulatedScenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  @ExpectedFailure(bugs = "CALLS-F1", message = "dead letters")
   void refusalWaitsForTheTimeoutAndProcessingTimeOfTheSendersVersion(boolean isSenderConfigured) {
     services.responder =
         attempt -> attempt.index() == 0 ? null : new AttemptResult.Refused(422, new byte[0]);

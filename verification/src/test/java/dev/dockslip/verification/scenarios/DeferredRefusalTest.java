@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.engine.spi.AttemptResult;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -18,7 +17,6 @@ class DeferredRefusalTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CALLS-F1", message = "has 1 emits")
   void refusalIsNotJournaledWhileTheAttemptOfAnEarlierLeaderIsInFlight() {
     paymentPolicy =
         ServicePolicy.DEFAULT
@@ -35,7 +33,6 @@ class DeferredRefusalTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "LEADS-F5", message = "open calls")
   void refusalBecomesFinalAlthoughEveryTenthAttemptIsUnknown() {
     Duration maxProcessingTime = Duration.ofMinutes(1);
     paymentPolicy = ServicePolicy.DEFAULT.withMaxProcessingTime(maxProcessingTime);

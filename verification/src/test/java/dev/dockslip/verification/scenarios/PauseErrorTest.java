@@ -2,7 +2,6 @@ package dev.dockslip.verification.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -20,7 +19,6 @@ class PauseErrorTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "UPGRADE-F8", message = "no rate table")
   void failureOutlastsAnUnresolvedCall() {
     String callId = startCalls(1).getFirst();
     var _ = submitEvent("key", "fail");
@@ -34,7 +32,6 @@ class PauseErrorTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "UPGRADE-F8", message = "must be resolved")
   void errorNamesACallThatIsStillUnresolved() {
     List<String> callIds = startCalls(2);
     awaitResult(client.getAdmin().pauseKey(ITEMS.name(), "key"));

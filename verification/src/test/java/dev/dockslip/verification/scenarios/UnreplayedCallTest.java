@@ -10,7 +10,6 @@ import dev.dockslip.api.TerminalException;
 import dev.dockslip.api.ValueState;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.protocol.message.Response;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -29,7 +28,6 @@ class UnreplayedCallTest extends SimulatedScenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  @ExpectedFailure(bugs = "UPGRADE-F10", message = "is paused")
   void failureBeforeASuccessfulCallPausesTheKey(boolean isTerminal) {
     startCall();
 
@@ -60,7 +58,6 @@ class UnreplayedCallTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "KAFKA-F3", message = "has 1 emits")
   void redriveMayOmitARefusedCall() {
     services.responder = _ -> REFUSAL;
     startCall();
@@ -75,7 +72,6 @@ class UnreplayedCallTest extends SimulatedScenario {
 
   @ParameterizedTest
   @ValueSource(strings = {"returns", "calls"})
-  @ExpectedFailure(bugs = "KAFKA-F3", message = "has a dead letter")
   void divergentRedriveReturnsToTheDeadLetters(String behavior) {
     createDeadLetterAfterSuccessfulCall();
 
@@ -124,7 +120,6 @@ class UnreplayedCallTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "UPGRADE-F16", message = "has 1 emits")
   void redriveOfAnInvocationThatWasSkippedDuringItsRetriesRunsTheCurrentVersion() {
     Application failingVersion =
         createVersion(
@@ -156,7 +151,6 @@ class UnreplayedCallTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "UPGRADE-F15", message = "is paused")
   void migrationThatThrowsAnErrorPausesTheKey() {
     eventHandler = SimulatedScenario::countAndEmit;
     startCluster();
