@@ -1,0 +1,52 @@
+package dev.dockslip.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.protocol.message.InputResult;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import dev.dockslip.testsupport.ExpectedFailure;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ProducerFlushTest extends ProducerFixture {
+  @Test
+  @ExpectedFailure(bugs = "LEADS-F13", message = "to be completed")
+  void refusalFailsOnlyTheFirstFlushThatCoversIt() {
+    Producer producer = openProducer(SETTINGS);
+    var unused = submitInput(producer, 0);
+    var earlierBatch = takeBatch(1L);
+    var earlierFlush = producer.flushAsync();
+    unused = submitInput(producer, 1);
+    takeBatch(2L)
+        .respond(new Response.Produced(List.of(createResult(2, InputResult.Status.REFUSED, ""))));
+    var laterFlush = producer.flushAsync();
+
+    earlierBatch.respond(ALL_PROCESSED);
+
+    cluster.getResult(earlierFlush);
+    assertThat(cluster.getFailure(laterFlush).getReason())
+        .isEqualTo(DockslipException.Reason.OVERLOADED);
+    cluster.getResult(producer.flushAsync());
+  }
+
+  @Test
+  @ExpectedFailure(
+      bugs = {"CLIENT-F11", "HTTP-F8"},
+      message = "Produce requests")
+  void storesTheMaximumPosition() {
+    Producer producer = openProducer(SETTINGS);
+    var unused = submitInput(producer, createSubmission(0, 1).withPosition(Long.MAX_VALUE));
+    var advance = producer.advancePosition(Long.MAX_VALUE);
+    var batch = takeBatch(Long.MAX_VALUE);
+    assertThat(advance).isNotDone();
+    batch.respond(ALL_PROCESSED);
+
+    var update = cluster.takeRequest(Request.Produce.class);
+    assertThat(update.request().settledPosition()).isEqualTo(Long.MAX_VALUE);
+    update.respond(ALL_PROCESSED);
+
+    cluster.getResult(advance);
+    cluster.getResult(producer.closeAsync());
+  }
+}
