@@ -80,6 +80,7 @@ final class InputBatch {
 
   void abandonAttempt() {
     inFlight = false;
+    inputs.forEach(input -> input.setEarlyOutcome(null));
   }
 
   @Nullable PendingInput findInput(long position) {

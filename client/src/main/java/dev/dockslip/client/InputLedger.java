@@ -31,7 +31,7 @@ final class InputLedger {
 
   private final TreeMap<Long, PendingInput> acceptedInputs = new TreeMap<>();
 
-  /** A partition accepts in order, so every input up to here is durable. */
+  /** The partition has consumed every position up to here, by its own answers. */
   private long acceptedPosition;
 
   private long lastBatchedPosition;
@@ -146,7 +146,7 @@ final class InputLedger {
       if (acceptedInputs.containsKey(result.position())) {
         releasedBytes += completeAccepted(result.position(), outcome);
       } else {
-        completeUnanswered(result.position(), outcome);
+        holdEarlyOutcome(result.position(), outcome);
       }
     }
     releaseBytes.accept(releasedBytes);
@@ -222,7 +222,12 @@ final class InputLedger {
 
   /** Returns the bytes that {@code input} no longer needs. */
   private int completeSent(PendingInput input, Outcome outcome) {
-    if (outcome.status() == Outcome.Status.ACCEPTED && awaitsProcessing && !input.isCompleted()) {
+    Outcome earlyOutcome = input.getEarlyOutcome();
+    if (outcome.status() == Outcome.Status.ACCEPTED && earlyOutcome != null) {
+      input.complete(earlyOutcome);
+      return input.getCost();
+    }
+    if (outcome.status() == Outcome.Status.ACCEPTED && awaitsProcessing) {
       acceptedInputs.put(input.getPosition(), input);
       int payloadBytes = input.discardPayload();
       acceptedBytes += input.getCost();
@@ -244,13 +249,15 @@ final class InputLedger {
     return input.getCost();
   }
 
-  /** The input keeps its payload and its share of the buffer until its batch is answered. */
-  private void completeUnanswered(long position, Outcome outcome) {
+  /**
+   * Keeps {@code outcome} until the batch's own answer accepts the input. A later instance of the
+   * name may have used the position, and a lower position may have been refused.
+   */
+  private void holdEarlyOutcome(long position, Outcome outcome) {
     for (InputBatch batch : batches) {
       PendingInput input = batch.isQuery() ? null : batch.findInput(position);
       if (input != null) {
-        acceptedPosition = Math.max(acceptedPosition, position);
-        input.complete(outcome);
+        input.setEarlyOutcome(outcome);
       }
     }
   }

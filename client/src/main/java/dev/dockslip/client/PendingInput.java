@@ -15,7 +15,9 @@ final class PendingInput {
   private final long submitTimeNanos;
   private final CompletableFuture<Outcome> future;
   private Input input;
-  private boolean completed;
+
+  /** A final outcome for this position that preceded the answer to the input's batch. */
+  private @Nullable Outcome earlyOutcome;
 
   PendingInput(Input input, long submitTimeNanos, CompletableFuture<Outcome> future) {
     this.input = input;
@@ -44,8 +46,12 @@ final class PendingInput {
     return submitTimeNanos;
   }
 
-  boolean isCompleted() {
-    return completed;
+  @Nullable Outcome getEarlyOutcome() {
+    return earlyOutcome;
+  }
+
+  void setEarlyOutcome(@Nullable Outcome outcome) {
+    earlyOutcome = outcome;
   }
 
   /** Drops the payload of an accepted input, and returns its size. */
@@ -58,7 +64,7 @@ final class PendingInput {
 
   /** Reports {@code outcome}, unless one has been reported. */
   void complete(Outcome outcome) {
-    completed = true;
+
     future.complete(outcome);
   }
 }

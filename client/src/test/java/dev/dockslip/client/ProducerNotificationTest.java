@@ -5,14 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.InputResult;
 import dev.dockslip.protocol.message.Response;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A notification names a position, which proves nothing about an unanswered input. */
 class ProducerNotificationTest extends ProducerFixture {
   @Test
-  @ExpectedFailure(bugs = "CLIENT-F1", message = "NOT_APPLIED.*PROCESSED")
   void fencedInstanceIgnoresTheOutcomeOfItsSuccessorsInput() {
     var fencedOutcome = submitInput(openProducer(SETTINGS), 0);
     var fencedBatch = takeBatch(1L);
@@ -27,7 +25,6 @@ class ProducerNotificationTest extends ProducerFixture {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CLIENT-F2", message = "UNKNOWN.*ACCEPTED")
   void outcomeOfALaterInputDoesNotAcceptAnUnansweredOne() {
     Producer producer = openProducer(SETTINGS);
     var possiblyRefused = producer.submit(createSubmission(0, 1));
