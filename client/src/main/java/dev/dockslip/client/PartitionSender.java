@@ -159,7 +159,8 @@ final class PartitionSender implements Route.Observer {
 
   /** Completes every input of a stopped sender. The buffer must refuse new ones already. */
   void abortInputs(DockslipException cause) {
-    ledger.abortInputs(buffer.takeInputs(queue, 0, Long.MAX_VALUE), cause.getMessage());
+    ledger.abortInputs(
+        buffer.takeInputs(queue, 0, Long.MAX_VALUE, /* splitPosition= */ 0), cause.getMessage());
   }
 
   @Override
@@ -199,9 +200,13 @@ final class PartitionSender implements Route.Observer {
     }
     while (inFlightCount < MAX_IN_FLIGHT_COUNT
         && (!isSerial || ledger.findOldestUnansweredBatch() == null)) {
+      // A partition that refuses new inputs still answers a batch of repeats.
       List<PendingInput> inputs =
           buffer.takeInputs(
-              queue, hasLingered ? 0 : (long) inFlightCount * PIPELINE_STEP_BYTES, MAX_BATCH_BYTES);
+              queue,
+              hasLingered ? 0 : (long) inFlightCount * PIPELINE_STEP_BYTES,
+              MAX_BATCH_BYTES,
+              ledger.getAcceptedPosition());
       if (inputs.isEmpty()) {
         startLinger();
         return;

@@ -115,8 +115,11 @@ final class ProducerBuffer {
   /**
    * Removes inputs until their cost reaches {@code maxBytes}. If the queue is empty or holds less
    * than {@code minBytes}, returns none, and arranges a wake-up for when that changes.
+   *
+   * @param splitPosition the returned inputs are either all above this position, or none is
    */
-  List<PendingInput> takeInputs(PartitionQueue queue, long minBytes, long maxBytes) {
+  List<PendingInput> takeInputs(
+      PartitionQueue queue, long minBytes, long maxBytes, long splitPosition) {
     lock.lock();
     try {
       if (queue.inputs.isEmpty() || queue.queuedBytes < minBytes) {
@@ -126,7 +129,11 @@ final class ProducerBuffer {
       List<PendingInput> inputs =
           new ArrayList<>(queue.queuedBytes <= maxBytes ? queue.inputs.size() : 0);
       long takenBytes = 0;
-      while (takenBytes < maxBytes && !queue.inputs.isEmpty()) {
+      long maxPosition =
+          queue.inputs.element().getPosition() <= splitPosition ? splitPosition : Long.MAX_VALUE;
+      while (takenBytes < maxBytes
+          && !queue.inputs.isEmpty()
+          && queue.inputs.element().getPosition() <= maxPosition) {
         PendingInput input = queue.inputs.remove();
         takenBytes += input.getCost();
         inputs.add(input);

@@ -76,6 +76,10 @@ final class IdempotencyTable implements InputOutcomes {
     return event.producerId().substring(PRODUCER_PREFIX.length());
   }
 
+  boolean isRepeat(KeyRow key, Request.SubmitEvent request) {
+    return findRow(key, PRODUCER_PREFIX + request.idempotencyKey()) != null;
+  }
+
   /** Returns the event to run, or null if it is a duplicate, which is answered from its row. */
   Trigger.@Nullable Event admitEvent(Caller caller, KeyRow key, Request.SubmitEvent request) {
 

@@ -12,6 +12,7 @@ import dev.dockslip.storage.state.RowCache;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -189,8 +190,8 @@ final class InputAdmission {
             }
             Limits.checkPayload("event", submission.payload());
           });
-      partitionQuota.checkCapacity();
       row = keys.load(request.keyIds().getFirst());
+      checkCapacity(() -> idempotencyKeys.isRepeat(row, submission));
       event = idempotencyKeys.admitEvent(request.caller(), row, submission);
     } catch (RequestException exception) {
       context.respondAfterCommit(request.caller(), exception.toFailure());
@@ -205,7 +206,7 @@ final class InputAdmission {
       if (head.request() instanceof Request.Produce batch) {
         if (!head.caller().session().isPeer()) {
           RequestException.validate(() -> checkInputs(batch));
-          partitionQuota.checkCapacity();
+          checkCapacity(() -> isRepeat(batch, head.caller().session()));
           checkInboxes(batch, head.caller().session());
         }
         producer = producers.beginBatch(batch, head.caller().session());
@@ -258,6 +259,27 @@ final class InputAdmission {
     return head;
   }
 
+  /** A repeat adds nothing to the backlog, so it needs only the memory for its answer. */
+  private void checkCapacity(BooleanSupplier isRepeat) {
+    context.checkUnsentResponses(/* isRead= */ false);
+    try {
+      partitionQuota.checkCapacity();
+    } catch (RequestException refusal) {
+      if (!isRepeat.getAsBoolean()) {
+        throw refusal;
+      }
+    }
+  }
+
+  private boolean isRepeat(Request.Produce batch, Session session) {
+    return batch.inputs().isEmpty()
+        || batch.inputs().getLast().position() <= getLastPosition(batch, session);
+  }
+
+  private long getLastPosition(Request.Produce batch, Session session) {
+    return producers.getProducer(Producer.createId(batch.producer(), session)).lastPosition;
+  }
+
   private void checkInputs(Request.Produce batch) {
     Limits.checkKey("producer name", batch.producer());
     Input previous = null;
@@ -280,8 +302,7 @@ final class InputAdmission {
     if (batch.allowsRefusedInputs() || !inboxQuota.mayHaveFullInbox()) {
       return;
     }
-    long lastPosition =
-        producers.getProducer(Producer.createId(batch.producer(), session)).lastPosition;
+    long lastPosition = getLastPosition(batch, session);
     batch.inputs().stream()
         .filter(input -> input.position() > lastPosition)
         .map(input -> new KeyId(input.keyType(), input.key()))

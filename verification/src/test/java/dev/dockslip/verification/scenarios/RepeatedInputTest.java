@@ -92,7 +92,6 @@ class RepeatedInputTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "LEADS-F12", message = "PROCESSED.*ACCEPTED")
   void repeatsAreAnsweredAtTheBacklogQuota() {
     startsConsumer = false;
     limitBacklog(100_000);
