@@ -118,7 +118,14 @@ final class IdempotencyTable implements InputOutcomes {
     List<Waiter> finished = waiters.remove(new WaitKey(keyId, event.producerId()));
     if (finished != null) {
       waiterMemory.releaseBytes((long) finished.size() * WAITER_BYTES);
-      finished.forEach(waiter -> context.respondAfterCommit(waiter.caller(), response));
+      for (Waiter waiter : finished) {
+        // Each answer holds a copy of the detail. A sender that gets none can repeat its event.
+        if (result.detail().length > 0 && context.host().getResponseMemory().isExhausted()) {
+          answerAccepted(waiter);
+        } else {
+          context.respondAfterCommit(waiter.caller(), response);
+        }
+      }
     }
   }
 

@@ -113,7 +113,6 @@ class RepeatedInputTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CLIENT-F12", message = "bytes of replies")
   void waitingRepeatsGetNoMoreRepliesThanResponseMemoryHolds() {
     String reply = "x".repeat(500_000);
     eventHandler = (context, _) -> context.reply(reply);
