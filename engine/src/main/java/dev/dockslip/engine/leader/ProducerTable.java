@@ -17,13 +17,11 @@ import dev.dockslip.protocol.message.InputResult;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -48,8 +46,11 @@ final class ProducerTable implements InputOutcomes {
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
   private final Set<Producer> changedProducers = new LinkedHashSet<>();
 
-  /** Keeps the producers with waiting inputs, whose sessions an eviction would otherwise lose. */
-  private final Map<String, Producer> waitingProducers = new HashMap<>();
+  /**
+   * Keeps the producers with waiting inputs, whose sessions an eviction would otherwise lose. They
+   * share the cache's memory, and one that is evicted finds its outcomes by queries.
+   */
+  private final LinkedHashMap<String, Producer> waitingProducers = new LinkedHashMap<>();
 
   /** The ids of the producers whose settled outcomes await deletion. */
   private final LinkedHashSet<String> settledProducerIds = new LinkedHashSet<>();
@@ -274,10 +275,14 @@ final class ProducerTable implements InputOutcomes {
   }
 
   private void evictProducers() {
-    cacheMemory.setUsedBytes((long) cache.size() * CACHED_PRODUCER_BYTES);
+    cacheMemory.setUsedBytes(
+        ((long) cache.size() + waitingProducers.size()) * CACHED_PRODUCER_BYTES);
     Iterator<Producer> oldestFirst = cache.values().iterator();
-    while (cacheMemory.isExhausted() && oldestFirst.hasNext()) {
-      if (!oldestFirst.next().equals(batchProducer)) {
+    while (cacheMemory.isExhausted() && (oldestFirst.hasNext() || !waitingProducers.isEmpty())) {
+      if (waitingProducers.size() > cache.size() || !oldestFirst.hasNext()) {
+        waitingProducers.pollFirstEntry().getValue().waitingInputCount = 0;
+        cacheMemory.releaseBytes(CACHED_PRODUCER_BYTES);
+      } else if (!oldestFirst.next().equals(batchProducer)) {
         oldestFirst.remove();
         cacheMemory.releaseBytes(CACHED_PRODUCER_BYTES);
       }

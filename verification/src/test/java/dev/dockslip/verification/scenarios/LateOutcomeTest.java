@@ -15,7 +15,6 @@ class LateOutcomeTest extends SimulatedScenario {
   private static final byte[] PAYLOAD = {'x'};
 
   @Test
-  @ExpectedFailure(bugs = "CLIENT-F14", message = "producers that were kept")
   void producersWithWaitingInputsStayWithinTheirMemoryBudget() {
     nodeSettings = nodeSettings.withMaxBufferBytes(1 << 20);
     startCluster();
