@@ -20,8 +20,6 @@ final class InputLedger {
   /** A new leader reads each outcome from its disk, while other producers' inputs wait. */
   private static final int MAX_QUERY_INPUT_COUNT = 256;
 
-  private static final int MAX_PERIODIC_QUERY_INPUT_COUNT = 2048;
-
   private final boolean awaitsProcessing;
   private final LongConsumer releaseBytes;
   private final Consumer<Outcome> refusalListener;
@@ -41,6 +39,8 @@ final class InputLedger {
 
   /** Whether a query has completed an input since the last queries were added. */
   private boolean hasQueryProgressed;
+
+  private @Nullable OutcomeScan scan;
 
   InputLedger(
       ProducerSettings.Acknowledgement acknowledgement,
@@ -83,15 +83,41 @@ final class InputLedger {
    */
   void prepareResend() {
     batches.removeIf(InputBatch::isQuery);
+    scan = null;
     batches.forEach(InputBatch::abandonAttempt);
     addQueries(List.copyOf(acceptedInputs.values()));
   }
 
-  /** Adds queries for the oldest accepted inputs, unless a query is unanswered. */
+  /** Starts to query the accepted inputs, oldest first, unless a query is unanswered. */
   void queryOldestAccepted() {
-    if (batches.isEmpty() || !batches.element().isQuery()) {
-      addQueries(acceptedInputs.values().stream().limit(MAX_PERIODIC_QUERY_INPUT_COUNT).toList());
+    if (!hasUnansweredQuery()) {
+      scan = new OutcomeScan(acceptedInputs, acceptedPosition);
+      queryNextPage(scan);
     }
+  }
+
+  private boolean hasUnansweredQuery() {
+    return !batches.isEmpty() && batches.element().isQuery();
+  }
+
+  /** An answer holds a bounded size of replies, so a page that completed an input is repeated. */
+  private void continueQueries() {
+    if (scan != null) {
+      if (!hasQueryProgressed) {
+        scan.skipPage();
+      }
+      queryNextPage(scan);
+    } else if (hasQueryProgressed) {
+      queryOldestAccepted();
+    }
+  }
+
+  private void queryNextPage(OutcomeScan currentScan) {
+    List<PendingInput> page = currentScan.selectPage();
+    if (page.isEmpty()) {
+      scan = null;
+    }
+    addQueries(page);
   }
 
   private void addQueries(List<PendingInput> inputs) {
@@ -131,9 +157,8 @@ final class InputLedger {
               : completeSent(input, outcome);
     }
     hasQueryProgressed |= batch.isQuery() && releasedBytes > 0;
-    if (hasQueryProgressed) {
-      // An answer holds a bounded size of replies, so further outcomes may be ready.
-      queryOldestAccepted();
+    if (batch.isQuery() && !hasUnansweredQuery()) {
+      continueQueries();
     }
     releaseBytes.accept(releasedBytes);
   }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.protocol.message.InputResult;
 import dev.dockslip.protocol.message.Response;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,7 +14,6 @@ class ProducerQueryTest extends ProducerFixture {
 
   @ParameterizedTest
   @ValueSource(ints = {1, BLOCKED_INPUT_COUNT})
-  @ExpectedFailure(bugs = "CLIENT-F10", message = "to be completed")
   void inputsOfBlockedKeysDoNotHideALostNotification(int blockedKeyCount) {
     Producer producer = openProducer(SETTINGS);
     List<String> keys = findKeys(blockedKeyCount + 1);

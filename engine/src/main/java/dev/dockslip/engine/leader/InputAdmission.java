@@ -125,7 +125,8 @@ final class InputAdmission {
     KeyId keyId = head.keyIds().get(inputIndex);
     Input input = inputs.get(inputIndex++);
     if (input.position() <= producer.lastPosition) {
-      producers.reportDuplicate(producer, keyId, input.position());
+      boolean isQuery = input.position() <= ((Request.Produce) head.request()).previousPosition();
+      producers.reportDuplicate(producer, keyId, input.position(), isQuery);
       return null;
     }
     producer.lastPosition = input.position();

@@ -98,14 +98,21 @@ final class Producer {
 
   /** Adds to the batch's answer. Once that is full, outcomes are reported as if they came later. */
   void addBatchResult(InputResult result) {
+    if (!addBatchResultIfItFits(result)) {
+      addLateResult(result);
+    }
+  }
+
+  /** Adds to the batch's answer, or adds that the input is accepted and returns false. */
+  boolean addBatchResultIfItFits(InputResult result) {
     if (batchDetailBytes < maxDetailBytes || result.detail().length == 0) {
       batchResults.add(result);
       batchDetailBytes += result.detail().length;
-    } else {
-      batchResults.add(
-          new InputResult(result.position(), InputResult.Status.ACCEPTED, RowWriter.EMPTY_VALUE));
-      addLateResult(result);
+      return true;
     }
+    batchResults.add(
+        new InputResult(result.position(), InputResult.Status.ACCEPTED, RowWriter.EMPTY_VALUE));
+    return false;
   }
 
   /** Adds to the next notification. An outcome that does not fit stays stored, to be asked for. */

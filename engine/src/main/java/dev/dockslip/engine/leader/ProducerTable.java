@@ -140,11 +140,20 @@ final class ProducerTable implements InputOutcomes {
     refusingKeys.clear();
   }
 
-  /** Adds the current outcome of an input that was sent again to the batch's results. */
-  void reportDuplicate(Producer producer, KeyId keyId, long position) {
+  /**
+   * Adds the current outcome of an input that was sent again to the batch's results.
+   *
+   * @param isQuery whether the client repeats the batch while its answers complete inputs. It would
+   *     stop if a notification completed them first
+   */
+  void reportDuplicate(Producer producer, KeyId keyId, long position, boolean isQuery) {
     InputResult result = results.findResult(producer, position);
     if (result != null) {
-      producer.addBatchResult(result);
+      if (isQuery) {
+        producer.addBatchResultIfItFits(result);
+      } else {
+        producer.addBatchResult(result);
+      }
       if (result.status() == InputResult.Status.REFUSED) {
         refusingKeys.add(keyId);
       }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.protocol.message.Input;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -45,7 +44,6 @@ class LateOutcomeTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "SEED-21009392", message = "not done")
   void repliesThatExceedOneAnswerAreQueriedWithoutDelay() {
     String reply = "x".repeat(900_000);
     eventHandler =
