@@ -20,9 +20,12 @@ final class InputLedger {
   /** A new leader reads each outcome from its disk, while other producers' inputs wait. */
   private static final int MAX_QUERY_INPUT_COUNT = 256;
 
+  /** An input that a full inbox has refused. */
+  record Refusal(long position, Outcome outcome) {}
+
   private final boolean awaitsProcessing;
   private final LongConsumer releaseBytes;
-  private final Consumer<Outcome> refusalListener;
+  private final Consumer<Refusal> refusalListener;
 
   /** Queries first, then the other batches in position order. */
   private final ArrayDeque<InputBatch> batches = new ArrayDeque<>();
@@ -45,7 +48,7 @@ final class InputLedger {
   InputLedger(
       ProducerSettings.Acknowledgement acknowledgement,
       LongConsumer releaseBytes,
-      Consumer<Outcome> refusalListener) {
+      Consumer<Refusal> refusalListener) {
     awaitsProcessing = acknowledgement == ProducerSettings.Acknowledgement.PROCESSED;
     this.releaseBytes = releaseBytes;
     this.refusalListener = refusalListener;
@@ -241,7 +244,7 @@ final class InputLedger {
             Outcome.Status.NOT_APPLIED,
             null,
             "the inbox of key " + input.keyType() + "/" + input.key() + " is full");
-    refusalListener.accept(outcome);
+    refusalListener.accept(new Refusal(input.position(), outcome));
     return outcome;
   }
 

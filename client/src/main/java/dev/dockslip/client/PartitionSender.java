@@ -302,9 +302,9 @@ final class PartitionSender implements Route.Observer {
     session.fail(DockslipException.fromResponse(request, response));
   }
 
-  private void handleRefusal(Outcome outcome) {
+  private void handleRefusal(InputLedger.Refusal refusal) {
     pipeliningTimeNanos = loop.getNanoTime() + SERIAL_SENDING_NANOS;
-    session.recordRefusal(outcome);
+    session.recordRefusal(refusal.position(), refusal.outcome());
   }
 
   private void scheduleResend(Response.Failure failure) {

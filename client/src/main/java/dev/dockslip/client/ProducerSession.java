@@ -22,7 +22,7 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
   /** An accepted input that is unprocessed for this long counts as waiting for a blocked key. */
   private static final long MIN_BLOCKED_NANOS = Duration.ofSeconds(5).toNanos();
 
-  private record Flush(long position, CompletableFuture<Void> result) {}
+  private record Flush(long position, RefusedInputs refusals, CompletableFuture<Void> result) {}
 
   private final Router router;
   private final ProducerSettings settings;
@@ -39,10 +39,8 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
   private boolean closing;
   private @Nullable DockslipException failure;
 
-  /** The inputs that full inboxes have refused since a flush last reported any. */
-  private long refusedCount;
-
-  private @Nullable String firstRefusalError;
+  /** The refused inputs that no flush covers yet. */
+  private final RefusedInputs unflushedRefusals = new RefusedInputs();
 
   ProducerSession(
       Router router, ProducerSettings settings, ProducerIdentity identity, ProducerBuffer buffer) {
@@ -93,18 +91,25 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
     return identity.anonymous() || !buffer.hasSourcePositions();
   }
 
-  void recordRefusal(Outcome outcome) {
-    if (refusedCount++ == 0) {
-      firstRefusalError = outcome.error();
+  /** Has the first flush that covers {@code position} report its refusal. */
+  void recordRefusal(long position, Outcome outcome) {
+    RefusedInputs refusals =
+        flushes.stream()
+            .filter(flush -> flush.position() >= position)
+            .findFirst()
+            .map(Flush::refusals)
+            .orElse(unflushedRefusals);
+    if (refusals.isEmpty()) {
       LOGGER.warn("Inputs of producer '{}' are not applied: {}", identity.name(), outcome.error());
     }
+    refusals.addInput(position, outcome.error());
   }
 
   void awaitSettled(long position, CompletableFuture<Void> result) {
     if (failure != null) {
       result.completeExceptionally(failure);
     } else {
-      flushes.add(new Flush(position, result));
+      flushes.add(new Flush(position, unflushedRefusals.takeUpTo(position), result));
       updateSettledPosition();
     }
   }
@@ -207,22 +212,17 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
     }
     settledPosition = Math.max(settledPosition, position);
     while (!flushes.isEmpty() && flushes.element().position() <= settledPosition) {
-      completeFlush(flushes.remove().result());
+      completeFlush(flushes.remove());
     }
   }
 
   /** Reports refused inputs once, so that a caller that ignores outcomes loses none unnoticed. */
-  private void completeFlush(CompletableFuture<Void> result) {
-    if (refusedCount == 0) {
-      result.complete(null);
-      return;
+  private void completeFlush(Flush flush) {
+    if (flush.refusals().isEmpty()) {
+      flush.result().complete(null);
+    } else {
+      flush.result().completeExceptionally(flush.refusals().createException(identity.name()));
     }
-    String message =
-        "%d inputs of producer '%s' were not applied, the first because %s"
-            .formatted(refusedCount, identity.name(), firstRefusalError);
-    refusedCount = 0;
-    result.completeExceptionally(
-        new DockslipException(DockslipException.Reason.OVERLOADED, message));
   }
 
   /** Reports the final settled position. If that fails, the next instance merely resends more. */

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 
 class ProducerFlushTest extends ProducerFixture {
   @Test
-  @ExpectedFailure(bugs = "LEADS-F13", message = "to be completed")
   void refusalFailsOnlyTheFirstFlushThatCoversIt() {
     Producer producer = openProducer(SETTINGS);
     var unused = submitInput(producer, 0);
