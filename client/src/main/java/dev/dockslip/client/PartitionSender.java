@@ -102,10 +102,10 @@ final class PartitionSender implements Route.Observer {
     return queue;
   }
 
-  /** Returns the lowest position without an outcome, or {@link Long#MAX_VALUE}. */
-  long getFirstUnsettledPosition() {
+  /** Returns the highest position up to which every input has its outcome. */
+  long getSettledPosition() {
     return Math.min(
-        getPositionOrMax(ledger.findOldestAccepted()), getPositionOrMax(findOldestUnaccepted()));
+        getPositionBefore(ledger.findOldestAccepted()), getPositionBefore(findOldestUnaccepted()));
   }
 
   void handleCompletions(List<InputResult> results) {
@@ -325,7 +325,7 @@ final class PartitionSender implements Route.Observer {
     return unanswered != null ? unanswered : buffer.peekInput(queue);
   }
 
-  private static long getPositionOrMax(@Nullable PendingInput input) {
-    return input == null ? Long.MAX_VALUE : input.getPosition();
+  private static long getPositionBefore(@Nullable PendingInput input) {
+    return input == null ? Long.MAX_VALUE : input.getPosition() - 1;
   }
 }

@@ -213,7 +213,12 @@ final class ProducerBuffer {
 
   private long choosePosition(Submission submission) {
     if (submission.position() == Submission.NEXT_POSITION) {
-      return Math.incrementExact(Math.max(lastPosition, inheritedPosition));
+      long highestPosition = Math.max(lastPosition, inheritedPosition);
+      if (highestPosition == Long.MAX_VALUE) {
+        throw new IllegalArgumentException(
+            "the producer has used the highest position, " + highestPosition);
+      }
+      return highestPosition + 1;
     }
     if (submission.position() <= lastPosition) {
       throw new IllegalArgumentException(

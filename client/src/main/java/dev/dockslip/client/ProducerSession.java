@@ -208,7 +208,7 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
     // Read before the queues: an input submitted meanwhile has a higher position.
     long position = buffer.getLastPosition();
     for (PartitionSender sender : senders.values()) {
-      position = Math.min(position, sender.getFirstUnsettledPosition() - 1);
+      position = Math.min(position, sender.getSettledPosition());
     }
     settledPosition = Math.max(settledPosition, position);
     while (!flushes.isEmpty() && flushes.element().position() <= settledPosition) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.protocol.message.InputResult;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -30,9 +29,6 @@ class ProducerFlushTest extends ProducerFixture {
   }
 
   @Test
-  @ExpectedFailure(
-      bugs = {"CLIENT-F11", "HTTP-F8"},
-      message = "Produce requests")
   void storesTheMaximumPosition() {
     Producer producer = openProducer(SETTINGS);
     var unused = submitInput(producer, createSubmission(0, 1).withPosition(Long.MAX_VALUE));
