@@ -33,6 +33,7 @@ final class ConditionalCommand {
 
   /** Runs a command within one request timeout. Thread-safe. */
   static CompletableFuture<Void> start(Router router, RequestFactory factory) {
+    Requests.checkEncodable(factory.createRequest(/* commandId= */ 1, Request.UNKNOWN_VERSION));
     return router
         .getLoop()
         .startOperation(

@@ -158,6 +158,7 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
 
   <R extends Response> CompletableFuture<R> call(
       Request.ToPartition request, Class<R> responseType, Duration timeout) {
+    Requests.checkEncodable(request);
     return loop.startOperation(
         result ->
             new PartitionCall<>(

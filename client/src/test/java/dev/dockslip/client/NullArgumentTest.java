@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dockslip.protocol.message.Request;
-import dev.dockslip.testsupport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class NullArgumentTest {
@@ -12,7 +11,6 @@ class NullArgumentTest {
   private final DockslipClient client = cluster.connectClient();
 
   @Test
-  @ExpectedFailure(bugs = "CLIENT-F15", message = "raise a throwable")
   void requestThatCannotBeEncodedThrowsAtOnce() {
     StateReader reader = client.getStateReader();
     String key = cluster.findKey(0);
