@@ -64,7 +64,6 @@ final class PendingInput {
 
   /** Reports {@code outcome}, unless one has been reported. */
   void complete(Outcome outcome) {
-
     future.complete(outcome);
   }
 }
