@@ -12,7 +12,6 @@ import dev.dockslip.storage.state.RowCache;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -192,7 +191,7 @@ final class InputAdmission {
             Limits.checkPayload("event", submission.payload());
           });
       row = keys.load(request.keyIds().getFirst());
-      checkCapacity(() -> idempotencyKeys.isRepeat(row, submission));
+      partitionQuota.checkCapacity(() -> idempotencyKeys.isRepeat(row, submission));
       event = idempotencyKeys.admitEvent(request.caller(), row, submission);
     } catch (RequestException exception) {
       context.respondAfterCommit(request.caller(), exception.toFailure());
@@ -207,7 +206,7 @@ final class InputAdmission {
       if (head.request() instanceof Request.Produce batch) {
         if (!head.caller().session().isPeer()) {
           RequestException.validate(() -> checkInputs(batch));
-          checkCapacity(() -> isRepeat(batch, head.caller().session()));
+          partitionQuota.checkCapacity(() -> isRepeat(batch, head.caller().session()));
           checkInboxes(batch, head.caller().session());
         }
         producer = producers.beginBatch(batch, head.caller().session());
@@ -258,18 +257,6 @@ final class InputAdmission {
     QueuedRequest head = queue.remove();
     queuedBytes -= head.byteCount();
     return head;
-  }
-
-  /** A repeat adds nothing to the backlog, so it needs only the memory for its answer. */
-  private void checkCapacity(BooleanSupplier isRepeat) {
-    context.checkUnsentResponses(/* isRead= */ false);
-    try {
-      partitionQuota.checkCapacity();
-    } catch (RequestException refusal) {
-      if (!isRepeat.getAsBoolean()) {
-        throw refusal;
-      }
-    }
   }
 
   private boolean isRepeat(Request.Produce batch, Session session) {

@@ -6,6 +6,7 @@ import dev.dockslip.protocol.message.ErrorCode;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * Decides whether a partition takes external input, and names what fills it. Messages are never
@@ -23,9 +24,14 @@ final class PartitionQuota {
   }
 
   void checkCapacity() {
+    checkCapacity(() -> false);
+  }
+
+  /** A repeated input adds nothing to the backlog, but still needs memory and disk space. */
+  void checkCapacity(BooleanSupplier isRepeat) {
     context.checkUnsentResponses(/* isRead= */ false);
     long backlogBytes = context.journal().getHeader().backlogBytes;
-    if (backlogBytes >= context.settings().maxBacklogBytes()) {
+    if (backlogBytes >= context.settings().maxBacklogBytes() && !isRepeat.getAsBoolean()) {
       throw createRefusal(
           "holds a backlog of %d bytes, and its quota is %d"
               .formatted(backlogBytes, context.settings().maxBacklogBytes()));

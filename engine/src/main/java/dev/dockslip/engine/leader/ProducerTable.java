@@ -287,7 +287,8 @@ final class ProducerTable implements InputOutcomes {
     cacheMemory.setUsedBytes(
         ((long) cache.size() + waitingProducers.size()) * CACHED_PRODUCER_BYTES);
     Iterator<Producer> oldestFirst = cache.values().iterator();
-    while (cacheMemory.isExhausted() && (oldestFirst.hasNext() || !waitingProducers.isEmpty())) {
+    // The newest waiting producer stays, so that even an exhausted budget allows notifications.
+    while (cacheMemory.isExhausted() && (oldestFirst.hasNext() || waitingProducers.size() > 1)) {
       if (waitingProducers.size() > cache.size() || !oldestFirst.hasNext()) {
         waitingProducers.pollFirstEntry().getValue().waitingInputCount = 0;
         cacheMemory.releaseBytes(CACHED_PRODUCER_BYTES);
