@@ -1,0 +1,116 @@
+# The archive
+
+The code that this entry describes is not on main.
+
+## Problem
+
+There was no backup, and at 150,000 events/s on three nodes a journal reached back two minutes. Copies of data
+directories differ in age, so restoring them loses or repeats messages between keys. Unless a figure is given,
+the options below were compared by reasoning, and only the chosen one was built.
+
+## Writers that need no fence
+
+| option | verdict |
+| --- | --- |
+| A lease or a conditional put on a manifest | Compatible stores differ in this, and it adds a request to every upload |
+| Only the current leader writes | A paused leader's request can land at any time |
+| **Every writer writes only committed entries, under a name that says which** | Chosen. Overlapping segments agree, so a stale leader costs only space |
+
+That holds while an index has one entry. A forced recovery breaks it, so the recovery id is part of a
+stream's name. A restore does too, and two of them can share a second, so each has a timeline with a random part.
+The timeline was first a field of the partition header. A child of a split has no header before its
+activation, and would have written into the founding timeline; it is now in the placement. A cluster that was founded
+again has neither, so each new leader compares the archive's last segment with its own log.
+
+Names sort by descending index, because S3 lists only forward, and the newest of 600,000 segments must take one request.
+
+## The cut
+
+Each partition is moved back while it reflects something that another lacks, which ends at the latest
+consistent cut. The rules need a few rows, and a segment starts with their last values, so planning reads the
+heads of the segments since a snapshot, and only the last few whole.
+
+| option | verdict |
+| --- | --- |
+| Send a message only once it is archived | Every set of log ends is consistent, but each hop takes a second, and an outage of the store stops messages |
+| Cut all partitions at one time | Their clocks are lower bounds, not causal ones |
+| Repair instead of moving back | Possible for a lost receipt, but not for a message whose sender is lost |
+
+**Clients are a channel too.** We missed that, and 5 of the first 24 simulated runs lost events: a
+producer's resume position, stored in one partition, covered inputs that another one's point lacked. The cut
+cannot see which partition got which input. Taking the minimum over all partitions would resend from 0 where one
+is idle. A restore at first set the positions back by 5 s. [Resume points](resume-points.md) have replaced that.
+
+The same runs showed a new outbox overtaking a restored one, and a snapshot that was ahead of the uploaded
+log. Restoring that left a gap of half a second, at which the journals of its keys ended for good.
+
+**A split's copy is a channel too.** The cut allowed a parent's cutover beside a child that had archived none of
+its imported batches. The parent then copied its rows again, as after a forced recovery. That copy omits the producers'
+positions, so the child applied resent events twice, in 3 of about 300 runs. A cutover now depends on the batches that the
+child acknowledged before it. Depending on the child's activation would be simpler, but then an instant between
+cutover and activation would be no cut, and the barrier below relies on every instant being one.
+
+## Archived intents
+
+Waiting for the upload of the intent is not enough. If its partition had earlier received a message whose
+sending is not archived, the cut goes back before both, and the resent event gets a second hold.
+
+| option | verdict |
+| --- | --- |
+| Track which messages each entry depends on | Confirmation travels one causal hop per round, and keys exchange hundreds per second |
+| A watermark of times | Relies on the clocks of different replica sets |
+| Each node computes the cut from the store | 14,000 requests/s on 60 nodes |
+| **A barrier: all partitions archive what they had committed at one instant** | Chosen. A real instant is a consistent cut, and a restore takes the latest. The price is that any unavailable partition holds these calls |
+
+Expiry waits for a barrier too. Otherwise one partition that lags would lose the others' points that it needs.
+
+## Outages
+
+Dropping the log and taking a snapshot later would keep the disks from filling. But deltas are undone backward, so
+a gap ends every journal that crosses it. Replicas keep the log instead, and a gap is reported where it still
+arises: when a replica that was filled from a snapshot leads during an outage.
+
+## Journals
+
+| option | verdict |
+| --- | --- |
+| Download whole log segments | No rewrite, but 3 MB per record at 150,000 events/s. The first default |
+| Sorted files with Bloom filters, and compaction | A week has tens of thousands of files per partition to probe, or to merge |
+| Files sorted by key hash, found through the chain | Built, and deleted after `c528cb49`. Median 87 ms and at most 395 ms per 100 records of 100 million, but 4.3 µs per event and twice the bytes |
+| An index of keys per segment | A record already names its predecessor's entry |
+| **Ranged reads of the log** | Chosen. A segment starts with the size of each entry, and each entry has a checksum: 12 bytes per entry. Median 82 ms, at most 201 ms |
+
+We had assumed that reads need records grouped by key. But a key whose 100 records span the archive has one per file in either
+layout, so both take two requests per record, of which skip pointers leave about 45 in series.
+
+Records that must outlive the log still need a copy, because keeping the log for years would keep erased keys and other key
+types too. That copy is now a segment without the other operations, so it has no format or reader of its own.
+
+## Timelines that nobody writes
+
+Planning a restore before stopping the old cluster is natural, and so is a second attempt at another time. Both left a timeline
+that never expired. From the store alone, it looks like that of a running cluster with a long outage. Comparing its end with
+our clock would let a drill with a wrong clock, or a short retention, delete the production's backup. So it must also be unchanged
+in seven consecutive maintenances, and be older than its own cluster's retention.
+
+## Erasure
+
+Rewriting log segments would break the counters and blocks that a key's operations feed. Encrypting per key needs
+a key store that is itself backed up. So logs and snapshots expire by age, a ledger makes a restore erase again, and
+only journal files, which can live for years, are rewritten. The ledger first held hashes, for good, and a restore
+would have hashed every key. It holds names instead, and expires with the log that has those names anyway.
+
+## Cost
+
+Performance has the runs. At 150,000 events/s, in CPU µs per event:
+
+| commit | log upload | journal files and expiry | snapshots |
+| --- | --- | --- | --- |
+| `af8213d5` | 1.2 | 4.3 | 1.0 |
+| `eaf9caf1` | 1.3 | 0.1 | 0.3 |
+
+The first added 16%, against a goal of 10%. Journal files read the log back, divide it by key and compress it
+again, and double the stored bytes, at 254 per record each. So a key type now has them only if it has a journal retention. A snapshot
+now follows a log of four times its size, instead of two.
+
+The p99 stayed above the goal in both runs. Start with a paired baseline on an idle machine.

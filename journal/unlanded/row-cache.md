@@ -1,0 +1,122 @@
+# The row cache
+
+The code that this entry describes is not on main.
+
+## Problem
+
+At `3f50a6f4`, a `fleet` event cost 24 µs on the development machine. In percent of a node's samples: cold reads
+21, followers' patches 8, checkpoints 8, garbage collection 6.
+
+The cache was two tables that alternated at each checkpoint. Each had half of the memory, and a row in use was in
+both. So 1,736 MiB held about 2 million of the 4 million main rows, and a shorter checkpoint interval would have
+made it fewer.
+
+| option | verdict |
+| --- | --- |
+| Followers keep deltas unmerged | Not built. A checkpoint must merge them, which is the same read, and a failover would start cold. Appending a delta costs the same cache misses as patching a cached row |
+| Map the segments | Not built. The pages count as resident memory, and a page fault delays safepoints |
+| Move each changed row to the end of a log, as FASTER does | Not built. Checkpoints read sequentially, but every interval turns half of the rows into garbage |
+| Free lists by size | Not built. No copying, but the memory stays with sizes that are no longer used |
+| **One table, changed in place, with CLOCK eviction** | Chosen, together with [smaller rows](row-dictionary.md) |
+
+## Design
+
+- **A row has the epoch of its last change.** A checkpoint reads the previous epoch's rows where they are. A change
+  meanwhile goes to a copy, for which an eighth of the memory stays free.
+- **Each slab lists its changed rows**, so a checkpoint's cost follows the changes and not the cache's size.
+- **Eviction takes the oldest slab**, a few rows per write, and appends the rows that stay. If a checkpoint still
+  needs rows of that slab, they are copied out. Otherwise one hot row would pin a slab, and stop eviction.
+- **Checkpoints no longer visit rows in hash order**, so they prefetch the store's index in batches. So do reads.
+
+## Results
+
+Single verified runs of 30 s on a machine whose other 18 cores went from idle to saturated during the series. The
+totals therefore understate the gains; compare the thread groups. All figures are µs per event.
+
+| change | total | reads in advance | checkpoints | disk bytes |
+| --- | --- | --- | --- | --- |
+| `3f50a6f4` | 24.0 | 3.6 | 1.9 | 1,473 |
+| One table, batched reads, faster varints | 25.6 | 2.6 | 2.1 | 1,500 |
+| Also the dictionary, encoded bundles, deltas by words, and default inlining | 21.6 | 1.6 | 1.0 | 1,140 |
+| Also keys compared by words and grouped batches, after 45 s of warm-up instead of 15 | 19.5 | 1.1 | 1.3 | 1,249 |
+
+**One table alone showed no gain in the total.** The main rows still did not fit, and evicting costs CPU. We had also
+expected fewer checkpoints, but the log's retention requests one every 8 million events or so. The small changes
+were not measured alone. [Performance](../../docs/performance.md) has the current figures.
+
+On an idle machine, `af69339` then took 19.7 µs and 1,179 disk bytes. On another, `c5b6fb6` took 24.5 µs and 2,163
+bytes: checkpoints 2.1 instead of 1.1, reads in advance 1.9 instead of 1.4, and workers 15.8 instead of 13.1. It
+checkpoints four times as often, for [a shorter restart](startup.md#the-replay), which accounts for the bytes. We did
+not separate that from the other changes in between, or from the difference between the machines.
+
+The profile is now flat: JSON of events and emits 9%, followers' apply 10, checkpoints 8, the event loop 8, LZ4 6,
+reads in advance 6, handlers' reads 4, ordered rows 4. A parser of our own for flat JSON objects might save 4%. We
+did not build it: it would be a second parser of untrusted input, with Jackson as its fallback.
+
+The three nodes allocate about 16 KB per event, and no site has more than 7% of that. Followers no longer copy
+the row that they patch, and short strings need no temporary array; that gain was not measured.
+
+## What a flat profile leaves
+
+Differences of a few percent vanish between runs on a shared machine. So each of one cluster's three nodes ran another build
+or other flags, with the hubs' share reduced, and we compared their workers' CPU time. Equal nodes differed by about 3%.
+
+| change | workers' CPU |
+| --- | --- |
+| Prefetch twice as far ahead of allocations | −1% |
+| Zero small allocation buffers in bulk (`-XX:+ZeroTLAB`) | +6% |
+| No vectorized or unrolled loops; AVX2 instead of AVX-512 | +3%; +4% |
+| **One hunk for changes within 32 bytes, one hash per prefetched key, no lists for idle producers** | −2% and +3%, the second under the profiler. Deltas fell from 7.3 to 5.5% of the profile, and peer traffic rose by 4% |
+| **No search for matches in rows that do not compress** | The checkpoint threads fell by 15 to 20% |
+
+We had suspected the 13 KB that an event allocates, because trivial methods showed 100 ns each. The first two rows refute that. Everything, JSON
+included, takes two to three times as long as in a loop on an idle core, which fits vCPUs that are hyperthreads.
+
+In percent of a node on `fleet`, after 110 s at 250,000 events/s:
+
+| work | share | its floor, and why it stays |
+| --- | --- | --- |
+| Handler, with JSON of the event (6) and the emit (3), and state (4) | 21 | Jackson's own speed |
+| Followers apply, without LZ4 | 12 | Two more copies of the state |
+| Event loop | 11 | Half is system calls, which shrink at saturation |
+| Record, delta and row | 10 | |
+| Admission and the row's decoding | 10 | |
+| LZ4 | 8 | It halves the peer traffic |
+| Checkpoints | 6 | Three copies, as often as a short restart needs |
+| Log | 4 | |
+| Calls | 4 | |
+
+Kafka Streams without fsync and calls pays for none of the rows about copies of the state, calls and the journal, and its
+batches last a second. Twice its rate would need half of this table to go. We found no candidate above 3%:
+
+| not built | estimate |
+| --- | --- |
+| Patch rows in place | 1% |
+| Admit a large value to the cache only at its second read | 2% |
+| Warm the cache by reading recent segments in order | Halves the cost of the cold reads, but pays it all in the first seconds, when CPU is scarcest |
+| Buckets of timer hints instead of a row per key | 1.5%, and a new format |
+
+## A handler's cold reads
+
+Main rows are read in advance, but nobody knows which large value or map a handler will read.
+
+| option | verdict |
+| --- | --- |
+| Read all of a key's rows in advance | Three times the reads on `fleet`, where one event in ten needs them |
+| Read outside the partition's lock, and let the watchdog detach the run | An SSD answers before the watchdog does |
+| Ask the kernel whether the read would block | Needs `preadv2`, which only Linux has |
+| **Abandon the run, read on another thread, and run it again** | Chosen, while a quarter of the last 64 reads took over 50 µs |
+
+A deferred input becomes the key's open invocation, as at a call, so order and failover need no new case. Its
+second run waits for further reads, as do reads of a map that has outgrown its bundle. Tests cover the
+mechanism, but its effect on throughput beyond the page cache was not measured.
+
+One simulator seed paused a key as a suspected message loop with deferred runs, and not without them. Any change
+alters a seed's whole run, and that seed passed after the next rebase, so the cause is not known. A key whose
+rows do not stay cached is deferred at every input, and may have fallen behind its messages.
+
+## Bundles, reviewed
+
+No fault was found in their creation, overflow or deletion. But each operation decoded the whole bundle into a
+tree, on every replica; `Bundle` now searches the encoded bytes. A handler that deletes its key and writes a map in
+the same invocation leaves that key without a bundle, which is only slower.

@@ -1,0 +1,143 @@
+# A node's restart
+
+The code that this entry describes is not on main.
+
+## Problem
+
+A node of `fleet` (4 million keys, 150,000 events/s) was ready 12 s after its restart. We wanted 6 s.
+
+Unless stated, figures come from `bin/bench --workload fleet --rate 150000 --kill-at ...`, with three nodes on
+8 cores, of which live traffic takes 6.4. Other work kept the machine's remaining cores overloaded, so equal
+runs differed by seconds. Each figure is one restart.
+
+**Our first measurements were wrong.** They showed 5.3 to 7.2 s, always 0.2 to 0.4 s after the node listened,
+while its collector's log showed a replay of several more seconds. Readiness did not wait for the replay then.
+All figures below do.
+
+| state | listens, s | ready, s |
+| --- | --- | --- |
+| At first | 5.1 to 6.9 | not measured |
+| With the AOT cache, and the log read while the application and the state store load | 3.9 | 10.9 |
+| The same, without `AlwaysPreTouch` | 3.2 to 3.6 | 10.2 to 16.4 |
+| With summaries, and `log.max-replay` of 512 MiB | 4.0 | 9.8 |
+| The same, with the heap touched in the background | 1.9; 3.7 under the profiler | 7.1; 11.1 |
+| The same, with the heap not touched | 1.6 | 6.3 |
+| The same, touched in the background, without the cache | 5.9 | 16.4 |
+| `da43c596`, while the cluster could not sustain the rate | 2.2 to 2.7 | 13.4 to 15.2 |
+| `5b7f55bf` | 1.9, 2.0, 2.5 | 10.9, 8.1, 10.3 |
+| `878e0555` | 2.8, 2.4, 2.4 | 13.7, 10.6, 12.6 |
+
+**That misses 6 s.** In its first 7 s, the third node of `5b7f55bf` got 22 CPU seconds: 38% went to the JIT compilers,
+30% to the replay and its row reads, and 8% to page faults of the heap.
+
+## The AOT cache
+
+Applications have their own class loader, so a built-in one can train the cache. `TrainingRun` runs three real
+nodes with and without TLS, and restarts one under load. It took 22 s and 92 CPU seconds, for 75 MB.
+
+One node replayed 1.5 million freight events, and then led 30,000 more. Three alternating runs, in CPU seconds:
+
+| | until ready | the 30,000 events |
+| --- | --- | --- |
+| No cache | 13.1, 12.8, 14.0 | 7.6, 6.4, 9.1 |
+| **Classes and profiles** | 8.2, 7.7, 10.0 | 11.8, 9.5, 9.0 |
+| Classes only (`-XX:-AOTReplayTraining`) | 8.4, 11.2, 9.7 | 8.8, 8.0, 7.4 |
+
+So the classes pay, and we could not show that the profiles do. If a quiet machine confirms that, a far shorter
+training suffices. `-XX:+AOTCompileEagerly` made no visible difference in two restarts.
+
+| when to train | verdict |
+| --- | --- |
+| In `bin/package` | A cache fits one build of the JDK, which the archive does not include |
+| Before the first start | Prolongs the outage of a node whose JDK was updated in the meantime |
+| In the background at nice 19 | Took all idle CPU of loaded nodes for minutes, and raised their p99 two to four times |
+| **The same, with pauses while the machine is busy; `create-cache` on request** | Chosen. On an overloaded machine it took 9 minutes and 150 CPU seconds |
+
+The data directory holds the cache, because a container or a systemd unit may have no other writable one.
+A first JVM finds and validates it, in 0.2 s. We tried what the JVM does with an unsuitable cache:
+
+| fault | the JVM | therefore |
+| --- | --- | --- |
+| A jar has another modification time | ignores the cache | The name covers the jars' contents too, since image builders fix those times |
+| The file is truncated, or its classes are damaged | ignores it, the latter with `-XX:+VerifySharedSpaces` | |
+| Its archived heap is damaged | **exits** | A checksum of our own |
+| `-Xshare:off` | **exits** | Such options turn the cache off |
+| JMX or the flight recorder; a heap of 40 GiB | ignores it | Those select another training |
+
+### The warm-up and the inlining limits
+
+The limits are gone, because they cost about 3 µs per event for good.
+
+**We removed the warm-up too, and that was wrong.** The cache holds no compiled code, and a follower never makes the
+JVM compile a leader's. `rebalance` then stalled for 321 and 492 ms at a new node's first leadership. A node without
+a cache had a p99 of 1,036 and 1,328 ms in that window, against 102 to 367 ms with one.
+
+It is back as the service `WarmUp`, which the test kit provides, so that the server does not depend on it. It now
+runs once the node is ready, and so delays neither the start nor the replay. The restarts in the first table
+had none, except in its first and last rows. With it, `rebalance --seed 7201` passed on 14 free cores, with a longest stall
+of 87 ms. On overloaded cores, at 10,000 events/s, it failed with 448 ms and 218 client errors.
+
+## The log
+
+A start read and verified the whole retention: over 2 s for 4 GiB here, and proportionally more on a slower
+disk. Reading ahead on a second thread could only hide the checksums, and four readers were no faster than one.
+
+A summary per complete segment lists its records without the commands. The price is that a start no longer
+finds all damage. We considered three rules:
+
+| rule | verdict |
+| --- | --- |
+| Verify the segments that will be replayed | Reads those twice |
+| Verify everything in the background | Competes with the replay, and stops a node for entries that nobody needs |
+| **Verify a segment whose inode or change time differs from its summary's** | Chosen. It finds whatever a program did |
+
+Damage below the file system now acts as if it had happened just after the start: the read fails, the node
+stops, and the summary is deleted so that the next start recovers from the peers. The simulated clusters'
+segments are too short for summaries, so only `LogCrashTest`, `LogSummaryTest` and real processes cover them.
+
+## The replay
+
+Partitions checkpointed at half the retention, every 55 s. A `log.max-replay` of 512 MiB makes that 14 s. One run each,
+the second with `log.retention` of 1 GiB and without the cache:
+
+| interval | checkpoints and compaction, µs per event | disk bytes per event |
+| --- | --- | --- |
+| 2 GiB | 1.0, with no compaction in its 60 s | 1,297 |
+| 512 MiB | 2.5 | 1,531 |
+
+At this rate, the rest of a replay is mostly the 7 s that the node missed, so a lower bound gains little.
+
+512 MiB was the first default, chosen at 150,000 events/s alone. At saturation it wrote 2,125 to 2,212 disk bytes
+per event, over the goal of 2,100. These are single runs of `2a75d74c` on one idle machine, from the top down:
+`--rate max --nominal-rate 350000 --duration 45`, and then `--rate 150000 --kill-at 30 --duration 50`.
+
+| `log.max-replay` | events/s | CPU µs | of that, checkpoints and compaction | disk bytes | restart, s |
+| --- | --- | --- | --- | --- | --- |
+| 512 MiB | 203,898 | 35.8 | 2.7 | 2,104 | not run |
+| **1 GiB** | 329,422 | 22.0 | 2.2 | 1,776 | 6.9 |
+| 2 GiB | 383,946 | 20.1 | 1.4 | 1,690 | 12.8 |
+
+The default is 1 GiB, the smallest of these that meets the goals for CPU and disk writes. Its restart missed
+the goal of 6 s, and 2 GiB nearly doubled it. The table overstates the differences in throughput: the vCPUs waited
+37 s for their host in the first run (512 MiB reached 318,000 on another machine), and the workers' CPU time
+also fell from the second run to the third, from 14.4 to 13.5 µs. A restart's time depends on how long ago the
+last checkpoints were, so one sample of each is a rough comparison.
+
+## The heap
+
+`AlwaysPreTouch` took 1.3 to 1.9 s for 4 GiB on this virtual machine, before anything else could start. One
+background thread now does the same atomic additions. Not touching the heap was faster still in one restart,
+but leaves a new node to take the faults under load.
+
+## All nodes at once
+
+Three nodes with little state were killed and started together, with a producer waiting. The first
+acknowledgement came after 2.4 and 2.5 s with 12 partitions, and after **35 and 39 s** with 240
+(the cause). It now takes 3.4 and 3.6 s. A node with an empty disk still creates its column
+families one by one, which took 16 s for 240.
+
+## Deoptimization after a preload
+
+When live traffic started, a node logged 59 uncommon traps in 15 methods, and about 130 optimizing compilations
+in 10 s. Most were type checks in the application's handler and its event decoder, which had seen only bookings.
+Four traps were in the runtime. A training cannot cover an application's classes, so we changed nothing.
