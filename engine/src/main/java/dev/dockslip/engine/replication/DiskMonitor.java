@@ -2,7 +2,7 @@ package dev.dockslip.engine.replication;
 
 import dev.dockslip.storage.log.LogStore;
 
-/** Detects that the log store's writes do not become durable. */
+/** Detects that the log store's fsyncs do not complete. */
 final class DiskMonitor {
   /** One second. Ticks are counted, so that a pause of the process is not taken for a stall. */
   private static final int MAX_TICKS_WITHOUT_PROGRESS = 20;
@@ -11,7 +11,7 @@ final class DiskMonitor {
   private static final long MAX_UNSYNCED_BYTES = 128 << 20;
 
   private final LogStore logStore;
-  private long durablePosition;
+  private long syncCount;
   private int ticksWithoutProgress;
 
   DiskMonitor(LogStore logStore) {
@@ -19,10 +19,11 @@ final class DiskMonitor {
   }
 
   void tick() {
-    long position = logStore.getDurablePosition();
-    boolean isProgressing = position > durablePosition || position == logStore.getWrittenPosition();
+    long newSyncCount = logStore.getSyncCount();
+    boolean isProgressing =
+        newSyncCount > syncCount || logStore.getDurablePosition() == logStore.getWrittenPosition();
     ticksWithoutProgress = isProgressing ? 0 : ticksWithoutProgress + 1;
-    durablePosition = position;
+    syncCount = newSyncCount;
   }
 
   boolean isStalled() {

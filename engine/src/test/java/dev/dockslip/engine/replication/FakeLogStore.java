@@ -122,6 +122,11 @@ final class FakeLogStore implements LogStore {
   }
 
   @Override
+  public long getSyncCount() {
+    return syncCount;
+  }
+
+  @Override
   public long getUnsyncedBytes() {
     return unsyncedWrites.size();
   }

@@ -61,6 +61,9 @@ public interface LogStore extends AutoCloseable {
   /** Returns the position up to which writes are durable. */
   long getDurablePosition();
 
+  /** Returns the number of completed fsyncs. A write needs several to become durable. */
+  long getSyncCount();
+
   /** Returns the bytes written but not yet durable, for backpressure. */
   long getUnsyncedBytes();
 

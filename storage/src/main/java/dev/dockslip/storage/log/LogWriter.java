@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,7 @@ final class LogWriter {
   private final long nonce;
   private final long openedGeneration;
   private final Deque<LogRecord> queuedRecords = new ArrayDeque<>();
+  private final AtomicLong batchSyncCount = new AtomicLong();
   private Runnable batchHandler = () -> {};
   private Manifest manifest;
   private boolean isWriting;
@@ -88,6 +90,10 @@ final class LogWriter {
 
   long getDurablePosition() {
     return durablePosition;
+  }
+
+  long getSyncCount() {
+    return batchSyncCount.get() + manifestStore.getSyncCount();
   }
 
   long getUnsyncedBytes() {
@@ -230,6 +236,7 @@ final class LogWriter {
     scheduler.runOnSyncThread(
         () -> {
           file.sync();
+          batchSyncCount.incrementAndGet();
           manifestStore.write(batch.seal());
           scheduler.runOnEventLoop(() -> completeBatch(batch));
         });

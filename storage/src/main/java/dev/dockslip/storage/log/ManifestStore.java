@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,7 @@ final class ManifestStore {
   private final List<DiskFile> files = new ArrayList<>();
 
   private final Disk disk;
+  private final AtomicLong syncCount = new AtomicLong();
 
   /** Opens both files, creating any that is missing. */
   ManifestStore(Disk disk) throws IOException {
@@ -69,8 +71,14 @@ final class ManifestStore {
       for (DiskFile file : files) {
         file.write(0, buffer.rewind());
         file.sync();
+        syncCount.incrementAndGet();
       }
     }
+  }
+
+  /** Returns the number of fsyncs that {@link #write} has completed. Any thread may call it. */
+  long getSyncCount() {
+    return syncCount.get();
   }
 
   void close() throws IOException {

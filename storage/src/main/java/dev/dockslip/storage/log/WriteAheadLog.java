@@ -73,7 +73,8 @@ public final class WriteAheadLog implements LogStore {
     reportedPosition = log.manifest().position();
     contents = log.contents();
     segments = new SegmentChain(disk, scheduler, settings.segmentBytes(), log.segments());
-    cache = new EntryCache(contents, settings.cacheBytes());
+    // A cache larger than the log would only retain entries that the log has discarded.
+    cache = new EntryCache(contents, Math.min(settings.cacheBytes(), settings.retentionBytes()));
     writer = new LogWriter(log, scheduler, segments, cache, blockBytes, settings.segmentBytes());
     reader = new EntryReader(segments, scheduler, blockBytes);
     reclaimer = new SpaceReclaimer(contents, segments, writer, reader, scheduler, settings);
@@ -180,6 +181,11 @@ public final class WriteAheadLog implements LogStore {
   @Override
   public long getDurablePosition() {
     return writer.getDurablePosition();
+  }
+
+  @Override
+  public long getSyncCount() {
+    return writer.getSyncCount();
   }
 
   @Override

@@ -21,11 +21,8 @@ import org.slf4j.LoggerFactory;
 final class MemoryCheck {
   private static final Logger LOGGER = LoggerFactory.getLogger(MemoryCheck.class);
 
-  /** The cached rows of a key, with its timers and receipts. */
+  /** The cached rows of a key, with its map entries, timers and receipts. */
   private static final long CACHE_BYTES_PER_KEY = 1024;
-
-  /** A tenth of the inputs adds a map entry, whose row can stay cached. */
-  private static final long CACHE_BYTES_PER_INPUT = 32;
 
   private final CheckedRun run;
   private final FaultyCluster cluster;
@@ -59,8 +56,7 @@ final class MemoryCheck {
   }
 
   private long estimateCachedBytes() {
-    return CACHE_BYTES_PER_KEY * run.getRecorder().getKeys().length
-        + CACHE_BYTES_PER_INPUT * run.getRecorder().getDurableCount();
+    return CACHE_BYTES_PER_KEY * run.getRecorder().getKeys().length;
   }
 
   private long computeGrowthMebibytes(
