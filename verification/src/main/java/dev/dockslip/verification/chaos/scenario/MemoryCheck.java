@@ -40,7 +40,7 @@ final class MemoryCheck {
     RunSettings settings = run.getSettings();
     Measurements measurements = run.getMeasurements();
     // The constant parts are the log's cache and index, and pooled buffers.
-    long maxHeapMebibytes = settings.chooseBySize(128, 32) + (estimateCachedBytes() >> 20);
+    long maxHeapMebibytes = settings.chooseBySize(128, 24) + (estimateCachedBytes() >> 20);
     measurements.requireAlwaysAtMost(
         "live_heap_growth_mib",
         maxHeapMebibytes,
