@@ -6,7 +6,6 @@ import dev.dockslip.raft.Entry;
 import dev.dockslip.storage.log.PartitionLog;
 import dev.dockslip.storage.log.WriteAheadLog;
 import java.io.IOException;
-import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +34,7 @@ final class LogCacheTest {
     assertThat(payloads.stream().filter(payload -> !payload.refersTo(null)).count())
         .as("reachable payloads")
         .isBetween(1L, (long) RETENTION_BYTES / PAYLOAD_BYTES);
-    Reference.reachabilityFence(process);
+    // The last use keeps the log reachable during the collection.
+    assertThat(log.getLastIndex()).isEqualTo(1000);
   }
 }
