@@ -6,7 +6,7 @@
 **Cause.** Format 1 wrote state through getters, and format 2 read it directly into fields. Accessors that
 convert units changed the value likewise.
 
-**Fix.** State of format 1 is read through its setters. Writing a class whose shadowed field holds data is
-refused, so its key pauses with the state intact.
+**Fix.** The key pauses with its state intact. The first fix read such state through its setters, which was
+[wrong for another writer](bug-MIXED-F2-plain-state.md).
 
-**Test.** `StoredDataTest.stateOfFormat1IsReadThroughTheAccessorsThatWroteIt`.
+**Test.** `StoredDataTest.plainJsonWhoseMeaningDependsOnItsWriterCannotBeDecoded`.

@@ -19,6 +19,10 @@ final class CollectionWrappers {
 
   private CollectionWrappers() {}
 
+  static boolean isUnmodifiableWrapper(Object value) {
+    return value.getClass().getName().startsWith("java.util.Collections$Unmodifiable");
+  }
+
   /** Returns the innermost container that {@code value} wraps, or else {@code value}. */
   static Object unwrapContainer(Object value) {
     if (!IS_WRAPPER.get(value.getClass())) {

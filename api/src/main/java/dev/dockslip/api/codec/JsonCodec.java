@@ -131,7 +131,7 @@ public final class JsonCodec<T> implements Codec<T> {
 
   /** Decodes state with the order of sets in which a handler may have made journaled calls. */
   T decodeFormat1(byte[] bytes) {
-    return readValue(() -> Mappers.getFormat1StateMapper().readValue(bytes, type));
+    return readValue(() -> PlainState.readValue(bytes, type));
   }
 
   boolean isForState() {

@@ -3,7 +3,6 @@ package dev.dockslip.api.codec;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
-import java.util.Date;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.core.TokenStreamFactory;
@@ -63,9 +62,14 @@ final class Mappers {
     return OUTPUT;
   }
 
-  /** Returns the mapper for state, but with setters, and sets that are decoded as in a message. */
+  /** Returns the mapper for state, but with sets that are decoded as in a message. */
   static ObjectMapper getFormat1StateMapper() {
-    return Format1State.MAPPER;
+    return Format1State.FIELD_MAPPER;
+  }
+
+  /** Like {@link #getFormat1StateMapper}, but it calls getters and setters, as format 1 did. */
+  static ObjectMapper getFormat1AccessorMapper() {
+    return Format1State.ACCESSOR_MAPPER;
   }
 
   private static MapperBuilder<?, ?> createBuilder(Usage usage) {
@@ -113,8 +117,11 @@ final class Mappers {
       builder
           .addModule(new SimpleModule("booleans").setDeserializerModifier(new BooleanFieldNames()))
           .addModule(new SimpleModule("scalars").setDeserializerModifier(new StrictScalars()))
-          .withConfigOverride(
-              Date.class, override -> override.setFormat(JsonFormat.Value.forLeniency(false)));
+          .addModule(new SimpleModule("dates").setDeserializerModifier(new StrictDates()));
+      for (Class<?> type : StrictDates.MILLISECOND_TYPES) {
+        builder.withConfigOverride(
+            type, override -> override.setFormat(JsonFormat.Value.forLeniency(false)));
+      }
     }
     if (usage == Usage.OUTPUT) {
       builder.addModule(new SimpleModule("subtypes").setSerializerModifier(new UntypedSubtypes()));
@@ -128,15 +135,18 @@ final class Mappers {
 
   private static final class Format1State extends ImplicitAnnotations {
     private static final long serialVersionUID = 1;
-    static final ObjectMapper MAPPER =
-        createBuilder(Usage.STATE)
-            .classIntrospector(
-                new FieldIntrospector(/* omitsBackingFields= */ false, /* keepsAccessors= */ true))
-            .annotationIntrospector(new Format1State())
-            .build();
+    static final ObjectMapper FIELD_MAPPER = createMapper(/* keepsAccessors= */ false);
+    static final ObjectMapper ACCESSOR_MAPPER = createMapper(/* keepsAccessors= */ true);
 
     Format1State() {
       super(Usage.STATE);
+    }
+
+    private static ObjectMapper createMapper(boolean keepsAccessors) {
+      return createBuilder(Usage.STATE)
+          .classIntrospector(new FieldIntrospector(/* omitsBackingFields= */ false, keepsAccessors))
+          .annotationIntrospector(new Format1State())
+          .build();
     }
 
     @Override

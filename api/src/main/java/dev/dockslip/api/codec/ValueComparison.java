@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -33,6 +34,9 @@ final class ValueComparison {
   private final Traversal traversal = new Traversal();
   private final IdentityHashMap<Object, Object> copies = new IdentityHashMap<>();
 
+  /** The objects that the value refers to other than through an unmodifiable wrapper. */
+  private final Set<Object> exposedObjects = Collections.newSetFromMap(new IdentityHashMap<>());
+
   ValueComparison(Usage usage, Class<?> rootType) {
     this.usage = usage;
     path.add(rootType.getSimpleName());
@@ -56,8 +60,12 @@ final class ValueComparison {
     if (earlierCopy == copy) {
       return;
     }
+    if (!CollectionWrappers.isUnmodifiableWrapper(original)) {
+      exposedObjects.add(backing);
+    }
     if (earlierCopy != null
         && usage == Usage.STATE
+        && exposedObjects.contains(backing)
         && (traversal.hasIdentity(backing) || isMutableObject(original))) {
       throw createFailure(
           "another field refers to the same mutable %s, which would be read back as two objects; store a copy or an id"

@@ -8,9 +8,12 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.dockslip.api.Codec;
 import dev.dockslip.testsupport.ExpectedFailure;
+import java.sql.Timestamp;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.Month;
+import java.util.Calendar;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
@@ -37,9 +40,63 @@ class EventDecodingTest {
   }
 
   @Test
+  void numberForADateThatCannotBeSecondsIsMilliseconds() {
+    for (String number : List.of("1700000000000", "\"1700000000000\"")) {
+      assertThat(decodeReading("{\"date\":%s}".formatted(number)).date())
+          .isEqualTo(new Date(1_700_000_000_000L));
+    }
+  }
+
+  @SuppressWarnings("ArrayRecordComponent")
+  record Stamps(
+      Timestamp timestamp,
+      Calendar calendar,
+      byte[] bytes,
+      float[] floats,
+      double[] doubles,
+      @JsonFormat(pattern = "yyyy-MM-dd") LocalDate day,
+      @JsonFormat(pattern = "yyyy-MM-dd HH:mm") LocalDateTime minute) {}
+
+  @Test
+  void otherDateClassesAndArraysAreAsStrict() {
+    Stamps stamps =
+        decodeStamps(
+            """
+            {"timestamp":1700000000,"calendar":1700000000,"bytes":[-1,127],"floats":[1.5,"Infinity"],\
+            "day":"2024-02-29","minute":"2024-02-29 08:00"}""");
+
+    assertThat(stamps.timestamp().getTime()).isEqualTo(1_700_000_000_000L);
+    assertThat(stamps.calendar().getTimeInMillis()).isEqualTo(1_700_000_000_000L);
+    assertThat(stamps.bytes()).containsExactly(-1, 127);
+    assertThat(stamps.floats()).containsExactly(1.5f, Float.POSITIVE_INFINITY);
+    assertThat(stamps.minute()).isEqualTo(stamps.day().atTime(8, 0));
+    Map.of(
+            "timestamp", "\"2024-02-30\"",
+            "calendar", "\"2024-02-30\"",
+            "bytes", "[200]",
+            "floats", "[1e60]",
+            "doubles", "[1e600]")
+        .forEach(
+            (name, value) ->
+                assertThatThrownBy(() -> decodeStamps("{\"%s\":%s}".formatted(name, value)), name)
+                    .hasMessageContaining(name));
+  }
+
+  @Test
+  void impossibleDayInAPatternIsUndecodable() {
+    assertThatThrownBy(() -> decodeStamps("{\"day\":\"2024-02-30\"}")).hasMessageContaining("day");
+    assertThatThrownBy(() -> decodeStamps("{\"minute\":\"2024-04-31 08:00\"}"))
+        .hasMessageContaining("minute");
+  }
+
+  private static Stamps decodeStamps(String json) {
+    return Codec.json(Stamps.class).decode(json.getBytes(UTF_8));
+  }
+
+  @Test
   void valueThatWouldChangeIsUndecodable() {
     Map.of(
-            "date", List.of("1700000000000", "\"2026-02-30\"", "\"20260101\""),
+            "date", List.of("100000000000", "-100000000000", "\"2026-02-30\"", "\"20260101\""),
             "day", List.of("\"2026-02-30\""),
             "localDate", List.of("1700000000"),
             "level", List.of("200", "\"200\""),

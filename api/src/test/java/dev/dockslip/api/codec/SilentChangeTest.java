@@ -101,6 +101,17 @@ class SilentChangeTest {
   }
 
   @Test
+  void fieldsMayShareAContainerThatNoneCanModify() {
+    Pair pair = new Pair();
+    List<String> names = new ArrayList<>(List.of("a"));
+    pair.names = pair.otherNames = Collections.unmodifiableList(names);
+    assertThat(copyState(Pair.class, pair).otherNames).containsExactly("a");
+
+    pair.otherNames = names;
+    assertRefused(pair, "Pair.otherNames");
+  }
+
+  @Test
   @ExpectedFailure(bugs = "CLIENT-F6", message = "Expecting code to raise a throwable")
   void subListOfAnotherFieldIsRefused() {
     Pair pair = new Pair();

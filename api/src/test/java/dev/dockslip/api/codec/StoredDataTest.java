@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import dev.dockslip.api.Codec;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -263,11 +265,107 @@ class StoredDataTest {
     }
   }
 
+  /** Format 1 wrote the getters' values, and {@code Codec.json} writes the fields' values. */
   @Test
-  void stateOfFormat1IsReadThroughTheAccessorsThatWroteIt() {
-    assertThat(readFormat1State(CarrierAccount.class, "{\"cents\":125}").getCents()).isEqualTo(125);
-    Load load = readFormat1State(Load.class, "{\"weight\":5}");
-    assertThat(copyState(Load.class, load).getWeight()).isEqualTo(5);
+  void plainJsonWhoseMeaningDependsOnItsWriterCannotBeDecoded() {
+    Load load = new Load();
+    load.setWeight(5);
+    byte[] stored = VersionedCodec.fromCodec(Codec.json(Load.class)).encodeStored(load, 1000);
+
+    assertThatThrownBy(() -> readState(Load.class, stored)).hasMessageContaining("migrateTo");
+    assertThatThrownBy(() -> readFormat1State(Load.class, "{\"weight\":5}"))
+        .hasMessageContaining("migrateTo");
+    assertThatThrownBy(() -> readFormat1State(CarrierAccount.class, "{\"cents\":125}"))
+        .hasMessageContaining("migrateTo");
+    assertThat(
+            VersionedCodec.fromCodec(Codec.json(Load.class))
+                .addVersion(Codec.strictJson(Load.class), value -> value)
+                .decodeStored(stored)
+                .getWeight())
+        .isEqualTo(5);
+  }
+
+  static final class Trailer {
+    private String status;
+    private int changeCount;
+
+    public String getStatus() {
+      return status;
+    }
+
+    public void setStatus(String status) {
+      this.status = status;
+      changeCount++;
+    }
+  }
+
+  @Test
+  void plainJsonIsNotChangedByASetter() {
+    Trailer trailer = readFormat1State(Trailer.class, "{\"changeCount\":3,\"status\":\"a\"}");
+
+    assertThat(trailer.changeCount).isEqualTo(3);
+    assertThat(trailer.getStatus()).isEqualTo("a");
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record Delivery(long eta, String note, Long endTime) {
+    static final AtomicLong CLOCK = new AtomicLong();
+
+    @JsonProperty
+    boolean isOverdue() {
+      return CLOCK.get() > eta;
+    }
+
+    @JsonProperty
+    long getDelay() {
+      return (endTime == null ? CLOCK.get() : endTime) - eta;
+    }
+  }
+
+  @Test
+  void unchangedClassIsReadAfterItsGettersChange() {
+    Delivery delivery = new Delivery(5, null, null);
+    byte[] stored = VersionedCodec.unpackValue(writeState(Delivery.class, delivery));
+
+    Delivery.CLOCK.set(10);
+
+    assertThat(readState(Delivery.class, stored)).isEqualTo(delivery);
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  static final class RenamedNullableBalance {
+    private Long balanceCents;
+
+    @JsonProperty("balance")
+    public Long getBalance() {
+      return balanceCents;
+    }
+  }
+
+  @Test
+  void renamedFieldThatIsOmittedWhenNullIsNotDropped() {
+    byte[] stored = writeState(Balance.class, new Balance(50_000));
+
+    assertThatThrownBy(() -> readState(RenamedNullableBalance.class, stored))
+        .hasMessageContaining("\"balance\"");
+  }
+
+  record OrderWithLines(int count, List<String> lines) {
+    @JsonProperty
+    int getTotal() {
+      return 2 * count;
+    }
+
+    @JsonProperty
+    int getLineCount() {
+      return lines.size();
+    }
+  }
+
+  @Test
+  void getterOfANewFieldIsNotCalled() {
+    assertThat(readState(OrderWithLines.class, writeState(Order.class, new Order(4))))
+        .isEqualTo(new OrderWithLines(4, null));
   }
 
   static class Booking {
