@@ -1,0 +1,116 @@
+package dev.dockslip.verification.simulation.disk;
+
+import static dev.dockslip.verification.simulation.disk.SimulatedDisk.BLOCK_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.raft.Entry;
+import dev.dockslip.storage.disk.Disk;
+import dev.dockslip.storage.disk.DiskFile;
+import dev.dockslip.storage.log.LogStore.Condition;
+import dev.dockslip.storage.log.WriteAheadLog;
+import dev.dockslip.testsupport.ExpectedFailure;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Damage to the newest batches that were reported durable, after an unclean stop. */
+final class LogTailDamageTest {
+  private static final WriteAheadLog.Settings SETTINGS = new WriteAheadLog.Settings(4096, 65536, 0);
+  private static final String HEAD_FILE = "segment-1";
+  private static final int ENTRY_COUNT = 5;
+
+  private SimulatedDisk disk = new SimulatedDisk(1);
+
+  /** Leaves entry {@code i} in block {@code i - 1} of the head. */
+  @BeforeEach
+  void writeEntriesAndLosePower() throws IOException {
+    LogProcess process = new LogProcess(disk, SETTINGS);
+    process.store.markIntact();
+    process.flushUntilIdle();
+    for (int index = 1; index <= ENTRY_COUNT; index++) {
+      process.store.getLog(0).append(new Entry(index, 1, Entry.Type.COMMAND, new byte[20]));
+      process.flushUntilIdle();
+    }
+    disk.losePower();
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "K4", message = "expected: CORRUPT.*but was: INTACT")
+  void reportsTwoDamagedBlocksOfTheLastWrite() throws IOException {
+    corruptLastWrite();
+
+    assertThat(openCondition()).isEqualTo(Condition.CORRUPT);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "K4", message = "expected: CORRUPT.*but was: INTACT")
+  void reportsDamagedLastWriteDespiteDamageToEitherManifest() throws IOException {
+    corruptLastWrite();
+    SimulatedDisk original = disk;
+    for (String name : List.of("manifest-0", "manifest-1")) {
+      disk = original.takeSnapshot();
+      disk.corruptByte(name, 5);
+
+      assertThat(openCondition()).as(name).isEqualTo(Condition.CORRUPT);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "STORAGE-F6", message = "expected: CORRUPT.*but was: INTACT")
+  void reportsTruncationAtAnyBatch() throws IOException {
+    SimulatedDisk original = disk;
+    for (int blockCount = 0; blockCount < ENTRY_COUNT; blockCount++) {
+      disk = original.takeSnapshot();
+      replaceHead(Arrays.copyOf(disk.readFile(HEAD_FILE), blockCount * BLOCK_BYTES));
+
+      assertThat(openCondition()).as("%d blocks", blockCount).isEqualTo(Condition.CORRUPT);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "STORAGE-F6", message = "expected: CORRUPT.*but was: INTACT")
+  void reportsZerosFromAnyBatchToTheEnd() throws IOException {
+    SimulatedDisk original = disk;
+    for (int blockCount = 0; blockCount < ENTRY_COUNT; blockCount++) {
+      disk = original.takeSnapshot();
+      byte[] bytes = disk.readFile(HEAD_FILE).clone();
+      Arrays.fill(bytes, blockCount * BLOCK_BYTES, bytes.length, (byte) 0);
+      replaceHead(bytes);
+
+      assertThat(openCondition()).as("%d blocks", blockCount).isEqualTo(Condition.CORRUPT);
+    }
+  }
+
+  @Test
+  void acceptsTruncationAfterTheLastBatch() throws IOException {
+    replaceHead(Arrays.copyOf(disk.readFile(HEAD_FILE), ENTRY_COUNT * BLOCK_BYTES));
+
+    LogProcess process = new LogProcess(disk, SETTINGS);
+
+    assertThat(process.store.getCondition()).isEqualTo(Condition.INTACT);
+    assertThat(process.readEntries(0)).hasSize(ENTRY_COUNT);
+  }
+
+  /** Damages the last batch and its parity block. */
+  private void corruptLastWrite() {
+    disk.corruptByte(HEAD_FILE, (ENTRY_COUNT - 1) * BLOCK_BYTES + 50);
+    disk.corruptByte(HEAD_FILE, ENTRY_COUNT * BLOCK_BYTES + 51);
+  }
+
+  private void replaceHead(byte[] bytes) throws IOException {
+    disk.loseFile(HEAD_FILE);
+    try (Disk handle = disk.open();
+        Arena arena = Arena.ofConfined()) {
+      DiskFile file = handle.openFile(HEAD_FILE);
+      file.write(0, arena.allocate(bytes.length, BLOCK_BYTES).asByteBuffer().put(0, bytes));
+      file.sync();
+    }
+  }
+
+  private Condition openCondition() throws IOException {
+    return new LogProcess(disk, SETTINGS).store.getCondition();
+  }
+}
