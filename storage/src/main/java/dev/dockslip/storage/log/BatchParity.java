@@ -7,8 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The XOR of a batch's blocks, which follows the newest batch until the next one overwrites it.
  *
- * <p>Nothing proves that the newest batch was durable, so damage to it looks like a torn write, and
- * dropping it could lose acknowledged entries. The parity restores any one block in both cases. See
+ * <p>The parity restores any one block, whether it was torn or damaged later. See
  * journal/write-ahead-log.md.
  */
 final class BatchParity {

@@ -12,9 +12,9 @@ import java.util.List;
  *
  * <p>The manifest stores a fingerprint of inodes and creation times, which exposes new files. A
  * restore that overwrites the existing files keeps both, and is exposed by the symbolic link {@code
- * generation-N}, where N is the manifest's generation when the log was last opened. A copying
- * program either creates that link again, which changes the fingerprint, or leaves it beside a
- * manifest of an earlier generation.
+ * generation-N}, where N is the manifest's generation when the log was last opened or closed. A
+ * copying program either creates that link again, which changes the fingerprint, or leaves it
+ * beside a manifest of an earlier generation.
  *
  * <p>A file system without creation times gets a fingerprint of the change time of the file {@code
  * identity}, which is written once.
@@ -48,6 +48,16 @@ final class DirectoryIdentity {
     return listLinks().stream().allMatch(link -> parseGeneration(link) <= manifest.generation())
         && (manifest.fingerprint() == computeFingerprint()
             || manifest.fingerprint() == computeChangeTimeFingerprint());
+  }
+
+  /**
+   * Returns whether the directory is a copy of a log that was not closed. If the log was in use,
+   * {@code manifest} can be newer than the copy of the head segment.
+   */
+  boolean isCopyOfOpenLog(Manifest manifest) throws IOException {
+    return disk.listFiles().contains(FILE_NAME)
+        && !listLinks().contains(LINK_PREFIX + manifest.generation())
+        && !matchesManifest(manifest);
   }
 
   /** Leaves exactly one link, which is a new one if {@code isCopy}. */

@@ -88,7 +88,9 @@ final class LogRecovery {
     Condition condition;
     try (Arena arena = Arena.ofConfined()) {
       LogReplayer replayer = new LogReplayer(manifest, contents, disk.getBlockBytes(), arena);
-      replayer.replaySegments(segments);
+      // A copy does not vote, so it may end before its seal like any older copy.
+      replayer.replaySegments(
+          segments, identity.isCopyOfOpenLog(manifest) ? 0 : manifest.sealedAddress());
       position = replayer.getPosition();
       condition = replayer.getCondition();
     }

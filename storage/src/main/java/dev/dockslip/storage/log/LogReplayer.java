@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
  * Verifies the batches of a manifest's segments, and applies their records to a {@link
  * LogContents}.
  *
- * <p>Replay ends at the first invalid batch. That batch is a torn tail, unless there is proof that
- * it was durable: it lies before the manifest's sealed address, or a later batch exists. Since it
- * may still have been durable, it is dropped only if its {@link BatchParity} cannot repair it.
+ * <p>Replay ends at the first invalid batch that its {@link BatchParity} cannot repair. That batch
+ * is a torn tail, unless there is proof that it was durable: it lies before the manifest's sealed
+ * address, or a later batch exists.
  */
 final class LogReplayer {
   /** The most that one request reads, unless a single batch is longer. */
@@ -52,24 +52,28 @@ final class LogReplayer {
     return condition;
   }
 
-  /** Replays {@code segments} and sets their end addresses. */
-  void replaySegments(List<Segment> segments) throws IOException {
+  /**
+   * Replays {@code segments} and sets their end addresses. The head must reach {@code
+   * minEndAddress}.
+   */
+  void replaySegments(List<Segment> segments, long minEndAddress) throws IOException {
     for (int i = 0; i < segments.size(); i++) {
       Segment segment = segments.get(i);
       boolean isHead = i == segments.size() - 1;
-      long durableAddress = isHead ? manifest.sealedAddress() : segments.get(i + 1).startAddress;
+      long durableAddress = isHead ? minEndAddress : segments.get(i + 1).startAddress;
       long fileBytes = segment.file.writtenBytes();
       readableBytes =
           isHead ? fileBytes : Math.min(fileBytes, durableAddress - segment.startAddress);
       window.limit(0);
       replayBatches(segment);
-      if (segment.endAddress < durableAddress || (isHead && hasLaterBatch(segment))) {
+      boolean hasLaterBatch = isHead && hasLaterBatch(segment);
+      if (isHead && !hasLaterBatch && repairLastBatch(segment)) {
+        replayBatches(segment);
+      }
+      if (segment.endAddress < durableAddress || hasLaterBatch) {
         throw new CorruptLogException(
             "the durable batch at offset %d of %s is damaged"
                 .formatted(segment.getUsedBytes(), segment.file.getName()));
-      }
-      if (isHead && repairLastBatch(segment)) {
-        replayBatches(segment);
       }
     }
     for (PartitionIndex partition : contents.getPartitions()) {

@@ -17,12 +17,17 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>One batch or manifest is in flight at a time. Recovery depends on this: a valid batch proves
  * that every batch before it was durable.
+ *
+ * <p>A batch is reported as durable only after a manifest has sealed it. Without that proof outside
+ * the segment, damage to the newest batches would look like a write that never completed.
  */
 final class LogWriter {
   /** A batch is longer only if it holds a single record. */
   private static final int MAX_BATCH_BYTES = 4 << 20;
 
-  private record Batch(List<LogRecord> records, Segment segment, long address, int paddedBytes) {}
+  /** {@code seal} is the manifest that is written after the batch's fsync. */
+  private record Batch(
+      List<LogRecord> records, Segment segment, long address, int paddedBytes, Manifest seal) {}
 
   private final IoScheduler scheduler;
   private final SegmentChain segments;
@@ -34,7 +39,6 @@ final class LogWriter {
   private final Deque<LogRecord> queuedRecords = new ArrayDeque<>();
   private Runnable batchHandler = () -> {};
   private Manifest manifest;
-  private Condition durableCondition;
   private boolean isWriting;
   private long writtenPosition;
   private long durablePosition;
@@ -67,7 +71,6 @@ final class LogWriter {
     manifestStore = log.manifestStore();
     manifest = log.manifest();
     nonce = manifest.nonce();
-    durableCondition = manifest.condition();
     writtenPosition = manifest.position();
     durablePosition = manifest.position();
   }
@@ -125,11 +128,10 @@ final class LogWriter {
     startNextWrite();
   }
 
-  /** Records on the calling thread, if no write is in flight, that the last batch is not torn. */
-  void sealIfIdle() throws IOException {
-    long endAddress = segments.getHead().endAddress;
-    if (!isWriting && endAddress != manifest.sealedAddress()) {
-      manifestStore.write(createManifest(endAddress));
+  /** Records on the calling thread, if no write is in flight, that the manifest is the last one. */
+  void recordCloseIfIdle(DirectoryIdentity identity) throws IOException {
+    if (!isWriting) {
+      identity.recordGeneration(manifest.generation());
     }
   }
 
@@ -175,7 +177,8 @@ final class LogWriter {
     int paddedBytes = Blocks.roundUp(batchBytes, blockBytes);
     // A segment is listed before it is written, so that recovery notices if its file is missing.
     Manifest newManifest = segments.rollIfFull(paddedBytes) ? createManifest(address) : null;
-    Batch batch = new Batch(records, segments.getHead(), address, paddedBytes);
+    Manifest seal = createSeal(records, address + paddedBytes);
+    Batch batch = new Batch(records, segments.getHead(), address, paddedBytes, seal);
     batch.segment().endAddress += paddedBytes;
     segments.prepareSpareIfNeeded();
     scheduler.runOnSyncThread(
@@ -192,8 +195,21 @@ final class LogWriter {
         manifest.createSuccessor(
             sealedAddress,
             durablePosition,
-            durableCondition,
+            manifest.condition(),
             Segment.toReferences(segments.getSegments()));
+    return manifest;
+  }
+
+  /** Returns the manifest that holds once {@code records} are durable up to {@code endAddress}. */
+  private Manifest createSeal(List<LogRecord> records, long endAddress) {
+    boolean isMarkedIntact =
+        records.stream().anyMatch(record -> record.kind == LogRecord.Kind.INTACT);
+    manifest =
+        manifest.createSuccessor(
+            endAddress,
+            records.getLast().position,
+            isMarkedIntact ? Condition.INTACT : manifest.condition(),
+            manifest.segments());
     return manifest;
   }
 
@@ -212,6 +228,7 @@ final class LogWriter {
     scheduler.runOnSyncThread(
         () -> {
           file.sync();
+          manifestStore.write(batch.seal());
           scheduler.runOnEventLoop(() -> completeBatch(batch));
         });
   }
@@ -221,8 +238,6 @@ final class LogWriter {
       unsyncedBytes -= record.getEncodedBytes();
       if (record.kind == LogRecord.Kind.APPEND) {
         cache.onDurable(record, batch.segment());
-      } else if (record.kind == LogRecord.Kind.INTACT) {
-        durableCondition = Condition.INTACT;
       }
     }
     durableCount += batch.records().size();

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The list of the log's segments, and what is known to be durable in them. It is written when the
- * log is opened or closed, before the first write to a segment, and before a segment is recycled.
+ * log is opened, after each batch's fsync, before the first write to a segment, and before a
+ * segment is recycled.
  *
  * <pre>
  * | magic | format version | checksum of both | length | the components below | checksum of all |

@@ -207,7 +207,7 @@ public final class WriteAheadLog implements LogStore {
     scheduler.stop();
     try (disk) {
       if (isHealthy) {
-        writer.sealIfIdle();
+        writer.recordCloseIfIdle(new DirectoryIdentity(disk));
       }
     } catch (IOException e) {
       throw new UncheckedIOException("cannot close the write-ahead log in " + disk, e);

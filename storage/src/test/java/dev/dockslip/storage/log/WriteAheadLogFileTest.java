@@ -214,17 +214,14 @@ final class WriteAheadLogFileTest implements LogStore.Listener {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
-  void repairsABlockOfTheUnsealedLastBatch(int blockIndex) throws Exception {
+  void repairsABlockOfTheLastBatch(int blockIndex) throws Exception {
     store.close();
     // Without a spare file, the next batch stays in segment-0.
     Files.deleteIfExists(directory.resolve("segment-1"));
     openLog();
     store.getLog(0).append(createEntry(2, 10_000));
     flushAndWait();
-    // Restoring the manifests undoes the seal that close() writes.
-    runShell("cp data/log/manifest-? .");
     store.close();
-    runShell("cp manifest-? data/log");
     Path segment = directory.resolve("segment-0");
     byte[] original = Files.readAllBytes(segment);
     byte[] damaged = original.clone();

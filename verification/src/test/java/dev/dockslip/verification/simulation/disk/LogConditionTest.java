@@ -71,18 +71,40 @@ final class LogConditionTest {
     disk.corruptByte("segment-1", 5 * BATCH_BYTES + 51);
   }
 
+  /** Writes entry 6, and crashes the process between the batch's fsync and its seal. */
+  private void writeUnsealedBatch() {
+    appendEntry();
+    disk.crashAfterOperations(2);
+    process.flushUntilIdle();
+    assertThat(process.reportedPosition).isEqualTo(6);
+  }
+
+  private void corruptUnsealedBatchAndItsParity() {
+    disk.corruptByte("segment-1", 5 * BATCH_BYTES + 50);
+    disk.corruptByte("segment-1", 6 * BATCH_BYTES + 51);
+  }
+
   @Test
-  void dropsAnIrreparableLastBatchAndLowersThePosition() throws IOException {
-    corruptLastBatchAndItsParity();
+  void keepsAnUndamagedUnsealedBatch() throws IOException {
+    writeUnsealedBatch();
     assertThat(restartProcess()).isEqualTo(Condition.INTACT);
-    assertThat(process.store.getDurablePosition()).isEqualTo(5);
-    assertThat(process.readEntries(0)).hasSize(4);
+    assertThat(process.readEntries(0)).hasSize(6);
+  }
+
+  @Test
+  void dropsAnIrreparableBatchThatWasNotReportedDurable() throws IOException {
+    writeUnsealedBatch();
+    corruptUnsealedBatchAndItsParity();
+    assertThat(restartProcess()).isEqualTo(Condition.INTACT);
+    assertThat(process.store.getDurablePosition()).isEqualTo(6);
+    assertThat(process.readEntries(0)).hasSize(5);
   }
 
   @Test
   void ignoresADroppedBatchThatBecomesReadableAgain() throws IOException {
+    writeUnsealedBatch();
     byte[] undamaged = disk.readFile("segment-1");
-    corruptLastBatchAndItsParity();
+    corruptUnsealedBatchAndItsParity();
     restartProcess();
     process.store.close();
     try (Disk handle = disk.open();
@@ -92,20 +114,21 @@ final class LogConditionTest {
       file.sync();
     }
     assertThat(restartProcess()).isEqualTo(Condition.INTACT);
-    assertThat(process.store.getDurablePosition()).isEqualTo(5);
+    assertThat(process.store.getDurablePosition()).isEqualTo(6);
   }
 
   @Test
   void reportsADamagedLastBatchAfterACleanClose() throws IOException {
     process.store.close();
-    disk.corruptByte("segment-1", 4 * BATCH_BYTES + 50);
+    corruptLastBatchAndItsParity();
     assertThat(restartProcess()).isEqualTo(Condition.CORRUPT);
   }
 
   @Test
   void reportsADamagedLastBatchThatWasAlreadyRecovered() throws IOException {
+    writeUnsealedBatch();
     restartProcess();
-    disk.corruptByte("segment-1", 4 * BATCH_BYTES + 50);
+    corruptUnsealedBatchAndItsParity();
     assertThat(restartProcess()).isEqualTo(Condition.CORRUPT);
   }
 

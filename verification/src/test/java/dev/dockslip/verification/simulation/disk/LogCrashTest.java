@@ -38,7 +38,7 @@ final class LogCrashTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void reportsDamageUnlessOnlyTheLastBatchIsLost(long seed) throws IOException {
+  void reportsDamageUnlessNothingIsLost(long seed) throws IOException {
     SplittableRandom random = new SplittableRandom(~seed);
     LogScenario scenario = new LogScenario(seed);
     scenario.runSteps(random.nextInt(4000));
@@ -66,8 +66,7 @@ final class LogCrashTest {
       new LogModel(List.of()).checkStore(store, List.of("vote-0"));
       assertThat(scenario.disk.listFiles()).contains("damaged-manifest-0", "damaged-manifest-1");
     } else {
-      assertThat(store.getDurablePosition())
-          .isGreaterThanOrEqualTo(scenario.getWriteCount() - (isClosedCleanly ? 0 : 1));
+      assertThat(store.getDurablePosition()).isEqualTo(scenario.getWriteCount());
       scenario.checkRecoveredPrefix();
       scenario.writeFinalBatch();
       scenario.checkAllEntries();

@@ -8,7 +8,6 @@ import dev.dockslip.storage.disk.Disk;
 import dev.dockslip.storage.disk.DiskFile;
 import dev.dockslip.storage.log.LogStore.Condition;
 import dev.dockslip.storage.log.WriteAheadLog;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.util.Arrays;
@@ -38,7 +37,6 @@ final class LogTailDamageTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "K4", message = "expected: CORRUPT.*but was: INTACT")
   void reportsTwoDamagedBlocksOfTheLastWrite() throws IOException {
     corruptLastWrite();
 
@@ -46,7 +44,6 @@ final class LogTailDamageTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "K4", message = "expected: CORRUPT.*but was: INTACT")
   void reportsDamagedLastWriteDespiteDamageToEitherManifest() throws IOException {
     corruptLastWrite();
     SimulatedDisk original = disk;
@@ -59,7 +56,6 @@ final class LogTailDamageTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "STORAGE-F6", message = "expected: CORRUPT.*but was: INTACT")
   void reportsTruncationAtAnyBatch() throws IOException {
     SimulatedDisk original = disk;
     for (int blockCount = 0; blockCount < ENTRY_COUNT; blockCount++) {
@@ -71,7 +67,6 @@ final class LogTailDamageTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "STORAGE-F6", message = "expected: CORRUPT.*but was: INTACT")
   void reportsZerosFromAnyBatchToTheEnd() throws IOException {
     SimulatedDisk original = disk;
     for (int blockCount = 0; blockCount < ENTRY_COUNT; blockCount++) {
@@ -92,6 +87,30 @@ final class LogTailDamageTest {
 
     assertThat(process.store.getCondition()).isEqualTo(Condition.INTACT);
     assertThat(process.readEntries(0)).hasSize(ENTRY_COUNT);
+  }
+
+  /** A backup of a running node can read the head segment before the manifests. */
+  @Test
+  void opensCopyOfOpenLogThatEndsBeforeItsSeal() throws IOException {
+    replaceHead(Arrays.copyOf(disk.readFile(HEAD_FILE), 3 * BLOCK_BYTES));
+    disk = disk.copyFiles();
+
+    LogProcess process = new LogProcess(disk, SETTINGS);
+
+    assertThat(process.store.getCondition()).isEqualTo(Condition.COPIED);
+    assertThat(process.readEntries(0)).hasSize(3);
+  }
+
+  @Test
+  void reportsTruncatedCopyOfClosedLog() throws IOException {
+    LogProcess process = new LogProcess(disk, SETTINGS);
+    process.store.putMetadata("vote", new byte[1]);
+    process.flushUntilIdle();
+    process.store.close();
+    replaceHead(Arrays.copyOf(disk.readFile(HEAD_FILE), ENTRY_COUNT * BLOCK_BYTES));
+    disk = disk.copyFiles();
+
+    assertThat(openCondition()).isEqualTo(Condition.CORRUPT);
   }
 
   /** Damages the last batch and its parity block. */
