@@ -34,7 +34,7 @@ final class Reconfiguration {
     if (generation != current.generation()
         || !Set.copyOf(learners).equals(Set.copyOf(current.learners()))) {
       leader.changeMembership(new Membership(voters, learners, generation));
-    } else if (voters.size() > target.size()) {
+    } else if (voters.size() > target.size() || isRecoveryBlocked(current, target)) {
       removeVoter(current, target);
     } else {
       learners.stream()
@@ -48,6 +48,28 @@ final class Reconfiguration {
                           removeId(learners, id),
                           generation)));
     }
+  }
+
+  /**
+   * Returns whether a learner's {@link Recovery} waits for a dead voter that it is to replace, as
+   * it must among an even number of voters. That voter is removed first, which lowers the quorum
+   * size by one, and so does not reduce the number of further failures that the group survives.
+   */
+  private boolean isRecoveryBlocked(Membership current, List<Integer> target) {
+    if (current.voters().size() % 2 == 1
+        || current.learners().stream()
+            .noneMatch(id -> getReplicator(id).getHealth() == Health.RECOVERING)) {
+      return false;
+    }
+    List<Integer> inSyncIds = leader.listInSyncVoters();
+    List<Integer> leavingIds =
+        current.voters().stream()
+            .filter(id -> !target.contains(id) && !inSyncIds.contains(id))
+            .toList();
+    long minContactTime = context.timer.getRunningTime() - Timeouts.DEAD_VOTER;
+    return inSyncIds.size() >= current.getQuorumSize()
+        && !leavingIds.isEmpty()
+        && leavingIds.stream().allMatch(id -> getReplicator(id).getContactTime() < minContactTime);
   }
 
   /** A voter that works is removed only while all others work, so a move costs no redundancy. */

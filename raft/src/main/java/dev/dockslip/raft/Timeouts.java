@@ -34,5 +34,8 @@ public final class Timeouts {
   /** A leadership transfer is abandoned if its target has not caught up after this long. */
   static final long TRANSFER = 1_000 * MILLISECOND;
 
+  /** A leaving voter that is silent for this long can be removed before its replacement votes. */
+  static final long DEAD_VOTER = 3_000 * MILLISECOND;
+
   private Timeouts() {}
 }

@@ -69,6 +69,22 @@ final class ReconfigurationTest extends GroupScenario {
     assertThat(group.getNode(4).storage.getLastIndex()).isGreaterThan(BACKLOG_ENTRY_COUNT);
   }
 
+  @Test
+  void recoveringLearnerReplacesOneOfFourVoters() {
+    SimulatedNode leader = startGroup(5, 4);
+    SimulatedNode dead = getFollowers().getFirst();
+    dead.crash();
+    SimulatedNode learner = group.getNode(5);
+    learner.schedule(0, () -> learner.raft.startRecovery());
+    List<Integer> target =
+        group.nodes.stream().map(node -> node.id).filter(id -> id != dead.id).toList();
+
+    runMove(target, 200);
+
+    assertThat(leader.raft.getMembership().voters()).containsExactlyInAnyOrderElementsOf(target);
+    commitCommand(leader);
+  }
+
   private SimulatedNode startGroupWithBacklog() {
     SimulatedNode leader = startGroup(4, 3);
     byte[] command = new byte[ENTRY_BYTES];

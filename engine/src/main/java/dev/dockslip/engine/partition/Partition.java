@@ -35,6 +35,9 @@ public final class Partition implements ReplicaListener {
   private static final long RETRY_AFTER_MILLIS = 10;
   private static final long RECLAMATION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** How long full rows may wait for one checkpoint before another replica should lead. */
+  private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   final LoadSampler loadSampler;
 
   /** Set by the leader. */
@@ -230,6 +233,11 @@ public final class Partition implements ReplicaListener {
   @Override
   public void onClockUpdated(ClockBounds bounds) {
     clockBounds = bounds;
+  }
+
+  @Override
+  public boolean isStalled() {
+    return engine.getCheckpointWaitNanos() > STALL_TIMEOUT_NANOS;
   }
 
   int getId() {

@@ -44,6 +44,7 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   private final Runnable wakeAction;
   private volatile long leaderQueuedBytes;
   private volatile long nextRoundNanos;
+  private volatile @Nullable Long rowsFullSinceNanos;
   private List<Runnable> loopActions = new ArrayList<>();
   private @Nullable ReplicatedRows rows;
   private @Nullable Leadership leadership;
@@ -102,6 +103,12 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
 
   long getQueuedBytes() {
     return mailboxRequestBytes.get() + leaderQueuedBytes;
+  }
+
+  /** Returns for how long the rows have been full, or 0 if they are not. Thread-safe. */
+  long getCheckpointWaitNanos() {
+    Long startNanos = rowsFullSinceNanos;
+    return startNanos == null ? 0 : eventLoop.getNanoTime() - startNanos;
   }
 
   void wakeIfDue(long nowNanos) {
@@ -242,7 +249,11 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
           }
           try {
             task.run();
-            post(completion);
+            post(
+                () -> {
+                  rowsFullSinceNanos = null;
+                  completion.run();
+                });
           } catch (RuntimeException | Error failure) {
             services.environment().fatalErrorHandler().accept(failure);
           }
@@ -296,6 +307,11 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
     }
     if (rows != null) {
       rows.startCheckpointIfNeeded();
+    }
+    if (rows == null || !rows.isFull()) {
+      rowsFullSinceNanos = null;
+    } else if (rowsFullSinceNanos == null) {
+      rowsFullSinceNanos = eventLoop.getNanoTime();
     }
     flushLoopActions();
     if (hasWork) {

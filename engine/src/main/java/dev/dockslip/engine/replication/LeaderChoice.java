@@ -55,12 +55,12 @@ final class LeaderChoice {
         preferredId, rank < 0 ? 0 : LEADERSHIP_RAMP_NANOS * rank / preferredPartitions.size());
   }
 
-  boolean avoidsLeadership() {
-    return host.isHandingOver || host.isDiskSpaceLow;
+  boolean avoidsLeadership(ReplicaListener stateMachine) {
+    return host.isHandingOver || host.isDiskSpaceLow || stateMachine.isStalled();
   }
 
-  void tick() {
-    if (avoidsLeadership() && !raft.listSuccessors().isEmpty()) {
+  void tick(ReplicaListener stateMachine) {
+    if (avoidsLeadership(stateMachine) && !raft.listSuccessors().isEmpty()) {
       List<Integer> successors = raft.listSuccessors();
       raft.transferLeadership(successors.get(group % successors.size()));
       hasStartedHandover = host.isHandingOver;

@@ -109,7 +109,7 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
   void tick(long now, boolean isDiskStalled) {
     commitQueue.tick(raft.getCommitIndex());
     // No leader hands over to a lagging replica, so a node that should not lead reports as one.
-    boolean isLagging = commitQueue.isLagging() || leaderChoice.avoidsLeadership();
+    boolean isLagging = commitQueue.isLagging() || leaderChoice.avoidsLeadership(listener);
     raft.tick(now, isDiskStalled ? Health.STALLED : isLagging ? Health.LAGGING : Health.HEALTHY);
     if (raft.isLeader() && !isSettled()) {
       raft.reconfigure(target, partition.generation());
@@ -118,7 +118,7 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
       long commitIndex = Math.max(raft.getCommitIndex(), log.getBaseIndex());
       hasReplayedLog = log.getTerm(commitIndex) == raft.getTerm();
     }
-    leaderChoice.tick();
+    leaderChoice.tick(listener);
     snapshots.tick(raft::getFollowerIndex, checkpointIndex);
     releaseLog();
     isClockUpdateDue = true;

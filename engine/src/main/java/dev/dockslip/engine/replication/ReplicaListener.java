@@ -54,4 +54,9 @@ public interface ReplicaListener {
    * The replica has moved to another node. The listener closes its store; no other call follows.
    */
   void onRemoved();
+
+  /** Returns whether the state machine has long been unable to change rows, and should not lead. */
+  default boolean isStalled() {
+    return false;
+  }
 }

@@ -69,7 +69,10 @@ final class SnapshotReceiver implements PeerConnections.Handler {
   }
 
   void tick() {
-    if (!isClosed && ++silentTicks > SnapshotSender.SILENCE_TIMEOUT_TICKS) {
+    if (!isClosed && isEndReceived) {
+      // An empty credit is a heartbeat, so the sender retains its log during the installation.
+      grantCredit(0);
+    } else if (!isClosed && ++silentTicks > SnapshotSender.SILENCE_TIMEOUT_TICKS) {
       close();
     }
     if (unsyncedChunkCount > 0 && host.logStore.getDurablePosition() >= journalPosition) {

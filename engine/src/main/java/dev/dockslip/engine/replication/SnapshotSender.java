@@ -33,7 +33,10 @@ final class SnapshotSender implements PeerConnections.Handler {
   private static final int CHUNK_BYTES = 1 << 20;
   private static final int RETRY_DELAY_TICKS = 6;
 
-  /** Two minutes. A follower that is slower than the writes must not retain the log forever. */
+  /** Ten minutes. A follower whose installation hangs must not retain the log forever. */
+  private static final int INSTALLATION_TIMEOUT_TICKS = 12_000;
+
+  /** Two minutes. A follower that has not reduced its lag in this time stops retaining the log. */
   private static final int CATCH_UP_TIMEOUT_TICKS = 2_400;
 
   private final HostContext host;
@@ -55,6 +58,11 @@ final class SnapshotSender implements PeerConnections.Handler {
 
   /** Ticks since the last message or, after the transfer, since its end. */
   private int elapsedTicks;
+
+  private int installationTicks;
+
+  /** The entries by which the follower trailed the checkpoint when the catch-up timeout started. */
+  private long initialLagEntryCount;
 
   /** Used by {@link #executor} only. Null before it is opened and after it is closed. */
   private @Nullable SnapshotReader reader;
@@ -83,8 +91,9 @@ final class SnapshotSender implements PeerConnections.Handler {
     return retainedIndex;
   }
 
+  /** Returns whether it counts toward the limit of transfers. A slow installation does not. */
   boolean isTransferring() {
-    return isTransferring;
+    return isTransferring && installationTicks <= SILENCE_TIMEOUT_TICKS;
   }
 
   /** Returns whether a new request for a snapshot is unlikely to predate this transfer's end. */
@@ -100,8 +109,17 @@ final class SnapshotSender implements PeerConnections.Handler {
     elapsedTicks++;
     retainedIndex = Math.max(retainedIndex, followerIndex);
     isCaughtUp = followerIndex >= checkpointIndex;
+    long lagEntryCount = checkpointIndex - retainedIndex;
+    if (isTransferring) {
+      initialLagEntryCount = lagEntryCount;
+      installationTicks += isFullySent ? 1 : 0;
+    } else if (elapsedTicks > CATCH_UP_TIMEOUT_TICKS && lagEntryCount < initialLagEntryCount) {
+      initialLagEntryCount = lagEntryCount;
+      elapsedTicks = RETRY_DELAY_TICKS;
+    }
     if (isTransferring
         && (elapsedTicks > SILENCE_TIMEOUT_TICKS
+            || installationTicks > INSTALLATION_TIMEOUT_TICKS
             || !host.getOutboundLink(followerId).isEstablished())) {
       close();
     }

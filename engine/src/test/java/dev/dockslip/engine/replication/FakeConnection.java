@@ -14,12 +14,16 @@ final class FakeConnection implements Connection {
   private FakeConnection remote;
   private long queuedBytes;
   private boolean isSilent;
+  private long transmissionEndNanos;
+  long latencyMillis = 1;
+  long nanosPerByte;
   boolean isClosed;
   int sentFrameCount;
 
   private FakeConnection(FakeClock clock, ConnectionListener listener) {
     this.clock = clock;
     this.listener = listener;
+    transmissionEndNanos = clock.getNanoTime();
   }
 
   /** Returns the dialer's end of a new connection. */
@@ -45,8 +49,11 @@ final class FakeConnection implements Connection {
     }
     sentFrameCount++;
     queuedBytes += frame.length;
+    long transmissionNanos =
+        Math.max(0, transmissionEndNanos - clock.getNanoTime()) + frame.length * nanosPerByte;
+    transmissionEndNanos = clock.getNanoTime() + transmissionNanos;
     clock.schedule(
-        FakeClock.MILLISECOND,
+        transmissionNanos + latencyMillis * FakeClock.MILLISECOND,
         () -> {
           if (!isSilent && !remote.isClosed) {
             queuedBytes -= frame.length;

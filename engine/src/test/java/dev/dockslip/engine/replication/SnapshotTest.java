@@ -37,6 +37,60 @@ final class SnapshotTest extends ClusterScenario {
   }
 
   @Test
+  void oneSnapshotSufficesIfInstallationExceedsSilenceTimeout() {
+    // Each window of chunks takes one delay. The last chunks and the installation take two.
+    follower.backgroundDelayMillis = 1_000;
+    follower.start();
+    clock.runFor(3_500);
+    follower.backgroundDelayMillis = 150_000;
+    commitAndCheckpoint(10);
+
+    clock.runUntil(
+        "the snapshot is installed", 160_000, () -> follower.getListener().openCount == 2);
+    follower.backgroundDelayMillis = 1;
+
+    awaitCommands(commandIds);
+    assertThat(follower.getListener().openCount).isEqualTo(2);
+  }
+
+  @Test
+  void logIsReleasedIfInstallationNeverEnds() {
+    follower.backgroundDelayMillis = 1_000;
+    follower.start();
+    clock.runFor(3_500);
+    follower.backgroundDelayMillis = 3_600_000;
+    commitAndCheckpoint(10);
+
+    clock.runFor(500_000);
+    assertThat(getNode(1).logStore.getLog(0).getBaseIndex()).isEqualTo(13);
+    clock.runFor(300_000);
+    assertThat(getNode(1).logStore.getLog(0).getBaseIndex()).isEqualTo(14);
+  }
+
+  @Test
+  void oneSnapshotSufficesIfCatchUpExceedsItsTimeout() {
+    follower.backgroundDelayMillis = 4_000;
+    follower.start();
+    clock.runFor(500);
+    for (int count = 0; count < 40; count++) {
+      commitAndCheckpoint(1 << 20);
+    }
+    clock.runUntil(
+        "the snapshot is installed", 60_000, () -> follower.getListener().openCount == 2);
+    follower.backgroundDelayMillis = 1;
+    clock.runUntil(
+        "the follower has reduced its lag",
+        1_000,
+        () -> follower.logStore.getLog(0).getLastIndex() > 24);
+    follower.logStore.isStalled = true;
+    clock.runFor(130_000);
+    follower.logStore.isStalled = false;
+
+    awaitCommands(commandIds);
+    assertThat(follower.getListener().openCount).isEqualTo(2);
+  }
+
+  @Test
   void recoversFromCrashBetweenInstallationAndLogReset() {
     follower.start();
     follower.getListener().storeOpenedAction = () -> follower.logStore.isStalled = true;

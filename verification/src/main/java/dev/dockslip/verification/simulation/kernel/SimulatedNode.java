@@ -47,6 +47,7 @@ public final class SimulatedNode {
   private int maxFormatVersion = FormatVersions.MAX;
   private long clockOffsetNanos;
   private long diskStalledUntilNanos;
+  private long stateStoreStalledUntilNanos;
   private final Set<Shortage> shortages = EnumSet.noneOf(Shortage.class);
   private Predicate<Throwable> expectedFailure = _ -> false;
 
@@ -124,6 +125,11 @@ public final class SimulatedNode {
   /** Delays every disk operation that starts within {@code durationNanos} until their end. */
   public void stallDisk(long durationNanos) {
     diskStalledUntilNanos = simulator.getNowNanos() + durationNanos;
+  }
+
+  /** Like {@link #stallDisk}, but delays only checkpoints and the steps of snapshots. */
+  public void stallStateStore(long durationNanos) {
+    stateStoreStalledUntilNanos = simulator.getNowNanos() + durationNanos;
   }
 
   /**
@@ -272,7 +278,7 @@ public final class SimulatedNode {
             log,
             new ObservedStateStore(
                 storage.stateStore(), simulator, configuration.snapshotChunkBytes()),
-            diskExecutor,
+            process.createThreadPool(this::drawStateStoreLatencyNanos),
             diskExecutor,
             new SimulatedWorkerScheduler(
                 simulator,
@@ -339,6 +345,11 @@ public final class SimulatedNode {
     return Math.max(0, diskStalledUntilNanos - simulator.getNowNanos())
         + simulator.drawNanos(
             MIN_DISK_LATENCY_MILLIS, cluster.getConfiguration().maxDiskLatencyMillis());
+  }
+
+  private long drawStateStoreLatencyNanos() {
+    return Math.max(0, stateStoreStalledUntilNanos - simulator.getNowNanos())
+        + drawDiskLatencyNanos();
   }
 
   private void handleError(Throwable error) {

@@ -1,0 +1,77 @@
+package dev.dockslip.verification.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.api.ValueState;
+import dev.dockslip.engine.NodeSettings;
+import dev.dockslip.verification.simulation.kernel.SimulatedNode;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Checkpoints and snapshots that complete late, on nodes whose logs keep working. */
+class StateStoreStallTest extends SimulatedScenario {
+  private static final ValueState<String> TEXT = ValueState.of("text", String.class);
+  private static final List<String> KEYS = createNames("key-", 40);
+
+  @BeforeEach
+  void startClusterWithFrequentCheckpoints() {
+    nodeSettings =
+        new NodeSettings(
+            /* maxDirtyBytes= */ 128 << 10,
+            nodeSettings.maxQueuedInputBytes(),
+            nodeSettings.maxBufferBytes(),
+            nodeSettings.maxBacklogBytes(),
+            nodeSettings.timerGracePeriod(),
+            nodeSettings.handlerTimeout(),
+            nodeSettings.limits());
+    eventHandler =
+        (context, event) -> {
+          context.state(COUNT).set(context.state(COUNT).orElse(0) + 1);
+          context.state(TEXT).set(event);
+        };
+    startCluster();
+  }
+
+  @Test
+  void leaderWithStalledCheckpointHandsOver() {
+    SimulatedNode stalled = findLeader();
+    stalled.stallStateStore(TimeUnit.MINUTES.toNanos(1));
+    Instant startTime = getTrueTime();
+
+    processEvents(KEYS, createRandomText(10_000));
+
+    assertThat(Duration.between(startTime, getTrueTime())).isLessThan(Duration.ofSeconds(5));
+    long term = findLeader().getLeadingTerm(0);
+    runFor(Duration.ofSeconds(30));
+    assertThat(findLeader()).isNotEqualTo(stalled);
+    assertThat(findLeader().getLeadingTerm(0)).isEqualTo(term);
+    waitUntil("the preferred leader returns", () -> findLeader().equals(stalled));
+    assertThat(KEYS).allSatisfy(key -> assertThat(readCount(key)).isEqualTo(1));
+  }
+
+  @Test
+  void completionsDelayedAcrossElectionsLoseNothing() {
+    int roundCount = 30;
+    for (int round = 0; round < roundCount; round++) {
+      SimulatedNode follower = findFollowers().get(simulator.getRandom().nextInt(2));
+      follower.kill();
+      processEvents(KEYS, createRandomText(10_000));
+      follower.start();
+      runFor(Duration.ofNanos(simulator.drawNanos(1, 500)));
+      for (SimulatedNode node : cluster.getNodes()) {
+        node.stallStateStore(simulator.drawNanos(1, 6_000));
+      }
+      failOver();
+      findLeader().transferLeadership(0, follower);
+      processEvents(KEYS, "small");
+    }
+
+    restartAllNodes(Duration.ofSeconds(1));
+
+    assertThat(KEYS).allSatisfy(key -> assertThat(readCount(key)).isEqualTo(2 * roundCount));
+  }
+}
