@@ -19,6 +19,9 @@ which does not vote until an operator trusts it. A copy of a closed log must be 
 - Sealing once per second: it only narrows the window.
 - A successor batch as the proof: truncation removes it together with the batch ([STORAGE-F6](bug-STORAGE-F6-truncated-log.md)).
 
+The first version renamed the generation link at every close, even if nothing had been written, and so failed
+`LogCrashTest`. Closing an unchanged log now writes nothing, as before.
+
 **Test.** `LogTailDamageTest`. `LogCrashTest` no longer accepts the loss of the last batch.
 
 **Cost.** A commit waits for three fsyncs in a row instead of one.

@@ -56,8 +56,8 @@ final class DirectoryIdentity {
    */
   boolean isCopyOfOpenLog(Manifest manifest) throws IOException {
     return disk.listFiles().contains(FILE_NAME)
-        && !listLinks().contains(LINK_PREFIX + manifest.generation())
-        && !matchesManifest(manifest);
+        && !matchesManifest(manifest)
+        && !listLinks().contains(LINK_PREFIX + manifest.generation());
   }
 
   /** Leaves exactly one link, which is a new one if {@code isCopy}. */

@@ -36,6 +36,7 @@ final class LogWriter {
   private final int blockBytes;
   private final int maxBatchBytes;
   private final long nonce;
+  private final long openedGeneration;
   private final Deque<LogRecord> queuedRecords = new ArrayDeque<>();
   private Runnable batchHandler = () -> {};
   private Manifest manifest;
@@ -71,6 +72,7 @@ final class LogWriter {
     manifestStore = log.manifestStore();
     manifest = log.manifest();
     nonce = manifest.nonce();
+    openedGeneration = manifest.generation();
     writtenPosition = manifest.position();
     durablePosition = manifest.position();
   }
@@ -130,7 +132,7 @@ final class LogWriter {
 
   /** Records on the calling thread, if no write is in flight, that the manifest is the last one. */
   void recordCloseIfIdle(DirectoryIdentity identity) throws IOException {
-    if (!isWriting) {
+    if (!isWriting && manifest.generation() != openedGeneration) {
       identity.recordGeneration(manifest.generation());
     }
   }
