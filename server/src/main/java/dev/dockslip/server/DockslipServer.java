@@ -21,7 +21,9 @@ import dev.dockslip.server.security.NodeSecurity;
 import dev.dockslip.storage.log.LogStore;
 import dev.dockslip.storage.log.WriteAheadLog;
 import dev.dockslip.storage.state.RocksDbStateStore;
+import dev.dockslip.storage.state.StateStoreException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -88,6 +90,9 @@ public final class DockslipServer implements AutoCloseable {
   private final NodeMetrics metrics;
 
   private volatile boolean isClosing;
+
+  /** Whether the node can still commit, as it does during the handover of a shutdown. */
+  private volatile boolean isNodeOpen;
 
   private DockslipServer(ServerConfiguration configuration, InstantSource wallClock) {
     this.wallClock = wallClock;
@@ -196,7 +201,8 @@ public final class DockslipServer implements AutoCloseable {
                     configuration.nodeSettings(),
                     configuration.clusterSettings(),
                     environment));
-    closeActions.push(() -> runOnEventLoop(node::close));
+    isNodeOpen = true;
+    closeActions.push(() -> runOnEventLoop(() -> closeNode(node)));
     warmUp.join();
     runOnEventLoop(node::start);
     WarmUp.startFurtherPasses(() -> !isClosing && node.getMetrics().getLeaderSamples().isEmpty());
@@ -268,7 +274,7 @@ public final class DockslipServer implements AutoCloseable {
             startThreadPool("log-sync", 1),
             startThreadPool("log", LOG_THREAD_COUNT),
             metrics::recordLogSync);
-    closeActions.push(() -> runOnEventLoop(log::close));
+    closeActions.push(() -> runOnEventLoop(() -> closeLog(log)));
     runOnEventLoop(
         () -> {
           if (log.getCondition() != LogStore.Condition.INTACT) {
@@ -324,6 +330,19 @@ public final class DockslipServer implements AutoCloseable {
     Thread.sleep(HANDOVER_POLL_INTERVAL);
   }
 
+  private void closeNode(Node node) {
+    node.close();
+    isNodeOpen = false;
+  }
+
+  private void closeLog(WriteAheadLog log) {
+    try {
+      log.close();
+    } catch (UncheckedIOException failure) {
+      haltProcess(failure);
+    }
+  }
+
   private void runOnEventLoop(Runnable task) {
     var _ =
         callOnEventLoop(
@@ -342,10 +361,15 @@ public final class DockslipServer implements AutoCloseable {
   }
 
   private void haltAfterFatalError(Throwable failure) {
-    if (isClosing) {
+    // Tasks that outlive the node fail on closed resources. Only a disk failure still matters then.
+    if (isClosing && !isNodeOpen && !(failure instanceof StateStoreException)) {
       LOGGER.debug("A task failed during the shutdown", failure);
-      return;
+    } else {
+      haltProcess(failure);
     }
+  }
+
+  private void haltProcess(Throwable failure) {
     try {
       LOGGER.error("Node {} stops after a fatal error", configuration.nodeId(), failure);
       AsyncStandardError.awaitDrained();
