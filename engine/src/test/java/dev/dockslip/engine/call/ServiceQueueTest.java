@@ -2,6 +2,7 @@ package dev.dockslip.engine.call;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.api.Application;
 import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.api.ServicePolicy;
@@ -45,6 +46,49 @@ class ServiceQueueTest {
   private long nowMillis;
   private boolean isLeading = true;
   private boolean hasLease = true;
+
+  @Test
+  @ExpectedFailure(bugs = "CALLS-F6", message = "attempts before a commit")
+  void uncommittedResponsesDelayFurtherAttempts() {
+    queue = createQueue(POLICY.withMaxConcurrency(8));
+    automaticAnswer = new AttemptResult.Definite(0, new byte[1 << 20]);
+    List<PendingCall> calls = new ArrayList<>();
+    for (int index = 0; index < 200; index++) {
+      calls.add(submitCall("live" + index, false));
+    }
+
+    advanceClock(500);
+    assertThat(attempts.size()).as("attempts before a commit").isBetween(8, 72);
+    advanceClock(500);
+
+    assertThat(results.size()).isEqualTo(200);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CALLS-F10", message = "no answer within")
+  void answerThatArrivedDuringAProcessPauseCompletesAnAtMostOnceCall() {
+    hasLease = false;
+    submitCall("live", false)
+        .markAtMostOnce(
+            new AttemptMarker() {
+              @Override
+              public void set(Runnable callback) {
+                callback.run();
+              }
+
+              @Override
+              public void clear() {}
+            });
+    hasLease = true;
+    advanceClock(100);
+
+    nowMillis += 5_000;
+    advanceClock(20);
+    attempts.getFirst().callback().accept(RESPONSE);
+    advanceClock(10);
+
+    assertThat(results).containsExactly(RESPONSE);
+  }
 
   @Test
   void repeatsAnUnansweredAttemptAndIgnoresItsLateAnswer() {

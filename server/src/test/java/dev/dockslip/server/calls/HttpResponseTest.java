@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.api.ResponseClassifier;
 import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.api.ServiceResponse;
@@ -102,6 +103,28 @@ class HttpResponseTest {
           .as("the first %d bytes", length)
           .isInstanceOf(Ambiguous.class);
     }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CALLS-F12", message = "bytes of the second member")
+  void closeDelimitedBodyThatEndsWithinALaterGzipMemberIsAmbiguous() throws IOException {
+    String headers = GZIP + "\r\nContent-Type: text/plain";
+    byte[] member = compressWithGzip("hold".getBytes(UTF_8));
+    byte[] body = Arrays.copyOf(member, 2 * member.length);
+    System.arraycopy(member, 0, body, member.length, member.length);
+
+    assertResponse(receiveResponse(200, headers, body), "holdhold".getBytes(UTF_8));
+    for (int length = 1; length < member.length; length++) {
+      assertThat(receiveResponse(200, headers, Arrays.copyOf(body, member.length + length)))
+          .as("%d bytes of the second member", length)
+          .isInstanceOf(Ambiguous.class);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CALLS-F5", message = "TooLongHttpHeaderException")
+  void acceptsLargeHeaders() throws IOException {
+    assertResponse(receiveFramedResponse(200, "Set-Cookie: " + "a".repeat(9_000), JSON), JSON);
   }
 
   @Test

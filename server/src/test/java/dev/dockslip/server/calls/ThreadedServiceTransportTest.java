@@ -10,6 +10,10 @@ import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.TimeUnit;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.api.Application;
 import dev.dockslip.api.CallIdHeader;
 import dev.dockslip.api.CallRefusedException;
@@ -304,6 +308,42 @@ class ThreadedServiceTransportTest {
         SHORT_TIMEOUT);
 
     assertThat(readReason(sendAttempt("id", ""))).contains("InterruptedException");
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CALLS-F10", message = "all functions have started")
+  void functionStartsWhileOthersComputeOnAllCores() throws InterruptedException {
+    int attemptCount = Runtime.getRuntime().availableProcessors() + 1;
+    CountDownLatch starts = new CountDownLatch(attemptCount);
+    bindService(
+        new ServiceEndpoint.Local(
+            (_, request) -> {
+              starts.countDown();
+              while (starts.getCount() > 0 && !Thread.currentThread().isInterrupted()) {
+                Thread.onSpinWait();
+              }
+              return request;
+            }),
+        LONG_TIMEOUT);
+
+    for (int index = 0; index < attemptCount; index++) {
+      var _ = startAttempt("id-" + index, "");
+    }
+
+    assertThat(starts.await(30, TimeUnit.SECONDS)).as("all functions have started").isTrue();
+  }
+
+  /** Without this counter, the resource guard attributes any growth of the heap to a function. */
+  @Test
+  @ExpectedFailure(bugs = "CALLS-F9", message = "allocated bytes")
+  void functionRunsOnAThreadWhoseAllocationsAreCounted() {
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    bindService(
+        new ServiceEndpoint.Local(
+            (_, _) -> Long.toString(threads.getCurrentThreadAllocatedBytes()).getBytes(UTF_8)),
+        LONG_TIMEOUT);
+
+    assertThat(Long.parseLong(readBody(sendAttempt("id", "")))).as("allocated bytes").isPositive();
   }
 
   @Test
