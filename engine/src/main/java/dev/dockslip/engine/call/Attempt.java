@@ -14,6 +14,9 @@ final class Attempt {
   /** Orders the sent attempts that have the same {@link #endNanos}. */
   long sequence;
 
+  /** Whether {@link #endNanos} was postponed after a stall of the event loop. */
+  boolean isExtended;
+
   Attempt(PendingCall call) {
     this.call = call;
     priority = call.getPriority();

@@ -25,6 +25,7 @@ public final class PendingCall {
   @Nullable AttemptMarker marker;
   boolean isResumed;
   boolean isInherited;
+  volatile boolean isResultCommitted;
 
   /** How long an attempt of an earlier leader can be in flight. */
   Duration inheritedTimeout = Duration.ZERO;
@@ -128,6 +129,11 @@ public final class PendingCall {
 
   public boolean isAtMostOnce() {
     return marker != null;
+  }
+
+  /** Releases the memory that is reserved for the response. Thread-safe. */
+  public void markResultCommitted() {
+    isResultCommitted = true;
   }
 
   Duration getTimeout() {

@@ -37,6 +37,12 @@ final class ServiceQueue {
   private static final long SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** A longer interval between two ticks is a stall, such as a pause of the process. */
+  private static final long MIN_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** The time for the transport to read the answers that have arrived during a stall. */
+  private static final long STALL_GRACE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** The calls per second that pacing always allows. */
   static final double MIN_DRAIN_RATE = 1_000;
 
@@ -71,7 +77,9 @@ final class ServiceQueue {
               first.endNanos != second.endNanos
                   ? Long.signum(first.endNanos - second.endNanos)
                   : Long.compare(first.sequence, second.sequence));
+  private final ResponseBudget responseBudget = new ResponseBudget();
   private long sentCount;
+  private long tickNanos;
   private long sweepNanos;
   private long nextWarningNanos;
   private long turnCount;
@@ -96,6 +104,7 @@ final class ServiceQueue {
     evaluator = new AttemptEvaluator(random);
     sweepNanos = eventLoop.getNanoTime();
     nextWarningNanos = sweepNanos;
+    tickNanos = sweepNanos;
   }
 
   void submitCall(PendingCall call) {
@@ -148,11 +157,8 @@ final class ServiceQueue {
     if (limiter.isCircuitOpen()) {
       pacer.resetDrainRate();
     }
-    while (!sentAttempts.isEmpty() && nowNanos - sentAttempts.getFirst().endNanos >= 0) {
-      Attempt attempt = sentAttempts.getFirst();
-      finishAttempt(
-          attempt, new AttemptResult.Ambiguous("no answer within " + attempt.call.getTimeout(), 0));
-    }
+    expireAttempts(nowNanos);
+    responseBudget.releaseResults();
     while (!delayedCalls.isEmpty() && nowNanos - delayedCalls.element().nextAttemptNanos >= 0) {
       enqueueCall(delayedCalls.remove());
     }
@@ -175,6 +181,25 @@ final class ServiceQueue {
         sentAttempts.size(),
         countWaitingCalls(),
         limiter.isCircuitOpen());
+  }
+
+  /** An at-most-once attempt cannot be repeated, so a stall postpones its timeout once. */
+  private void expireAttempts(long nowNanos) {
+    boolean hasStalled = nowNanos - tickNanos > MIN_STALL_NANOS;
+    tickNanos = nowNanos;
+    while (!sentAttempts.isEmpty() && nowNanos - sentAttempts.getFirst().endNanos >= 0) {
+      Attempt attempt = sentAttempts.getFirst();
+      if (hasStalled && attempt.call.isAtMostOnce() && !attempt.isExtended) {
+        sentAttempts.remove(attempt);
+        attempt.isExtended = true;
+        attempt.endNanos = nowNanos + STALL_GRACE_NANOS;
+        sentAttempts.add(attempt);
+      } else {
+        finishAttempt(
+            attempt,
+            new AttemptResult.Ambiguous("no answer within " + attempt.call.getTimeout(), 0));
+      }
+    }
   }
 
   private int countWaitingCalls() {
@@ -237,6 +262,8 @@ final class ServiceQueue {
         calls.remove();
       } else if (!isSendable(call, nowNanos)) {
         delayCall(calls.remove(), RECHECK_DELAY_MILLIS);
+      } else if (!responseBudget.allowsAttempt(sentAttempts.size() + countUnsentAttempts())) {
+        return false;
       } else if (isOld(call, nowNanos) && !pacer.hasToken(nowNanos)) {
         return false;
       } else if (call.isAtMostOnce()) {
@@ -383,6 +410,9 @@ final class ServiceQueue {
           case 0 -> responseCount++;
           case CallResult.UNKNOWN_OUTCOME -> ambiguousCount++;
           default -> refusalCount++;
+        }
+        if (outcome instanceof AttemptResult.Definite definite) {
+          responseBudget.addResult(call, definite.body().length);
         }
         call.callback.accept(outcome);
       }

@@ -385,6 +385,7 @@ final class CallQueues {
     private void finishCall(AttemptResult.CallOutcome result) {
       results.recordResult(
           table.remove(queue.createKey(sequence)).withAttempts(getAttempts()), result);
+      journal.afterCommit(pendingCall::markResultCommitted);
       queue.removeFromWindow(this);
     }
 

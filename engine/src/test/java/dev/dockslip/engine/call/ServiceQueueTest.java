@@ -2,7 +2,6 @@ package dev.dockslip.engine.call;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.api.Application;
 import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.api.ServicePolicy;
@@ -48,7 +47,6 @@ class ServiceQueueTest {
   private boolean hasLease = true;
 
   @Test
-  @ExpectedFailure(bugs = "CALLS-F6", message = "attempts before a commit")
   void uncommittedResponsesDelayFurtherAttempts() {
     queue = createQueue(POLICY.withMaxConcurrency(8));
     automaticAnswer = new AttemptResult.Definite(0, new byte[1 << 20]);
@@ -59,13 +57,13 @@ class ServiceQueueTest {
 
     advanceClock(500);
     assertThat(attempts.size()).as("attempts before a commit").isBetween(8, 72);
+    calls.forEach(PendingCall::markResultCommitted);
     advanceClock(500);
 
     assertThat(results.size()).isEqualTo(200);
   }
 
   @Test
-  @ExpectedFailure(bugs = "CALLS-F10", message = "no answer within")
   void answerThatArrivedDuringAProcessPauseCompletesAnAtMostOnceCall() {
     hasLease = false;
     submitCall("live", false)

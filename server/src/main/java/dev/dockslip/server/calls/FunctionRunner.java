@@ -11,16 +11,29 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Runs each attempt of a service function on a virtual thread, and interrupts it at its timeout.
+ * Runs each attempt of a service function on a new platform thread, and interrupts it at its
+ * timeout. Virtual threads are unsuitable: they are not preempted, and the JVM does not count their
+ * allocations, which the resource guard needs.
  */
 final class FunctionRunner {
+  private static final AttemptResult NOT_STARTED =
+      new AttemptResult.NotProcessed("the function did not start within its timeout", 0);
+
   private final ExecutorService threads =
-      Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("service-function").factory());
+      Executors.newThreadPerTaskExecutor(
+          Thread.ofPlatform().name("service-function").daemon().factory());
+
+  /** Starting a platform thread blocks, which the event loop must not. */
+  private final ExecutorService threadStarter =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("service-function-starter").daemon().factory());
+
   private final ScheduledThreadPoolExecutor timeouts =
       new ScheduledThreadPoolExecutor(
           1, Thread.ofPlatform().name("service-function-timeouts").daemon().factory());
@@ -44,7 +57,7 @@ final class FunctionRunner {
     var _ = result.thenAccept(callback);
     Consumer<Violation> violationListener =
         violation -> result.complete(new AttemptResult.Violated(violation));
-    threads.execute(
+    Runnable attempt =
         () -> {
           try (GuardedThread thread =
               GuardedThread.guardCurrentThread(timeout, violationListener)) {
@@ -54,10 +67,24 @@ final class FunctionRunner {
             result.complete(
                 violation == null ? functionResult : new AttemptResult.Violated(violation));
           }
+        };
+    threadStarter.execute(
+        () -> {
+          // The engine must learn before its own timeout that the function has not run.
+          if (deadlineNanos - System.nanoTime() < timeout.toNanos() / 10) {
+            result.complete(NOT_STARTED);
+            return;
+          }
+          try {
+            threads.execute(attempt);
+          } catch (OutOfMemoryError | RejectedExecutionException failure) {
+            result.complete(new AttemptResult.NotProcessed("cannot start a thread: " + failure, 0));
+          }
         });
   }
 
   void close() {
+    threadStarter.shutdownNow();
     threads.shutdownNow();
     timeouts.shutdownNow();
   }
@@ -66,7 +93,7 @@ final class FunctionRunner {
       ServiceEndpoint.Local endpoint, String callId, byte[] request, long deadlineNanos) {
     long remainingNanos = deadlineNanos - System.nanoTime();
     if (remainingNanos <= 0) {
-      return new AttemptResult.NotProcessed("the function did not start within its timeout", 0);
+      return NOT_STARTED;
     }
     Future<?> interruption =
         timeouts.schedule(Thread.currentThread()::interrupt, remainingNanos, TimeUnit.NANOSECONDS);

@@ -7,17 +7,20 @@ import dev.dockslip.protocol.Limits;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 import java.util.zip.InflaterInputStream;
 
 /**
@@ -37,10 +40,12 @@ final class HttpBodyDecoder {
           "(?:text/[^;]+|[^;]+(?:json|xml|urlencoded)\\s*)(?:;.*)?;\\s*charset\\s*=\\s*\"?([^\";\\s]+).*",
           Pattern.CASE_INSENSITIVE);
 
+  private static final byte[] SENTINEL = "end of the gzip members".getBytes(UTF_8);
+
   private HttpBodyDecoder() {}
 
   /** Returns the compression codings in the order in which the service applied them. */
-  static List<String> listCodings(HttpHeaders headers) {
+  private static List<String> listCodings(HttpHeaders headers) {
     return Stream.of(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderNames.TRANSFER_ENCODING)
         .flatMap(name -> headers.getAll(name).stream())
         .flatMap(value -> LIST_SEPARATOR.splitAsStream(value.toLowerCase(Locale.ROOT)))
@@ -62,6 +67,33 @@ final class HttpBodyDecoder {
     }
     Matcher type = TEXT_TYPE_WITH_CHARSET.matcher(headers.get(HttpHeaderNames.CONTENT_TYPE, ""));
     return type.matches() ? convertToUtf8(type.group(1), bytes) : bytes;
+  }
+
+  /**
+   * Returns whether {@code body}, which {@link #decodeBody} has accepted, ends with the checksum of
+   * a coding. {@link GZIPInputStream} ignores an incomplete header after a member, but it reaches
+   * an appended member only if there is none.
+   */
+  static boolean endsWithChecksum(HttpHeaders headers, byte[] body) throws IOException {
+    List<String> codings = listCodings(headers);
+    if (body.length == 0 || codings.isEmpty()) {
+      return false;
+    }
+    if (codings.contains("deflate")) {
+      return true;
+    }
+    ByteArrayOutputStream extendedBody = new ByteArrayOutputStream();
+    extendedBody.writeBytes(body);
+    try (GZIPOutputStream member = new GZIPOutputStream(extendedBody)) {
+      member.write(SENTINEL);
+    }
+    try (InputStream input =
+        new GZIPInputStream(new ByteArrayInputStream(extendedBody.toByteArray()))) {
+      input.skipNBytes(decompressBody("gzip", body).length);
+      return Arrays.equals(input.readNBytes(SENTINEL.length + 1), SENTINEL);
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   private static byte[] decompressBody(String coding, byte[] bytes) throws IOException {

@@ -2,12 +2,14 @@ package dev.dockslip.server.calls;
 
 import dev.dockslip.client.netty.HostConnector;
 import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.protocol.Limits;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
@@ -143,7 +145,16 @@ final class HttpConnectionPool {
     try {
       Future<?> handshake = usesTls ? startTls(channel) : channel.newSucceededFuture();
       HttpServiceConnection connection = new HttpServiceConnection(channel, this);
-      channel.pipeline().addLast(new HttpClientCodec(), connection);
+      HttpDecoderConfig limits =
+          new HttpDecoderConfig()
+              .setMaxInitialLineLength(Limits.MAX_PAYLOAD_BYTES)
+              .setMaxHeaderSize(Limits.MAX_PAYLOAD_BYTES);
+      HttpClientCodec codec =
+          new HttpClientCodec(
+              limits,
+              HttpClientCodec.DEFAULT_PARSE_HTTP_AFTER_CONNECT_REQUEST,
+              HttpClientCodec.DEFAULT_FAIL_ON_MISSING_RESPONSE);
+      channel.pipeline().addLast(codec, connection);
       runOnSuccess(handshake, result, () -> result.trySuccess(connection));
     } catch (NoSuchAlgorithmException exception) {
       result.tryFailure(exception);

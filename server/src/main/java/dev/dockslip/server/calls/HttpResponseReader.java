@@ -66,11 +66,11 @@ final class HttpResponseReader {
   }
 
   /** Returns whether the framing, or the checksum of a coding, would have shown a truncation. */
-  private boolean isEndVerified() {
+  private boolean isEndVerified() throws IOException {
     return HttpUtil.isContentLengthSet(head)
         || HttpUtil.isTransferEncodingChunked(head)
         || STATUSES_WITHOUT_BODY.contains(head.status().code())
-        || (body.size() > 0 && !HttpBodyDecoder.listCodings(head.headers()).isEmpty());
+        || HttpBodyDecoder.endsWithChecksum(head.headers(), body.toByteArray());
   }
 
   private AttemptResult createAmbiguousResult(String reason) {

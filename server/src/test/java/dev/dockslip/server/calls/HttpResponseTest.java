@@ -7,7 +7,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.api.ResponseClassifier;
 import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.api.ServiceResponse;
@@ -106,7 +105,6 @@ class HttpResponseTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CALLS-F12", message = "bytes of the second member")
   void closeDelimitedBodyThatEndsWithinALaterGzipMemberIsAmbiguous() throws IOException {
     String headers = GZIP + "\r\nContent-Type: text/plain";
     byte[] member = compressWithGzip("hold".getBytes(UTF_8));
@@ -122,7 +120,6 @@ class HttpResponseTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CALLS-F5", message = "TooLongHttpHeaderException")
   void acceptsLargeHeaders() throws IOException {
     assertResponse(receiveFramedResponse(200, "Set-Cookie: " + "a".repeat(9_000), JSON), JSON);
   }

@@ -5,15 +5,12 @@ import static dev.dockslip.server.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
-import com.sun.management.ThreadMXBean;
-import java.lang.management.ManagementFactory;
-import java.util.concurrent.TimeUnit;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.api.Application;
 import dev.dockslip.api.CallIdHeader;
 import dev.dockslip.api.CallRefusedException;
@@ -27,6 +24,7 @@ import dev.dockslip.engine.spi.AttemptResult.Refused;
 import dev.dockslip.protocol.Limits;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -47,6 +45,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -311,7 +310,6 @@ class ThreadedServiceTransportTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CALLS-F10", message = "all functions have started")
   void functionStartsWhileOthersComputeOnAllCores() throws InterruptedException {
     int attemptCount = Runtime.getRuntime().availableProcessors() + 1;
     CountDownLatch starts = new CountDownLatch(attemptCount);
@@ -335,7 +333,6 @@ class ThreadedServiceTransportTest {
 
   /** Without this counter, the resource guard attributes any growth of the heap to a function. */
   @Test
-  @ExpectedFailure(bugs = "CALLS-F9", message = "allocated bytes")
   void functionRunsOnAThreadWhoseAllocationsAreCounted() {
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     bindService(
