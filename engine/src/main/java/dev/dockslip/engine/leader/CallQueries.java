@@ -155,6 +155,10 @@ final class CallQueries {
     private boolean visitRow(byte[] rowKey, byte[] value) {
       Response.OpenCall call = describeRow(rowKey, value);
       if (call.state() != Response.CallState.UNRESOLVED && call.startTimeMillis() > maxStartTime) {
+        if (!StoredCall.readFrom(new ByteReader(value)).hasOrigin()) {
+          // A row of format 1 gets its start time in a window, so later rows may seem older.
+          return true;
+        }
         nextScanKey = CallTable.createQueueEndKey(rowKey);
         return false;
       }

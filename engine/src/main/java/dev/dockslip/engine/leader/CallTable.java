@@ -14,10 +14,12 @@ final class CallTable {
   private final Journal journal;
   private final TimeIndex timeouts;
   private final CallAttemptRows attemptRows;
+  private final UnindexedCalls unindexedCalls;
 
   CallTable(Journal journal, CallAttemptRows attemptRows) {
     this.attemptRows = attemptRows;
     this.journal = journal;
+    unindexedCalls = new UnindexedCalls(journal);
     timeouts = new TimeIndex(journal, Table.CALL_TIMEOUT);
   }
 
@@ -60,7 +62,8 @@ final class CallTable {
   }
 
   byte @Nullable [] findRowKey(KeyId keyId, String callId) {
-    return journal.get(createIndexKey(keyId, callId));
+    byte[] rowKey = journal.get(createIndexKey(keyId, callId));
+    return rowKey != null ? rowKey : unindexedCalls.findRowKeys(keyId).get(callId);
   }
 
   /** Returns the row keys of up to {@code maxCount} calls of {@code keyId}. */
@@ -68,6 +71,9 @@ final class CallTable {
     byte[] prefix = Table.CALL_BY_KEY.startKey(keyId).toByteArray();
     List<byte[]> rowKeys = new ArrayList<>();
     journal.scan(prefix, prefix, (_, rowKey) -> rowKeys.add(rowKey) && rowKeys.size() < maxCount);
+    unindexedCalls.findRowKeys(keyId).values().stream()
+        .limit(maxCount - rowKeys.size())
+        .forEach(rowKeys::add);
     return rowKeys;
   }
 

@@ -73,6 +73,10 @@ record StoredCall(
     return origin.writeTo(writer.writeVarint(attempts.count()).writeString(attempts.lastError()));
   }
 
+  boolean hasOrigin() {
+    return !origin.equals(CallOrigin.UNKNOWN);
+  }
+
   boolean isStopped() {
     return stopTime != TimeIndex.NO_TIME;
   }

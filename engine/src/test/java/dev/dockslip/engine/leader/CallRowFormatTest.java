@@ -6,15 +6,52 @@ import dev.dockslip.engine.call.CallOrigin;
 import dev.dockslip.engine.invocation.Invocation;
 import dev.dockslip.engine.invocation.Trigger;
 import dev.dockslip.engine.invocation.VersionPin;
+import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.engine.journal.Table;
+import dev.dockslip.engine.limit.EngineLimits;
+import dev.dockslip.engine.limit.MemoryBudgets;
+import dev.dockslip.engine.limit.MemoryUse;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.TraceContext;
+import dev.dockslip.storage.state.InMemoryStateStore;
+import dev.dockslip.storage.state.RowCache;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The optional trailing fields of the rows of calls and invocations. */
 class CallRowFormatTest {
+  @Test
+  void findsTheCallsOfFormat1InEveryQueue() {
+    Journal journal =
+        new Journal(
+            new RowCache(new InMemoryStateStore().openPartition(0)),
+            0,
+            EngineLimits.DEFAULT,
+            new MemoryBudgets(1 << 30).openAccount(MemoryUse.UNCOMMITTED_ENTRIES));
+    KeyId keyId = new KeyId("item", "key");
+    for (String service : List.of("payments", "rates")) {
+      ByteWriter row = keyId.writeTo(new ByteWriter());
+      row.writeString(service + "-id")
+          .writeString("hold")
+          .writeString(service)
+          .writeBytes(new byte[1]);
+      TraceContext.writeNullable(null, row.writeBoolean(true).writeVarint(900));
+      journal.putBacklog(
+          Table.CALL.startKey().writeString(service).writeBoolean(false).writeLong(1).toByteArray(),
+          row);
+    }
+    CallTable table = new CallTable(journal, /* attemptRows= */ null);
+
+    assertThat(table.listRowKeys(keyId, 10)).hasSize(2);
+    assertThat(table.listRowKeys(keyId, 1)).hasSize(1);
+    assertThat(table.listRowKeys(new KeyId("item", "other"), 10)).isEmpty();
+    assertThat(table.get(table.findRowKey(keyId, "rates-id")).request().service())
+        .isEqualTo("rates");
+  }
+
   @Test
   void originIsAppendedToTheRowOfFormat2() {
     ByteWriter writer = new KeyId("item", "key").writeTo(new ByteWriter());
