@@ -13,3 +13,6 @@ ends.
 **Test.** `CallRowFormatTest.findsTheCallsOfFormat1InEveryQueue` covers the lookups.
 
 **Cost and limits.** While unindexed calls exist, each lookup by key scans its partition's old calls.
+
+The fix is partial: the default listing still had only 5,865 to 5,868 of the 6,000 calls. The likely cause is
+that a call which enters a window gets a recent start time, so the default minimum age hides it.

@@ -287,13 +287,13 @@ class ThreadedServiceTransportTest {
   }
 
   @Test
-  void functionRunsOnVirtualThread() {
+  void functionRunsOnPlatformThread() {
     bindService(
         new ServiceEndpoint.Local(
             (callId, _) -> (callId + Thread.currentThread().isVirtual()).getBytes(UTF_8)),
         LONG_TIMEOUT);
 
-    assertThat(readBody(sendAttempt("virtual=", ""))).isEqualTo("virtual=true");
+    assertThat(readBody(sendAttempt("virtual=", ""))).isEqualTo("virtual=false");
   }
 
   @Test
