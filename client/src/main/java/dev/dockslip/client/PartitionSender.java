@@ -70,6 +70,9 @@ final class PartitionSender implements Route.Observer {
   private long lastQueryTimeNanos;
   private long pipeliningTimeNanos;
 
+  /** The highest settled position that the partition is known to have. */
+  private long storedSettledPosition;
+
   /** Set from a refusal until the resend. */
   private boolean backingOff;
 
@@ -82,7 +85,14 @@ final class PartitionSender implements Route.Observer {
     this.session = session;
     this.buffer = buffer;
     loop = router.getLoop();
-    queue = new ProducerBuffer.PartitionQueue(this::sendBatches);
+    ProducerIdentity identity = session.getIdentity();
+    Response.ProducerState inherited = identity.partitionStates().get(route.getPartition());
+    storedSettledPosition = inherited == null ? 0 : inherited.settledPosition();
+    queue =
+        new ProducerBuffer.PartitionQueue(
+            this::sendBatches,
+            Math.max(identity.resumePosition(), storedSettledPosition),
+            inherited == null ? 0 : inherited.lastRefusedPosition());
     ledger =
         new InputLedger(
             session.getSettings().acknowledgement(),
@@ -91,9 +101,8 @@ final class PartitionSender implements Route.Observer {
     backoff = Backoff.createForOverload(loop.getRandom());
     lastQueryTimeNanos = loop.getNanoTime();
     pipeliningTimeNanos = lastQueryTimeNanos;
-    Long lastPosition = session.getIdentity().lastPositions().get(route.getPartition());
-    if (lastPosition != null) {
-      ledger.resumeAt(lastPosition);
+    if (inherited != null) {
+      ledger.resumeAt(inherited.lastPosition());
       state = State.OPEN;
     }
   }
@@ -106,6 +115,14 @@ final class PartitionSender implements Route.Observer {
   long getSettledPosition() {
     return Math.min(
         getPositionBefore(ledger.findOldestAccepted()), getPositionBefore(findOldestUnaccepted()));
+  }
+
+  /** Makes one attempt to store the session's settled position, if the partition lacks it. */
+  void sendSettledPosition() {
+    if (storedSettledPosition < session.getSettledPosition() && route.isConnected()) {
+      Request.Produce request = session.createPositionUpdate(route.getPartition());
+      route.send(request, response -> recordStoredPosition(request, response));
+    }
   }
 
   void handleCompletions(List<InputResult> results) {
@@ -279,6 +296,7 @@ final class PartitionSender implements Route.Observer {
       return;
     }
     inFlightCount--;
+    recordStoredPosition(request, response);
     if (response instanceof Response.Produced produced) {
       backoff.reset();
       overloadMessage = "";
@@ -300,6 +318,12 @@ final class PartitionSender implements Route.Observer {
       }
     }
     session.fail(DockslipException.fromResponse(request, response));
+  }
+
+  private void recordStoredPosition(Request.Produce request, Response response) {
+    if (response instanceof Response.Produced) {
+      storedSettledPosition = Math.max(storedSettledPosition, request.settledPosition());
+    }
   }
 
   private void handleRefusal(InputLedger.Refusal refusal) {

@@ -34,6 +34,9 @@ public final class Producer implements AutoCloseable {
   /**
    * Returns a position up to which every input of earlier instances is durable, or 0. Submit the
    * source's events from the next position on; those that a partition has are not applied again.
+   *
+   * <p>A restore or a forced recovery lowers it to what has survived. It also passes inputs without
+   * source positions that a full inbox refused; a position that may be one completes as unknown.
    */
   public long getResumePosition() {
     return session.getIdentity().resumePosition();

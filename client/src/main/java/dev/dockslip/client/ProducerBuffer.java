@@ -34,13 +34,30 @@ final class ProducerBuffer {
     /** The cost of all the partition's inputs, whether queued, in flight or accepted. */
     private long usedBytes;
 
-    PartitionQueue(Runnable wakeUpTask) {
+    /** Earlier instances settled the inputs up to here, so their outcomes may be deleted. */
+    private final long settledPosition;
+
+    /** The highest position of earlier instances that the partition refused, or 0. */
+    private final long lastRefusedPosition;
+
+    PartitionQueue(Runnable wakeUpTask, long settledPosition, long lastRefusedPosition) {
       this.wakeUpTask = wakeUpTask;
+      this.settledPosition = settledPosition;
+      this.lastRefusedPosition = lastRefusedPosition;
+    }
+
+    private Outcome getSettledOutcome(long position) {
+      return position > lastRefusedPosition
+          ? Outcome.ACCEPTED
+          : new Outcome(
+              Outcome.Status.UNKNOWN,
+              null,
+              "an earlier instance used position %d, and full inboxes refused some of its inputs up to position %d"
+                  .formatted(position, lastRefusedPosition));
     }
   }
 
   private final ClientLoop loop;
-  private final long resumePosition;
   private final long inheritedPosition;
   private final long sharedBytes;
   private final long reservedBytesPerPartition;
@@ -54,7 +71,6 @@ final class ProducerBuffer {
   ProducerBuffer(
       ClientLoop loop, ProducerSettings settings, ProducerIdentity identity, int partitionCount) {
     this.loop = loop;
-    resumePosition = identity.resumePosition();
     inheritedPosition = identity.getHighestPosition();
     long reservedBytes = settings.maxBufferedBytes() / 4;
     sharedBytes = settings.maxBufferedBytes() - reservedBytes;
@@ -83,8 +99,8 @@ final class ProducerBuffer {
         throw new DockslipException(refusal);
       }
       lastPosition = choosePosition(submission);
-      if (lastPosition <= resumePosition) {
-        return CompletableFuture.completedFuture(Outcome.ACCEPTED);
+      if (lastPosition <= queue.settledPosition) {
+        return CompletableFuture.completedFuture(queue.getSettledOutcome(lastPosition));
       }
       Input input =
           new Input(

@@ -1,14 +1,15 @@
 package dev.dockslip.client;
 
 import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response.ProducerState;
+import java.util.HashMap;
 import java.util.Map;
 
 /**
  * What a producer instance knows once it is open.
  *
- * @param resumePosition the highest position that an earlier instance reported as settled
- * @param lastPositions by partition, the highest position accepted from earlier instances; empty
- *     for an anonymous producer
+ * @param resumePosition every partition has consumed its inputs up to here
+ * @param partitionStates by partition, what earlier instances left; empty for an anonymous producer
  */
 record ProducerIdentity(
     String name,
@@ -16,13 +17,49 @@ record ProducerIdentity(
     long epoch,
     long instanceId,
     long resumePosition,
-    Map<Integer, Long> lastPositions) {
+    Map<Integer, ProducerState> partitionStates) {
+  /**
+   * Returns the highest settled position that holds for all {@code states}. For a recovered
+   * partition, only its own positions count, and those that were reported since the recovery.
+   */
+  static long computeResumePosition(Map<Integer, ProducerState> states) {
+    Map<Long, Long> settledPositionsByMinEpoch = new HashMap<>();
+    long position = findSettledPosition(states, /* minEpoch= */ 0);
+    for (ProducerState state : states.values()) {
+      long reportedPosition =
+          settledPositionsByMinEpoch.computeIfAbsent(
+              state.firstEpoch(), minEpoch -> findSettledPosition(states, minEpoch));
+      position = Math.min(position, Math.max(reportedPosition, getConsumedPosition(state)));
+    }
+    return position;
+  }
+
   Request.OpenProducer createOpenRequest(int partition) {
     return new Request.OpenProducer(partition, name, epoch, instanceId, anonymous);
   }
 
   /** Returns the highest position that any partition knows of. */
   long getHighestPosition() {
-    return lastPositions.values().stream().reduce(resumePosition, Math::max);
+    return partitionStates.values().stream()
+        .mapToLong(ProducerIdentity::getConsumedPosition)
+        .max()
+        .orElse(0);
+  }
+
+  /** Returns the highest settled position. It exceeds the resume position only after a recovery. */
+  long getHighestSettledPosition() {
+    return findSettledPosition(partitionStates, /* minEpoch= */ 0);
+  }
+
+  private static long getConsumedPosition(ProducerState state) {
+    return Math.max(state.lastPosition(), state.settledPosition());
+  }
+
+  private static long findSettledPosition(Map<Integer, ProducerState> states, long minEpoch) {
+    return states.values().stream()
+        .filter(state -> state.settledEpoch() >= minEpoch)
+        .mapToLong(ProducerState::settledPosition)
+        .max()
+        .orElse(0);
   }
 }

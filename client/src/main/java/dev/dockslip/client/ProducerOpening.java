@@ -2,11 +2,13 @@ package dev.dockslip.client;
 
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Establishes a producer's epoch and positions, and creates the {@link Producer}. */
 final class ProducerOpening {
@@ -19,9 +21,8 @@ final class ProducerOpening {
   private final ProducerSettings settings;
   private final CompletableFuture<Producer> result;
   private final long instanceId;
-  private final Map<Integer, Long> lastPositions = new HashMap<>();
+  private final Map<Integer, Response.ProducerState> partitionStates = new HashMap<>();
   private final List<PartitionCall<?>> calls = new ArrayList<>();
-  private long resumePosition;
 
   ProducerOpening(Router router, ProducerSettings settings, CompletableFuture<Producer> result) {
     this.router = router;
@@ -40,28 +41,70 @@ final class ProducerOpening {
   }
 
   private void openPartition(int partition, String name, long epoch) {
-    var request =
-        new Request.OpenProducer(partition, name, epoch, instanceId, /* ephemeral= */ false);
-    var call =
-        new PartitionCall<>(
-            router,
-            request,
-            Response.ProducerOpened.class,
-            opened -> handleOpened(request, opened),
-            this::fail);
-    calls.add(call);
-    call.start(router.getRequestTimeout());
+    if (router.getPlacement().formatVersion() >= Request.OpenNamedProducer.MIN_FORMAT_VERSION) {
+      openConditionally(
+          new Request.OpenNamedProducer(partition, name, epoch, /* previousEpoch= */ 0, instanceId),
+          router.getRequestTimeout());
+      return;
+    }
+    startCall(
+        new Request.OpenProducer(partition, name, epoch, instanceId, /* ephemeral= */ false),
+        Response.ProducerOpened.class,
+        router.getRequestTimeout(),
+        opened ->
+            handleOpened(
+                partition,
+                name,
+                new Response.ProducerState(
+                    /* isOpen= */ true,
+                    opened.epoch(),
+                    opened.lastPosition(),
+                    opened.settledPosition(),
+                    /* settledEpoch= */ 0,
+                    /* firstEpoch= */ 0,
+                    /* lastRefusedPosition= */ 0)));
   }
 
-  private void handleOpened(Request.OpenProducer request, Response.ProducerOpened opened) {
-    lastPositions.put(request.partition(), opened.lastPosition());
-    resumePosition = Math.max(resumePosition, opened.settledPosition());
-    if (lastPositions.size() == router.getRoutes().size()) {
-      createProducer(request.producer(), opened.epoch());
-    } else if (request.epoch() == ALLOCATE_EPOCH) {
+  /**
+   * Repeats {@code request} with the name's current epoch until it opens, within {@code timeout}.
+   */
+  private void openConditionally(Request.OpenNamedProducer request, Duration timeout) {
+    long startTimeNanos = router.getLoop().getNanoTime();
+    startCall(
+        request,
+        Response.ProducerState.class,
+        timeout,
+        state -> {
+          if (state.isOpen()) {
+            handleOpened(request.partition(), request.producer(), state);
+          } else {
+            openConditionally(
+                new Request.OpenNamedProducer(
+                    request.partition(),
+                    request.producer(),
+                    request.epoch(),
+                    /* previousEpoch= */ state.epoch(),
+                    instanceId),
+                timeout.minusNanos(router.getLoop().getNanoTime() - startTimeNanos));
+          }
+        });
+  }
+
+  private <R extends Response> void startCall(
+      Request.ToPartition request, Class<R> responseType, Duration timeout, Consumer<R> onSuccess) {
+    var call = new PartitionCall<>(router, request, responseType, onSuccess, this::fail);
+    calls.add(call);
+    call.start(timeout);
+  }
+
+  private void handleOpened(int partition, String name, Response.ProducerState state) {
+    partitionStates.put(partition, state);
+    if (partitionStates.size() == router.getRoutes().size()) {
+      createProducer(name, state.epoch());
+    } else if (partitionStates.size() == 1) {
       for (Route route : router.getRoutes()) {
-        if (route.getPartition() != request.partition()) {
-          openPartition(route.getPartition(), request.producer(), opened.epoch());
+        if (route.getPartition() != partition) {
+          openPartition(route.getPartition(), name, state.epoch());
         }
       }
     }
@@ -70,7 +113,12 @@ final class ProducerOpening {
   private void createProducer(String name, long epoch) {
     var identity =
         new ProducerIdentity(
-            name, settings.name() == null, epoch, instanceId, resumePosition, lastPositions);
+            name,
+            settings.name() == null,
+            epoch,
+            instanceId,
+            ProducerIdentity.computeResumePosition(partitionStates),
+            partitionStates);
     var buffer =
         new ProducerBuffer(router.getLoop(), settings, identity, router.getRoutes().size());
     var session = new ProducerSession(router, settings, identity, buffer);

@@ -22,6 +22,8 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
   /** An accepted input that is unprocessed for this long counts as waiting for a blocked key. */
   private static final long MIN_BLOCKED_NANOS = Duration.ofSeconds(5).toNanos();
 
+  private static final long BROADCAST_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
+
   private record Flush(long position, RefusedInputs refusals, CompletableFuture<Void> result) {}
 
   private final Router router;
@@ -36,6 +38,7 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
   /** The highest settled position that the cluster is known to have. */
   private long storedPosition;
 
+  private long lastBroadcastTimeNanos;
   private boolean closing;
   private @Nullable DockslipException failure;
 
@@ -50,6 +53,7 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
     this.buffer = buffer;
     settledPosition = identity.resumePosition();
     storedPosition = settledPosition;
+    lastBroadcastTimeNanos = router.getLoop().getNanoTime();
   }
 
   void start() {
@@ -84,6 +88,12 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
    */
   long getSettledPosition() {
     return settledPosition;
+  }
+
+  /** Returns a batch without inputs that stores the settled position on {@code partition}. */
+  Request.Produce createPositionUpdate(int partition) {
+    return new Request.Produce(
+        partition, identity.name(), identity.epoch(), 0, settledPosition, List.of());
   }
 
   /** A resume position covers every earlier event of its source, so none may be left out. */
@@ -179,6 +189,10 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
       }
     }
     releaseBlockedInputs(nowNanos);
+    if (nowNanos - lastBroadcastTimeNanos >= BROADCAST_INTERVAL_NANOS) {
+      lastBroadcastTimeNanos = nowNanos;
+      broadcastSettledPosition();
+    }
     updateSettledPosition();
   }
 
@@ -228,6 +242,7 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
   /** Reports the final settled position. If that fails, the next instance merely resends more. */
   private void recordResumePosition(Runnable terminate) {
     detachFromRouter();
+    broadcastSettledPosition();
     if (identity.anonymous() || settledPosition == storedPosition) {
       terminate.run();
       return;
@@ -246,24 +261,44 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
 
   private void sendSettledPosition(
       Duration timeout, Runnable onSuccess, Consumer<DockslipException> onFailure) {
-    var request =
-        new Request.Produce(
-            router.findPartition(identity.name()),
-            identity.name(),
-            identity.epoch(),
-            0,
-            settledPosition,
-            List.of());
-    new PartitionCall<>(
-            router,
-            request,
-            Response.Produced.class,
-            produced -> {
-              storedPosition = Math.max(storedPosition, request.settledPosition());
-              onSuccess.run();
-            },
-            onFailure)
-        .start(timeout);
+    long position = settledPosition;
+    // A partition ignores a position below its own, which may predate another one's recovery.
+    List<Integer> partitions =
+        position < identity.getHighestSettledPosition()
+            ? List.copyOf(senders.keySet())
+            : List.of(router.findPartition(identity.name()));
+    Map<Integer, PartitionCall<?>> pendingCalls = new LinkedHashMap<>();
+    for (int partition : partitions) {
+      var call =
+          new PartitionCall<>(
+              router,
+              createPositionUpdate(partition),
+              Response.Produced.class,
+              produced -> {
+                pendingCalls.remove(partition);
+                if (pendingCalls.isEmpty()) {
+                  storedPosition = Math.max(storedPosition, position);
+                  onSuccess.run();
+                }
+              },
+              cause -> {
+                pendingCalls.values().forEach(PartitionCall::cancel);
+                onFailure.accept(cause);
+              });
+      pendingCalls.put(partition, call);
+      call.start(timeout);
+    }
+  }
+
+  /**
+   * Sends the settled position to partitions without recent inputs too. After a recovery, the
+   * resume position is at most what each recovered partition has stored.
+   */
+  private void broadcastSettledPosition() {
+    if (!identity.anonymous()
+        && router.getPlacement().formatVersion() >= Request.OpenNamedProducer.MIN_FORMAT_VERSION) {
+      senders.values().forEach(PartitionSender::sendSettledPosition);
+    }
   }
 
   private void detachFromRouter() {

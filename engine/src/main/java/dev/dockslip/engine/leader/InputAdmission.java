@@ -214,6 +214,8 @@ final class InputAdmission {
         inputIndex = 0;
         DecodedEvents events = new DecodedEvents(inputs, context.application());
         decodedEvents = context.host().offerOptionalTask(events) ? events : null;
+      } else if (head.request() instanceof Request.OpenNamedProducer open) {
+        finishRequest(producers.openNamedProducer(open, head.caller().session()));
       } else {
         finishRequest(
             producers.openProducer((Request.OpenProducer) head.request(), head.caller().session()));

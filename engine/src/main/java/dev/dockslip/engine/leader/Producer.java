@@ -14,6 +14,9 @@ final class Producer {
   private static final String CLIENT_PREFIX = "c";
   private static final String OUTBOX_PREFIX = "o";
 
+  /** The {@link #recoveryId} of a row that format 2 wrote. */
+  static final long UNKNOWN_RECOVERY_ID = -1;
+
   final String id;
   private final int maxDetailBytes;
   long epoch;
@@ -34,6 +37,15 @@ final class Producer {
 
   /** The highest position that a full inbox has refused. */
   long lastRefusedPosition;
+
+  /** The partition's recovery id when {@link #epoch} was opened. */
+  long recoveryId;
+
+  /** The first epoch that was opened with {@link #recoveryId}, or 0 without a recovery. */
+  long firstEpoch;
+
+  /** The latest epoch that has reported {@link #settledPosition}. */
+  long settledEpoch;
 
   /** Where outcomes of accepted inputs are sent. Not stored. */
   @Nullable Session session;
@@ -66,6 +78,9 @@ final class Producer {
       lastResultPosition = reader.readVarint();
       deletedPosition = reader.hasRemaining() ? reader.readVarint() : settledPosition;
       lastRefusedPosition = reader.hasRemaining() ? reader.readVarint() : 0;
+      recoveryId = reader.hasRemaining() ? reader.readVarint() : UNKNOWN_RECOVERY_ID;
+      firstEpoch = reader.hasRemaining() ? reader.readVarint() : 0;
+      settledEpoch = reader.hasRemaining() ? reader.readVarint() : 0;
     }
   }
 
@@ -148,6 +163,9 @@ final class Producer {
         .writeVarint(lastResultPosition)
         .writeVarint(deletedPosition)
         .writeVarint(lastRefusedPosition)
+        .writeVarint(recoveryId)
+        .writeVarint(firstEpoch)
+        .writeVarint(settledEpoch)
         .toByteArray();
   }
 }

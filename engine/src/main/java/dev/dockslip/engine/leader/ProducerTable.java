@@ -10,6 +10,7 @@ import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.limit.MemoryAccount;
 import dev.dockslip.engine.limit.MemoryUse;
+import dev.dockslip.engine.replication.RecoveryIds;
 import dev.dockslip.protocol.Limits;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Frame;
@@ -34,7 +35,7 @@ final class ProducerTable implements InputOutcomes {
   private static final int CACHED_PRODUCER_BYTES = 320;
 
   /** An upper bound on the encoding of a producer's row, apart from its id. */
-  private static final int ROW_OVERHEAD_BYTES = 80;
+  private static final int ROW_OVERHEAD_BYTES = 104;
 
   private static final long EPHEMERAL_LIFETIME_MILLIS = Duration.ofDays(1).toMillis();
 
@@ -73,7 +74,14 @@ final class ProducerTable implements InputOutcomes {
   }
 
   Producer decodeProducer(String id, byte @Nullable [] value) {
-    return new Producer(id, value, context.limits().maxDetailBytes());
+    Producer producer = new Producer(id, value, context.limits().maxDetailBytes());
+    if (producer.recoveryId == Producer.UNKNOWN_RECOVERY_ID) {
+      int recoveryId = journal.getHeader().recoveryId;
+      boolean isUsedSinceRecovery =
+          producer.lastRequestTime > RecoveryIds.getRecoveryTime(recoveryId).toEpochMilli();
+      producer.recoveryId = isUsedSinceRecovery ? recoveryId : 0;
+    }
+    return producer;
   }
 
   /** Has {@code producer} written with the open log entry. */
@@ -83,7 +91,7 @@ final class ProducerTable implements InputOutcomes {
   }
 
   Response.ProducerOpened openProducer(Request.OpenProducer request, Session session) {
-    RequestException.validate(() -> Limits.checkKey("producer name", request.producer()));
+    checkName(request.producer());
     Producer producer = getProducer(Producer.createId(request.producer(), session));
     long epoch = request.epoch();
     boolean isSameInstance = producer.epoch != 0 && producer.instanceId == request.instanceId();
@@ -98,8 +106,39 @@ final class ProducerTable implements InputOutcomes {
     producer.isEphemeral = request.ephemeral() && (producer.epoch == 0 || producer.isEphemeral);
     producer.epoch = epoch;
     producer.instanceId = request.instanceId();
+    if (predatesRecovery(producer)) {
+      producer.recoveryId = journal.getHeader().recoveryId;
+      producer.firstEpoch = epoch;
+    }
     markChanged(producer);
     return new Response.ProducerOpened(epoch, producer.lastPosition, producer.settledPosition);
+  }
+
+  Response.ProducerState openNamedProducer(Request.OpenNamedProducer request, Session session) {
+    checkName(request.producer());
+    Producer producer = getProducer(Producer.createId(request.producer(), session));
+    boolean isOpen =
+        request.epoch() != 0
+            || request.previousEpoch() == producer.epoch
+            || request.instanceId() == producer.instanceId;
+    if (isOpen) {
+      openProducer(
+          new Request.OpenProducer(
+              request.partition(),
+              request.producer(),
+              request.epoch(),
+              request.instanceId(),
+              /* ephemeral= */ false),
+          session);
+    }
+    return new Response.ProducerState(
+        isOpen,
+        producer.epoch,
+        producer.lastPosition,
+        producer.settledPosition,
+        producer.settledEpoch,
+        producer.firstEpoch,
+        producer.lastRefusedPosition);
   }
 
   /** Checks that a batch comes from the producer's current instance and leaves no gap. */
@@ -123,11 +162,21 @@ final class ProducerTable implements InputOutcomes {
                   context.partition(),
                   producer.lastPosition));
     }
+    // The recovery may have lost this instance's fence, or inputs that it reports as settled.
+    if (!session.isPeer() && !producer.isEphemeral && predatesRecovery(producer)) {
+      throw new RequestException(
+          ErrorCode.FENCED,
+          "partition %d was recovered after producer '%s' opened epoch %d; open it again"
+              .formatted(context.partition(), batch.producer(), batch.epoch()));
+    }
     checkRefusalsAreKnown(producer, batch);
     if (session.isOpen()) {
       producer.session = session;
     }
-    producer.settledPosition = Math.max(producer.settledPosition, batch.settledPosition());
+    if (batch.settledPosition() >= producer.settledPosition) {
+      producer.settledPosition = batch.settledPosition();
+      producer.settledEpoch = producer.epoch;
+    }
     scheduleResultDeletion(producer);
     markChanged(producer);
     batchProducer = producer;
@@ -264,6 +313,14 @@ final class ProducerTable implements InputOutcomes {
           "producer '%s' sent a batch before it knew that a full inbox had refused position %d"
               .formatted(batch.producer(), producer.lastRefusedPosition));
     }
+  }
+
+  private static void checkName(String name) {
+    RequestException.validate(() -> Limits.checkKey("producer name", name));
+  }
+
+  private boolean predatesRecovery(Producer producer) {
+    return producer.recoveryId != journal.getHeader().recoveryId;
   }
 
   private Producer loadProducer(String id) {

@@ -47,7 +47,10 @@ final class RequestRouter {
         context.checkUnsentResponses(/* isRead= */ true);
       }
       switch (request) {
-        case Request.Produce _, Request.SubmitEvent _, Request.OpenProducer _ ->
+        case Request.Produce _,
+            Request.SubmitEvent _,
+            Request.OpenProducer _,
+            Request.OpenNamedProducer _ ->
             admission.enqueueRequest(caller, request, arrivalNanos, byteCount);
         case Request.Fetch fetch -> subscriptions.fetchEmits(caller, fetch);
         case Request.PeekEmits peek -> subscriptions.peekEmits(caller, peek);

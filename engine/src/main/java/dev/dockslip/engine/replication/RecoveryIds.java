@@ -10,13 +10,18 @@ import java.time.Instant;
  *
  * <p>The id is the time in seconds. A counter would repeat when the same copy is restored twice.
  */
-final class RecoveryIds {
+public final class RecoveryIds {
   private static final Instant EPOCH = Instant.parse("2020-01-01T00:00:00Z");
 
   /** 97 days. */
   private static final int CLOCK_STEP_SECONDS = 1 << 23;
 
   private RecoveryIds() {}
+
+  /** Returns when {@code recoveryId} was chosen, or a later time if the clock was behind. */
+  public static Instant getRecoveryTime(int recoveryId) {
+    return EPOCH.plusSeconds(recoveryId);
+  }
 
   /**
    * Returns the first term of a recovery at {@code now}, of a group that is in {@code lastTerm}. A

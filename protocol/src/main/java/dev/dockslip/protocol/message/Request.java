@@ -70,6 +70,20 @@ public sealed interface Request extends Message {
       implements ToPartition {}
 
   /**
+   * Replaces {@link OpenProducer} for a named producer, from cluster format 3 on. Answered by
+   * {@link Response.ProducerState}.
+   *
+   * @param previousEpoch with {@code epoch} 0, an epoch is allocated only if this is the current
+   *     one, so that a delayed request cannot fence a later instance
+   */
+  record OpenNamedProducer(
+      int partition, String producer, long epoch, long previousEpoch, long instanceId)
+      implements ToPartition {
+    /** The first cluster format whose nodes decode this request. */
+    public static final int MIN_FORMAT_VERSION = 3;
+  }
+
+  /**
    * Submits inputs, in position order. Positions that the partition has already accepted are not
    * applied again, and their current outcome is reported. Answered by {@link Response.Produced}.
    *

@@ -44,6 +44,23 @@ final class RequestFormats {
                       reader.readLong(),
                       reader.readBoolean())),
           new MessageFormat<>(
+              60,
+              Request.OpenNamedProducer.class,
+              (request, writer) ->
+                  writer
+                      .writeVarint(request.partition())
+                      .writeString(request.producer())
+                      .writeVarint(request.epoch())
+                      .writeVarint(request.previousEpoch())
+                      .writeLong(request.instanceId()),
+              reader ->
+                  new Request.OpenNamedProducer(
+                      reader.readVarintAsInt(),
+                      reader.readString(),
+                      reader.readVarint(),
+                      reader.readVarint(),
+                      reader.readLong())),
+          new MessageFormat<>(
               5, Request.Produce.class, ProduceFormat::writeFields, ProduceFormat::readFields),
           new MessageFormat<>(
               17,

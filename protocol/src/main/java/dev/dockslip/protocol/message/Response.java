@@ -60,6 +60,25 @@ public sealed interface Response extends Message {
   record ProducerOpened(long epoch, long lastPosition, long settledPosition) implements Response {}
 
   /**
+   * What a partition stores of a named producer. See {@link ProducerOpened}.
+   *
+   * @param isOpen false if the request's {@code previousEpoch} was not the current {@code epoch}
+   * @param settledEpoch the epoch of the latest instance that reported {@code settledPosition}
+   * @param firstEpoch the first epoch opened since the partition's last recovery, or 0 without one.
+   *     The partition may have lost inputs that lower epochs reported as settled elsewhere
+   * @param lastRefusedPosition the highest position that a full inbox has refused, or 0
+   */
+  record ProducerState(
+      boolean isOpen,
+      long epoch,
+      long lastPosition,
+      long settledPosition,
+      long settledEpoch,
+      long firstEpoch,
+      long lastRefusedPosition)
+      implements Response {}
+
+  /**
    * Every input of the batch is durable. Those that {@code results} omits are processed, without a
    * reply. For those that it reports as accepted, {@link InputsCompleted} follows.
    */

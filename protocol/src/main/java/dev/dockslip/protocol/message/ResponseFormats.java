@@ -59,6 +59,27 @@ final class ResponseFormats {
                   new Response.ProducerOpened(
                       reader.readVarint(), reader.readVarint(), reader.readVarint())),
           new MessageFormat<>(
+              150,
+              Response.ProducerState.class,
+              (response, writer) ->
+                  writer
+                      .writeBoolean(response.isOpen())
+                      .writeVarint(response.epoch())
+                      .writeVarint(response.lastPosition())
+                      .writeVarint(response.settledPosition())
+                      .writeVarint(response.settledEpoch())
+                      .writeVarint(response.firstEpoch())
+                      .writeVarint(response.lastRefusedPosition()),
+              reader ->
+                  new Response.ProducerState(
+                      reader.readBoolean(),
+                      reader.readVarint(),
+                      reader.readVarint(),
+                      reader.readVarint(),
+                      reader.readVarint(),
+                      reader.readVarint(),
+                      reader.readVarint())),
+          new MessageFormat<>(
               133,
               Response.Produced.class,
               (response, writer) ->

@@ -31,6 +31,7 @@ final class ClientAuthorizer implements ConnectionListener {
           entry(Request.Ping.class, Role.PUBLIC),
           entry(Request.GetMetadata.class, Role.PUBLIC),
           entry(Request.OpenProducer.class, Role.PRODUCE),
+          entry(Request.OpenNamedProducer.class, Role.PRODUCE),
           entry(Request.Produce.class, Role.PRODUCE),
           entry(Request.SubmitEvent.class, Role.PRODUCE),
           entry(Request.WatchPreviews.class, Role.CONSUME),

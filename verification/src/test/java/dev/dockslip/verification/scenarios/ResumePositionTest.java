@@ -12,7 +12,6 @@ import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.message.Input;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
@@ -32,9 +31,6 @@ class ResumePositionTest extends SimulatedScenario {
   private Producer source;
 
   @Test
-  @ExpectedFailure(
-      bugs = {"CLUSTER-F1", "LEADS-F1"},
-      message = "resume position")
   void instanceFromBeforeARestoreCannotStoreItsPosition() {
     startSource();
     List<NodeStorage> copies = submitAroundBackup();
@@ -50,7 +46,6 @@ class ResumePositionTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CLUSTER-F1", message = "resume position")
   void restoreOfOnePartitionRewindsTheResumePositionForAllLaterInstances() {
     startSourceOnSeparateNodes();
     List<NodeStorage> copies = submitAroundBackup();
@@ -71,7 +66,6 @@ class ResumePositionTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CLUSTER-F1", message = "resume position")
   void deletedOutcomeOfAResentPositionIsNotReportedAsProcessed() {
     startSourceOnSeparateNodes();
     List<NodeStorage> copies = copyStorages();
@@ -108,7 +102,6 @@ class ResumePositionTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CLUSTER-F1", message = "isDurable")
   void supersededInstanceStaysFencedAfterARestore() {
     startSource();
     List<NodeStorage> copies = copyStorages();
@@ -143,7 +136,6 @@ class ResumePositionTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CLIENT-F20", message = "UNKNOWN.*ACCEPTED")
   void refusedPositionIsNotAcceptedWhenItIsResubmitted() {
     limitBacklog(400_000);
     startCluster();
@@ -165,7 +157,6 @@ class ResumePositionTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "HISTORY-F9", message = "PROCESSED.*NOT_APPLIED")
   void delayedOpeningDoesNotFenceALaterInstance() {
     startCluster();
     waitUntilFormatIsRaised();
