@@ -159,9 +159,9 @@ final class KafkaSource implements Connector {
 
   /** Fences the producers of earlier instances, and positions the consumer. */
   private void restorePositions(TopicDescription topic, Claim claim) throws InterruptedException {
-    boolean isFirstRun = claim.producer().getResumePosition() == 0;
+    boolean isFirstRun = claim.producer().getHighestPosition() == 0;
     if (!isFirstRun) {
-      checkFingerprint(topic.topicId(), claim.producer().getResumePosition());
+      checkFingerprint(topic.topicId(), claim.producer().getHighestPosition());
     }
     // A first run must not store the fingerprint yet.
     addPartitions(topic, isFirstRun ? () -> {} : claim::checkCurrent);

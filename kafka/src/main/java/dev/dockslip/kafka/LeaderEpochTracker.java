@@ -21,7 +21,7 @@ final class LeaderEpochTracker {
   LeaderEpochTracker(TopicPartition topicPartition, Producer producer) {
     this.topicPartition = topicPartition;
     this.producer = producer;
-    position = producer.getResumePosition();
+    position = producer.getHighestPosition();
   }
 
   /** Returns an epoch at whose end the log held every record that the source has read. */
@@ -67,7 +67,7 @@ final class LeaderEpochTracker {
   }
 
   private void storePosition(long nextPosition) {
-    if (nextPosition > Math.max(position, producer.getResumePosition())) {
+    if (nextPosition > Math.max(position, producer.getHighestPosition())) {
       producer.advancePosition(nextPosition).join();
     }
     position = nextPosition;

@@ -187,7 +187,7 @@ final class BatchRequest implements BodyHandler {
       Outcome outcome = outcomes.get(index);
       long position = line.submission().position();
       boolean isWaiting = outcome.status() == Outcome.Status.ACCEPTED;
-      isProcessed &= !isWaiting;
+      isProcessed &= !isWaiting && outcome.isDurable();
       if (position <= resumePosition) {
         duplicateCount++;
         continue;

@@ -19,6 +19,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.server.ScriptedCluster;
 import dev.dockslip.server.Step;
 import dev.dockslip.server.http.RawHttp;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -463,6 +464,18 @@ class HttpApiTest {
     assertThat(result.get("failed_count").asInt()).isEqualTo(1);
     assertThat(result.at("/results/0/outcome").asString()).isEqualTo("failed");
     assertThat(cluster.readHistory("mixed")).containsExactly("2");
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "HTTP-F7", message = "failed_count of the retry")
+  void retriedBatchReportsItsFailedEvent() {
+    String line =
+        "{\"position\":1,\"key_type\":\"script\",\"key\":\"retried-failure\",\"event\":7}";
+    selectNode().submitBatch("producer=retried-failure", line).expectStatus(200);
+
+    JsonNode result = selectNode().submitBatch("producer=retried-failure", line).expectStatus(200);
+
+    assertThat(result.get("failed_count").asInt()).as("failed_count of the retry").isEqualTo(1);
   }
 
   @Test
