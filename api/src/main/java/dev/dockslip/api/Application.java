@@ -20,7 +20,8 @@ public record Application(
     Map<String, ServiceBinding> services,
     String version,
     Map<String, Application> otherVersions) {
-  private static final String DEFAULT_VERSION = "unversioned";
+  /** The version of an application that has not been given one. It identifies no code. */
+  public static final String DEFAULT_VERSION = "unversioned";
 
   /** Creates an application that knows no other version. */
   public Application(

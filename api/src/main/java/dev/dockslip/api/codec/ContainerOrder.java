@@ -6,7 +6,9 @@ import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.BeanDescription;
@@ -52,6 +54,13 @@ final class ContainerOrder extends ValueSerializerModifier {
         || type.isTypeOrSubTypeOf(LinkedHashSet.class);
   }
 
+  /** Returns whether the type of {@code property}, or of its contents, promises an order. */
+  static boolean declaresOrder(@Nullable BeanProperty property) {
+    return property != null
+        && Stream.iterate(property.getType(), Objects::nonNull, JavaType::getContentType)
+            .anyMatch(ContainerOrder::declaresOrder);
+  }
+
   @Override
   public ValueSerializer<?> modifyMapSerializer(
       SerializationConfig config,
@@ -94,12 +103,7 @@ final class ContainerOrder extends ValueSerializerModifier {
     @Override
     public ValueSerializer<?> createContextual(
         SerializationContext context, @Nullable BeanProperty property) {
-      boolean keepsOrder = keepsInsertionOrder;
-      for (JavaType type = property == null ? null : property.getType();
-          type != null;
-          type = type.getContentType()) {
-        keepsOrder |= declaresOrder(type);
-      }
+      boolean keepsOrder = keepsInsertionOrder || declaresOrder(property);
       return new SortingSerializer(
           context.handleSecondaryContextualization(_delegatee, property), keepsOrder);
     }

@@ -9,15 +9,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.BeanDescription;
+import tools.jackson.databind.BeanProperty;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectWriter;
 import tools.jackson.databind.SerializationConfig;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.SerializationFeature;
@@ -27,6 +31,7 @@ import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.ser.ValueSerializerModifier;
 import tools.jackson.databind.ser.std.DelegatingSerializer;
 import tools.jackson.databind.type.CollectionType;
+import tools.jackson.databind.type.MapType;
 
 /**
  * Recognizes the requests in journals of data format 1. They hold what Jackson writes by default,
@@ -36,6 +41,9 @@ final class Format1Requests {
   /** The only property of the object that wraps a set, to tell it from a list. */
   private static final String SET_MARKER = "\0set";
 
+  /** Likewise for a map whose declared type has an order. */
+  private static final String ORDERED_MAP_MARKER = "\0map";
+
   private static final JsonMapper MAPPER =
       JsonMapper.builder(
               JsonFactory.builder().streamReadConstraints(Mappers.STATE_CONSTRAINTS).build())
@@ -44,6 +52,9 @@ final class Format1Requests {
           .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
           .addModule(new SimpleModule().setSerializerModifier(new SetMarking()))
           .build();
+
+  private static final JsonMapper ORDER_PRESERVING_MAPPER =
+      MAPPER.rebuild().disable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS).build();
 
   private Format1Requests() {}
 
@@ -58,11 +69,42 @@ final class Format1Requests {
     }
   }
 
+  /**
+   * Like {@link #matchesRequest}, for a request of other code than the journaled one. What format 1
+   * did not preserve may have changed: a declared order, or a property of {@code currentBytes}.
+   */
+  static boolean matchesWithoutLoss(
+      Class<?> type, Object request, byte[] currentBytes, byte[] bytes) {
+    ObjectWriter writer = ORDER_PRESERVING_MAPPER.writerFor(type);
+    try {
+      JsonNode journaled = MAPPER.readTree(bytes);
+      Set<String> journaledPaths = streamPaths(journaled, "").collect(Collectors.toSet());
+      return matchesNode(MAPPER.readTree(writer.writeValueAsBytes(request)), journaled)
+          && streamPaths(MAPPER.readTree(currentBytes), "")
+              .allMatch(path -> path.endsWith("/@type") || journaledPaths.contains(path));
+    } catch (JacksonException notFormat1) {
+      return false;
+    }
+  }
+
+  /** Returns the paths of {@code node} and its descendants, without array indexes. */
+  private static Stream<String> streamPaths(JsonNode node, String path) {
+    return Stream.concat(
+        Stream.of(path),
+        node.isArray()
+            ? node.valueStream().flatMap(element -> streamPaths(element, path))
+            : node.propertyStream()
+                .flatMap(entry -> streamPaths(entry.getValue(), path + "/" + entry.getKey())));
+  }
+
   private static boolean matchesNode(JsonNode marked, @Nullable JsonNode journaled) {
     JsonNode node = removeMarker(marked);
     if (journaled == null
         || node.getNodeType() != journaled.getNodeType()
         || node.size() != journaled.size()) {
+      return false;
+    } else if (marked.has(ORDERED_MAP_MARKER)
+        && !List.copyOf(node.propertyNames()).equals(List.copyOf(journaled.propertyNames()))) {
       return false;
     } else if (marked.has(SET_MARKER)) {
       return matchesSet(node, journaled);
@@ -101,7 +143,7 @@ final class Format1Requests {
   }
 
   private static JsonNode removeMarker(JsonNode node) {
-    return node.has(SET_MARKER) ? node.get(SET_MARKER) : node;
+    return node.has(SET_MARKER) || node.has(ORDERED_MAP_MARKER) ? node.iterator().next() : node;
   }
 
   private static final class SetMarking extends ValueSerializerModifier {
@@ -113,18 +155,45 @@ final class Format1Requests {
         CollectionType type,
         BeanDescription.Supplier description,
         ValueSerializer<?> serializer) {
-      return type.isTypeOrSubTypeOf(Set.class) ? new MarkingSerializer(serializer) : serializer;
+      return type.isTypeOrSubTypeOf(Set.class)
+          ? new MarkingSerializer(serializer, SET_MARKER)
+          : serializer;
+    }
+
+    @Override
+    public ValueSerializer<?> modifyMapSerializer(
+        SerializationConfig config,
+        MapType type,
+        BeanDescription.Supplier description,
+        ValueSerializer<?> serializer) {
+      return new MarkingSerializer(serializer, ORDERED_MAP_MARKER);
     }
   }
 
   private static final class MarkingSerializer extends DelegatingSerializer {
-    MarkingSerializer(ValueSerializer<?> delegate) {
+    private final String marker;
+
+    MarkingSerializer(ValueSerializer<?> delegate, String marker) {
       super(delegate);
+      this.marker = marker;
+    }
+
+    /** Marks a set whose order is ignored, and a map whose order is compared. */
+    @Override
+    public ValueSerializer<?> createContextual(
+        SerializationContext context, @Nullable BeanProperty property) {
+      ValueSerializer<?> delegate = context.handleSecondaryContextualization(_delegatee, property);
+      boolean keepsOrder =
+          !context.isEnabled(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
+              && ContainerOrder.declaresOrder(property);
+      return keepsOrder == marker.equals(ORDERED_MAP_MARKER)
+          ? new MarkingSerializer(delegate, marker)
+          : delegate;
     }
 
     @Override
     protected ValueSerializer<Object> newDelegatingInstance(ValueSerializer<?> delegate) {
-      return new MarkingSerializer(delegate);
+      return new MarkingSerializer(delegate, marker);
     }
 
     /**
@@ -138,7 +207,7 @@ final class Format1Requests {
 
     @Override
     public void serialize(Object value, JsonGenerator generator, SerializationContext context) {
-      generator.writeStartObject().writeName(SET_MARKER);
+      generator.writeStartObject().writeName(marker);
       super.serialize(value, generator, context);
       generator.writeEndObject();
     }

@@ -108,15 +108,16 @@ public final class JsonCodec<T> implements Codec<T> {
   }
 
   /**
-   * Returns whether {@code bytes} are {@link #encodeOneWay} without type ids in untyped positions.
+   * Returns whether an earlier data format could have journaled {@code request} as {@code bytes}.
+   * Unless {@code isSameCode}, they must also hold all that distinguishes it from another request.
    */
-  public boolean matchesFormat2Request(T request, byte[] bytes) {
-    return Arrays.equals(encodeOneWay(Mappers.getMapper(usage), request), bytes);
-  }
-
-  /** Returns whether data format 1 could have journaled {@code request} as {@code bytes}. */
-  public boolean matchesFormat1Request(T request, byte[] bytes) {
-    return Format1Requests.matchesRequest(type, request, bytes);
+  public boolean matchesEarlierRequest(T request, byte[] bytes, boolean isSameCode) {
+    // Format 2 wrote no type ids in untyped positions.
+    byte[] format2Bytes = encodeOneWay(Mappers.getMapper(usage), request);
+    return Arrays.equals(format2Bytes, bytes)
+        || (isSameCode
+            ? Format1Requests.matchesRequest(type, request, bytes)
+            : Format1Requests.matchesWithoutLoss(type, request, format2Bytes, bytes));
   }
 
   @Override

@@ -78,7 +78,7 @@ final class Mappers {
     if (usage == Usage.STATE) {
       factory.streamReadConstraints(STATE_CONSTRAINTS);
     }
-    return configureMapper(JsonMapper.builder(factory.build()), usage);
+    return configureMapper(JsonMapper.builder(new BoundedJsonFactory(factory)), usage);
   }
 
   private static MapperBuilder<?, ?> configureMapper(MapperBuilder<?, ?> builder, Usage usage) {

@@ -101,7 +101,6 @@ class EventDecodingTest {
 
   /** A parser returns the same string for a name as long as the shared symbol table retains it. */
   @Test
-  @ExpectedFailure(bugs = "HTTP-F13", message = "Expected not same")
   void propertyNamesAreNotRetained() {
     String longName = "n".repeat(40_000);
     assertThat(decodeName(longName)).isNotSameAs(decodeName(longName));

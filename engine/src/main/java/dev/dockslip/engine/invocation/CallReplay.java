@@ -2,6 +2,7 @@ package dev.dockslip.engine.invocation;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dockslip.api.Application;
 import dev.dockslip.api.CallRefusedException;
 import dev.dockslip.api.CallResult;
 import dev.dockslip.api.CallTimeoutException;
@@ -81,7 +82,10 @@ final class CallReplay {
     if (!request.name().equals(name) || !request.service().equals(service)) {
       throw abortAsDivergent("it made call '" + name + "' to service '" + service + "' instead");
     }
-    if (!encoded.matchesBody(request.body())) {
+    boolean isSameCode =
+        journaledVersion.equals(runningVersion)
+            && !runningVersion.equals(Application.DEFAULT_VERSION);
+    if (!encoded.matchesBody(request.body(), isSameCode)) {
       throw abortAsDivergent(
           "its request differs from byte "
               + Arrays.mismatch(request.body(), encoded.body())

@@ -17,11 +17,14 @@ record EncodedRequest<Q>(Codec<Q> codec, Q value, byte[] body) {
     return new EncodedRequest<>(codec, value, Limits.checkPayload("request", body));
   }
 
-  /** Returns whether {@code journaledBody} holds the same request. */
-  boolean matchesBody(byte[] journaledBody) {
+  /**
+   * Returns whether {@code journaledBody} holds the same request.
+   *
+   * @param isSameCode whether the running application version is known to have journaled it
+   */
+  boolean matchesBody(byte[] journaledBody, boolean isSameCode) {
     return Arrays.equals(body, journaledBody)
         || (codec instanceof JsonCodec<Q> json
-            && (json.matchesFormat2Request(value, journaledBody)
-                || json.matchesFormat1Request(value, journaledBody)));
+            && json.matchesEarlierRequest(value, journaledBody, isSameCode));
   }
 }

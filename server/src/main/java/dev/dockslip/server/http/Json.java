@@ -3,6 +3,7 @@ package dev.dockslip.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.dockslip.api.codec.BoundedJsonFactory;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -23,10 +24,10 @@ public final class Json {
   private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
   private static final JsonMapper MAPPER =
       JsonMapper.builder(
-              JsonFactory.builder()
-                  .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
-                  .recyclerPool(JsonRecyclerPools.threadLocalPool())
-                  .build())
+              new BoundedJsonFactory(
+                  JsonFactory.builder()
+                      .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
+                      .recyclerPool(JsonRecyclerPools.threadLocalPool())))
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .changeDefaultPropertyInclusion(
               inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_NULL))

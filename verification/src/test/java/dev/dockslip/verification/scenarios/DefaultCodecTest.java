@@ -8,6 +8,7 @@ import dev.dockslip.api.Codec;
 import dev.dockslip.api.MapState;
 import dev.dockslip.api.Service;
 import dev.dockslip.api.ValueState;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.DayOfWeek;
 import java.time.ZonedDateTime;
 import java.util.LinkedHashSet;
@@ -65,6 +66,50 @@ class DefaultCodecTest extends SimulatedScenario {
     replayFormat1Call(createHold("b", List.of(2, 1)));
 
     assertThat(waitUntilPaused("key").toString()).contains("its request differs");
+  }
+
+  @SuppressWarnings("NonApiType")
+  record Booking(LinkedHashSet<String> stops) {}
+
+  @Test
+  void anotherDeclaredOrderPausesTheKey() {
+    openCall("{\"stops\":[\"a\",\"b\"]}");
+
+    eventHandler =
+        (context, _) ->
+            context.call(
+                "hold",
+                Service.of(PAYMENTS.name(), Booking.class),
+                new Booking(new LinkedHashSet<>(List.of("b", "a"))));
+    services.responder = RecordingServices::answerWithIndex;
+    failOver();
+
+    assertThat(waitUntilPaused("key").toString()).contains("its request differs");
+  }
+
+  /** Format 1 read the set back as a HashSet, in which "p" precedes "a". */
+  @Test
+  @ExpectedFailure(bugs = "UPGRADE-F13", message = "its request differs")
+  void setStoredWithinAnInvocationOfFormat1KeepsItsOrder() {
+    ValueState<Names> names = ValueState.of("names", Names.class);
+    openCall("p");
+
+    eventHandler =
+        (context, _) -> {
+          context.state(names).set(new Names(Set.of("a", "p")));
+          context
+              .state(names)
+              .get()
+              .orElseThrow()
+              .all()
+              .forEach(name -> context.call("hold", PAYMENTS, name));
+        };
+    services.responder = RecordingServices::answerWithIndex;
+    failOver();
+
+    waitUntil(
+        "the invocation ends", () -> readKey("key").paused() || !readKey("key").values().isEmpty());
+    assertThat(readKey("key").error()).isEmpty();
   }
 
   @Test
@@ -131,12 +176,16 @@ class DefaultCodecTest extends SimulatedScenario {
     assertThat(processEvent("key", "map").decodeReply(Codec.utf8())).contains("{\"count\":5}");
   }
 
-  private void replayFormat1Call(Hold replayedRequest) {
-    eventHandler = (context, _) -> context.call("hold", PAYMENTS, FORMAT_1_REQUEST);
+  private void openCall(String request) {
+    eventHandler = (context, _) -> context.call("hold", PAYMENTS, request);
     services.responder = _ -> null;
     startCluster();
     var _ = submitEvent("key", "event");
     waitUntil("the call is sent", () -> !services.getAttempts().isEmpty());
+  }
+
+  private void replayFormat1Call(Hold replayedRequest) {
+    openCall(FORMAT_1_REQUEST);
 
     eventHandler =
         (context, _) -> {
