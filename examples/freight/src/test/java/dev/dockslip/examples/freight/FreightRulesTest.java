@@ -19,6 +19,8 @@ import dev.dockslip.examples.freight.ShipmentUpdate.Cause;
 import dev.dockslip.testkit.EventResult;
 import dev.dockslip.testkit.Scenarios;
 import dev.dockslip.testkit.TestRuntime;
+import dev.dockslip.testsupport.ExpectedFailure;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +69,75 @@ class FreightRulesTest {
     assertThat(getShipment().eventCount).isEqualTo(4);
     runtime.advanceTime(Duration.ofDays(30));
     assertThat(runtime.getState(SHIPMENTS, KEY, Shipment.STATE)).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "LEADS-F18", message = "Expected size: 1 but was: 2")
+  void eventsAfterDeletionBecomeDeadLetters() {
+    submit(createTender("CAR-1"));
+    submit(createMessage(CarrierMessage.DELIVERED));
+    runtime.advanceTime(Duration.ofDays(31));
+
+    runtime.submitBatch(SHIPMENTS, KEY, List.of(createTender("CAR-2"), createPing(1, 0)));
+    runtime.advanceTime(Duration.ofDays(1));
+
+    assertThat(runtime.getCalls(Services.PAYMENTS)).hasSize(1);
+    assertThat(runtime.getCalls(Services.TEXTS)).isEmpty();
+    assertThat(runtime.getDeadLetters()).hasSize(2);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "LEADS-F18", message = "Expecting empty")
+  void tenderAfterDeliveryPlacesNoHold() {
+    submit(createMessage(CarrierMessage.DELIVERED));
+    submit(createTender("CAR-1"));
+
+    assertThat(runtime.getCalls(Services.PAYMENTS)).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "LEADS-F5", message = "Expected size: 1 but was: 0")
+  void checkInFiresWhileHoldIsOpen() {
+    runtime.fakeService(Services.PAYMENTS, FreightRulesTest::failAttempt);
+    submit(createPing(1, 0));
+    runtime.advanceTime(Duration.ofHours(2).minusSeconds(10));
+    runtime.submitBatch(
+        SHIPMENTS,
+        KEY,
+        List.of(createTender("CAR-1"), createTender("CAR-2"), createTender("CAR-3")));
+    runtime.advanceTime(Duration.ofSeconds(15));
+    assertThat(runtime.getCalls(Services.TEXTS)).hasSize(1);
+    assertThat(runtime.getCalls(Services.PAYMENTS)).hasSize(1);
+
+    runtime.fakeService(
+        Services.PAYMENTS,
+        (_, hold) -> {
+          if (hold.carrierId().equals("CAR-1")) {
+            throw new CallRefusedException(402, "no credit");
+          }
+          return new Confirmation("hold-2");
+        });
+    runtime.advanceTime(Duration.ofMinutes(20));
+
+    assertThat(runtime.getCalls(Services.PAYMENTS)).hasSize(2);
+    assertThat(getShipment().contract.carrierId()).isEqualTo("CAR-2");
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "LEADS-F5", message = "Expected size: 1 but was: 0")
+  void checkInFiresWhileBookingIsOpen() {
+    runtime.fakeService(Services.DOCKS, FreightRulesTest::failAttempt);
+    submit(createTender("CAR-1"));
+    CarrierMessage approach = createMessage(CarrierMessage.APPROACHING);
+    runtime.submitBatch(SHIPMENTS, KEY, List.of(approach, approach, createPing(1, 0)));
+    runtime.advanceTime(Duration.ofMinutes(122));
+    assertThat(runtime.getCalls(Services.TEXTS)).hasSize(1);
+
+    fakeServices(runtime);
+    runtime.advanceTime(Duration.ofMinutes(20));
+
+    assertThat(runtime.getCalls(Services.DOCKS)).hasSize(1);
+    assertThat(getShipment().dockBookingId).isEqualTo("booking-1");
   }
 
   @Test
@@ -166,6 +237,10 @@ class FreightRulesTest {
     runtime.fakeService(Services.PAYMENTS, (_, _) -> new Confirmation("hold-1"));
     runtime.fakeService(Services.TEXTS, (_, _) -> new Confirmation("text-1"));
     runtime.fakeService(Services.DOCKS, (_, _) -> new Confirmation("booking-1"));
+  }
+
+  private static Confirmation failAttempt(String callId, Object request) throws IOException {
+    throw new IOException("the service is down");
   }
 
   private static TenderAccepted createTender(String carrierId) {

@@ -16,6 +16,7 @@ import dev.dockslip.examples.freight.ShipmentEvent;
 import dev.dockslip.examples.freight.ShipmentUpdate;
 import dev.dockslip.server.cluster.LocalCluster;
 import dev.dockslip.server.cluster.LoopbackPorts;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -23,9 +24,11 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import javax.sql.DataSource;
@@ -61,18 +64,7 @@ class ShipmentUpdateWriterTest {
   void storesEachUpdateOnceWhenCommitsFailBeforeAndAfterTakingEffect(@TempDir Path directory)
       throws Exception {
     AtomicInteger commitCount = new AtomicInteger();
-    try (LocalCluster cluster =
-            LocalCluster.builder(directory)
-                .nodeCount(1)
-                .partitionCount(1)
-                .applicationProvider(FreightApplication.class)
-                .applicationProperty(
-                    FreightApplication.SERVICES_URL,
-                    "http://127.0.0.1:" + LoopbackPorts.reserveRange(1))
-                .setting("log.retention", "8MiB")
-                .setting("limits.min-free-disk", "16MiB")
-                .jvmOptions(List.of("-Xmx256m", "-XX:TieredStopAtLevel=1"))
-                .start();
+    try (LocalCluster cluster = startCluster(directory, 1);
         DockslipClient client = DockslipClient.connect(cluster.getClientAddresses());
         Producer producer = client.openProducer(ProducerSettings.anonymous());
         OutputConsumer _ =
@@ -109,6 +101,69 @@ class ShipmentUpdateWriterTest {
         .isInstanceOf(DockslipException.class);
     writer.handleBatch(createBatch(2, 2));
     assertThat(readEventCounts()).containsExactly(1L, 2L, 3L, 4L);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "KAFKA-F4", message = "second transaction")
+  void blockedTransactionDoesNotStopOtherPartitions(@TempDir Path directory) throws Exception {
+    var connectionCount = new AtomicInteger();
+    var secondTransaction = new CompletableFuture<Boolean>();
+    DataSource blockingDatabase =
+        createProxy(
+            DataSource.class,
+            (_, _, _) -> {
+              if (connectionCount.incrementAndGet() > 1) {
+                secondTransaction.complete(true);
+              }
+              secondTransaction.join();
+              return database.getConnection();
+            });
+    try (LocalCluster cluster = startCluster(directory, 2);
+        DockslipClient client = DockslipClient.connect(cluster.getClientAddresses());
+        OutputConsumer _ = new ShipmentUpdateWriter(blockingDatabase).subscribe(client)) {
+      try {
+        assertThat(secondTransaction)
+            .as("second transaction")
+            .succeedsWithin(Duration.ofSeconds(30));
+      } finally {
+        secondTransaction.complete(false);
+      }
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "KAFKA-F11", message = "stored text")
+  void replacesNulCharacters() throws SQLException {
+    ShipmentUpdateWriter writer = new ShipmentUpdateWriter(database);
+    Cursor cursor = writer.claimPartition(0, new Cursor(1, 0, HISTORY_ID));
+    var update = new ShipmentUpdate("SHP\0", ShipmentUpdate.Cause.EVENT, null, 1, "new\0");
+
+    writer.handleBatch(
+        new EmitBatch<>(
+            0,
+            cursor,
+            HISTORY_ID,
+            List.of(new Emitted<>(0, 1, "shipment", "SHP", 1, update, null))));
+
+    try (Statement statement = connection.createStatement();
+        ResultSet row =
+            statement.executeQuery("SELECT shipment_id || status FROM shipment_update")) {
+      assertThat(row.next()).isTrue();
+      assertThat(row.getString(1)).as("stored text").isEqualTo("SHP\uFFFDnew\uFFFD");
+    }
+  }
+
+  private static LocalCluster startCluster(Path directory, int partitionCount) throws Exception {
+    return LocalCluster.builder(directory)
+        .nodeCount(1)
+        .partitionCount(partitionCount)
+        .applicationProvider(FreightApplication.class)
+        .applicationProperty(
+            FreightApplication.SERVICES_URL, "http://127.0.0.1:" + LoopbackPorts.reserveRange(1))
+        .setting("log.retention", "8MiB")
+        .setting("limits.min-free-disk", "16MiB")
+        .jvmOptions(List.of("-Xmx256m", "-XX:TieredStopAtLevel=1"))
+        .start();
   }
 
   private static EmitBatch<ShipmentUpdate> createBatch(long epoch, long previousSequence) {

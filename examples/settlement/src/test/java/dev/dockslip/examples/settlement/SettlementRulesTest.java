@@ -12,12 +12,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.api.Application;
 import dev.dockslip.api.CallRefusedException;
 import dev.dockslip.api.Codec;
+import dev.dockslip.api.Context;
+import dev.dockslip.api.KeyedHandler;
 import dev.dockslip.examples.settlement.AccountHandler.Account;
 import dev.dockslip.examples.settlement.Invoice.Status;
 import dev.dockslip.testkit.EventResult;
 import dev.dockslip.testkit.Scenarios;
 import dev.dockslip.testkit.ServiceCall;
 import dev.dockslip.testkit.TestRuntime;
+import dev.dockslip.testsupport.ExpectedFailure;
+import java.lang.reflect.Proxy;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -129,6 +134,50 @@ class SettlementRulesTest {
         });
   }
 
+  @Test
+  @ExpectedFailure(bugs = "KAFKA-F7", message = "Expected size: 1 but was: 2")
+  void skippingARefusedRefundKeepsOneDebitThatCanBeRefunded() {
+    assertAfterAnyCrash(
+        runtime -> {
+          runtime.fakeService(Bank.PAYOUTS, SettlementRulesTest::refuseCall);
+          runtime.fakeService(Bank.REFUNDS, SettlementRulesTest::refuseCall);
+          InvoiceEvent acceptance = issueInvoice(runtime, "INV-1");
+          runtime.submitBatch(INVOICES, "INV-1", List.of(acceptance, acceptance));
+          runtime.advanceTime(Duration.ofDays(1));
+          runtime.fakeService(Bank.REFUNDS, (callId, _) -> new Bank.Transaction(callId));
+          runtime.skipInvocation(INVOICES, "INV-1");
+          runtime.advanceTime(Duration.ofDays(60));
+          assertThat(runtime.getCalls(Bank.DEBITS)).hasSize(1);
+
+          int refusedCount = runtime.getCalls(Bank.REFUNDS).size();
+          byte[] request = "{\"type\":\"refund_requested\"}".getBytes(UTF_8);
+          runtime.submitBytes(INVOICES, "INV-1", request);
+          runtime.submitBytes(INVOICES, "INV-1", request);
+
+          assertThat(runtime.getCalls(Bank.REFUNDS)).hasSize(refusedCount + 1);
+          assertThat(getInvoice(runtime, "INV-1").status()).isEqualTo(Status.REFUNDED);
+          assertAccountPaid(runtime, 0);
+        });
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "KAFKA-F6", message = "Expecting empty")
+  void ignoresAnAcceptanceThatOvertakesADueTimer() {
+    // With the longer validity, only the due time has passed.
+    for (int validityDays : List.of(2, 90)) {
+      Duration delay = Duration.ofDays(Math.min(validityDays, 30) + 1);
+      TestRuntime runtime =
+          TestRuntime.start(() -> createDelayedApplication(Duration.ofDays(validityDays), delay));
+      runtime.fakeService(Bank.DEBITS, SettlementRulesTest::refuseCall);
+      runtime.submit(ACCOUNTS, "ACC-1", new AccountEvent.LimitSet(LIMIT_CENTS));
+
+      EventResult result = runtime.submit(INVOICES, "INV-1", issueInvoice(runtime, "INV-1"));
+
+      assertThat(runtime.getCalls(Bank.DEBITS)).isEmpty();
+      assertThat(result.decodeReply(Codec.json(Status.class))).isEqualTo(Status.AWAITING_DUE_TIME);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"12.5, 12.5", "-1, must be positive", "null, amountCents"})
   void rejectsAnInvalidAmount(String amount, String expectedError) {
@@ -162,6 +211,33 @@ class SettlementRulesTest {
 
   private static Application createApplication() {
     return new SettlementApplication().createApplication(Map.of("bank.url", "http://127.0.0.1"));
+  }
+
+  /** An acceptance runs {@code delay} later but before the timers, as it does after an outage. */
+  private static Application createDelayedApplication(Duration offerValidity, Duration delay) {
+    var handler = new InvoiceHandler(offerValidity);
+    KeyedHandler<InvoiceEvent> delayedHandler =
+        (context, event) ->
+            handler.onEvent(
+                event instanceof InvoiceEvent.OfferAccepted ? offsetClock(context, delay) : context,
+                event);
+    return Application.builder()
+        .addKeyType(INVOICES, delayedHandler)
+        .addKeyType(ACCOUNTS, new AccountHandler())
+        .addOutput(UPDATES)
+        .addService(Bank.DEBITS, URI.create("http://bank.invalid"))
+        .build();
+  }
+
+  private static Context offsetClock(Context context, Duration offset) {
+    return (Context)
+        Proxy.newProxyInstance(
+            Context.class.getClassLoader(),
+            new Class<?>[] {Context.class},
+            (_, method, arguments) ->
+                method.getName().equals("now")
+                    ? context.now().plus(offset)
+                    : method.invoke(context, arguments));
   }
 
   private static InvoiceEvent createTerms(TestRuntime runtime) {
