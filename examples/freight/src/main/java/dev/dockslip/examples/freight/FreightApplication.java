@@ -25,7 +25,7 @@ public final class FreightApplication implements ApplicationProvider {
       KeyType.of("shipment", ShipmentEvent.class);
   public static final KeyType<HubEvent> HUBS = KeyType.of("hub", HubEvent.class);
 
-  /** One emit for each event, missed check-in and text of a shipment. */
+  /** One emit for each event, missed check-in and asynchronous call result of a shipment. */
   public static final Output<ShipmentUpdate> SHIPMENT_UPDATES =
       Output.of("shipment-updates", ShipmentUpdate.class);
 

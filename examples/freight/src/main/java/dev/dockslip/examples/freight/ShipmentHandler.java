@@ -6,9 +6,12 @@ import static dev.dockslip.examples.freight.FreightApplication.SHIPMENT_UPDATES;
 
 import dev.dockslip.api.CallRefusedException;
 import dev.dockslip.api.CallResult;
+import dev.dockslip.api.CallTimeoutException;
 import dev.dockslip.api.Context;
 import dev.dockslip.api.FiredTimer;
 import dev.dockslip.api.KeyedHandler;
+import dev.dockslip.api.TerminalException;
+import dev.dockslip.api.ValueState;
 import dev.dockslip.examples.freight.Services.BookingRequest;
 import dev.dockslip.examples.freight.Services.Confirmation;
 import dev.dockslip.examples.freight.Services.HoldRequest;
@@ -19,6 +22,8 @@ import dev.dockslip.examples.freight.ShipmentEvent.GpsPing;
 import dev.dockslip.examples.freight.ShipmentEvent.TenderAccepted;
 import dev.dockslip.examples.freight.ShipmentUpdate.Cause;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Follows one shipment from its tender to its delivery. */
@@ -27,6 +32,22 @@ final class ShipmentHandler implements KeyedHandler<ShipmentEvent> {
   private static final String EXPIRY_TIMER = "expiry";
   private static final Duration RETENTION_AFTER_DELIVERY = Duration.ofDays(30);
   private static final Duration APPROACH_DURATION = Duration.ofMinutes(45);
+  private static final String WAITING_FOR_DOCK = "waiting_for_dock";
+  private static final String HOLD_CALL = "place-hold";
+  private static final String BOOKING_CALL = "book-dock";
+  private static final long MIN_CALL_TIMEOUT_MILLIS = 1_000;
+  private static final long MAX_CALL_TIMEOUT_MILLIS = 60_000;
+
+  /** All that remains of a deleted shipment. Without it, a late event would start a new one. */
+  private static final ValueState<Boolean> TOMBSTONE = ValueState.of("tombstone", Boolean.class);
+
+  private static final ValueState<TenderQueue> TENDER_QUEUE =
+      ValueState.of("tender-queue", TenderQueue.class);
+  private static final ValueState<String> BOOKING_CALL_ID =
+      ValueState.of("booking-call-id", String.class);
+
+  /** The first tender's hold has no result yet. The others follow if it is refused. */
+  record TenderQueue(List<TenderAccepted> tenders) {}
 
   private final Duration checkInInterval;
 
@@ -51,7 +72,10 @@ final class ShipmentHandler implements KeyedHandler<ShipmentEvent> {
   public void onTimer(Context context, FiredTimer timer) {
     switch (timer.name()) {
       case CHECK_IN_TIMER -> textDriver(context);
-      case EXPIRY_TIMER -> context.deleteKey();
+      case EXPIRY_TIMER -> {
+        context.deleteKey();
+        context.state(TOMBSTONE).set(true);
+      }
       default -> throw new IllegalStateException("unknown timer '" + timer.name() + "'");
     }
   }
@@ -59,6 +83,14 @@ final class ShipmentHandler implements KeyedHandler<ShipmentEvent> {
   @Override
   public void onCallResult(Context context, CallResult result) {
     Shipment shipment = loadShipment(context);
+    switch (result.name()) {
+      case HOLD_CALL -> applyHoldResult(context, shipment, result);
+      case BOOKING_CALL -> applyBookingResult(context, shipment, result);
+      default -> applyTextResult(context, shipment, result);
+    }
+  }
+
+  private static void applyTextResult(Context context, Shipment shipment, CallResult result) {
     try {
       shipment.lastTextId = result.decodeResponse(Services.TEXTS).id();
       saveShipment(context, shipment, Cause.DRIVER_TEXTED, shipment.lastTextId);
@@ -73,22 +105,80 @@ final class ShipmentHandler implements KeyedHandler<ShipmentEvent> {
    * shipment stays open.
    */
   private static void acceptTender(Context context, Shipment shipment, TenderAccepted tender) {
-    if (shipment.contract == null) {
-      // The next tender depends on the outcome, so the shipment waits for this call.
+    if (shipment.contract == null && !isDelivered(shipment)) {
+      placeHold(context, shipment, tender);
+    }
+    if (shipment.contract != null) {
+      context.reply(shipment.contract);
+    }
+  }
+
+  /** The next tender depends on the outcome, so at most one hold is open at a time. */
+  private static void placeHold(Context context, Shipment shipment, TenderAccepted tender) {
+    if (context.state(TENDER_QUEUE).get().isPresent()) {
+      enqueueTender(context, tender);
+      return;
+    }
+    try {
       Confirmation hold =
           context.call(
-              "place-hold",
+              HOLD_CALL,
               Services.PAYMENTS,
-              new HoldRequest(context.key(), tender.carrierId(), tender.rateCents()));
-      shipment.contract =
-          new Shipment.Contract(
-              tender.carrierId(),
-              tender.driverPhone(),
-              tender.hubId(),
-              tender.rateCents(),
-              hold.id());
+              createHoldRequest(context, tender),
+              computeCallTimeout(context));
+      shipment.contract = createContract(tender, hold);
+    } catch (CallTimeoutException timeout) {
+      enqueueTender(context, tender);
     }
-    context.reply(shipment.contract);
+  }
+
+  private static void enqueueTender(Context context, TenderAccepted tender) {
+    List<TenderAccepted> tenders = loadTenders(context);
+    tenders.add(tender);
+    context.state(TENDER_QUEUE).set(new TenderQueue(tenders));
+  }
+
+  private static List<TenderAccepted> loadTenders(Context context) {
+    return new ArrayList<>(
+        context.state(TENDER_QUEUE).orElse(new TenderQueue(List.of())).tenders());
+  }
+
+  private static void applyHoldResult(Context context, Shipment shipment, CallResult result) {
+    List<TenderAccepted> tenders = loadTenders(context);
+    TenderAccepted tender = tenders.removeFirst();
+    context.state(TENDER_QUEUE).clear();
+    try {
+      shipment.contract = createContract(tender, result.decodeResponse(Services.PAYMENTS));
+      saveShipment(context, shipment, Cause.HOLD_PLACED, tender.eventId());
+    } catch (CallRefusedException refusal) {
+      saveShipment(context, shipment, Cause.HOLD_REFUSED, tender.eventId());
+      if (!tenders.isEmpty() && !isDelivered(shipment)) {
+        context.state(TENDER_QUEUE).set(new TenderQueue(tenders));
+        context.callAsync(
+            HOLD_CALL, Services.PAYMENTS, createHoldRequest(context, tenders.getFirst()));
+      }
+    }
+  }
+
+  private static HoldRequest createHoldRequest(Context context, TenderAccepted tender) {
+    return new HoldRequest(context.key(), tender.carrierId(), tender.rateCents());
+  }
+
+  private static Shipment.Contract createContract(TenderAccepted tender, Confirmation hold) {
+    return new Shipment.Contract(
+        tender.carrierId(), tender.driverPhone(), tender.hubId(), tender.rateCents(), hold.id());
+  }
+
+  /** A call delays the shipment's pings and timers, so its wait ends when the check-in is due. */
+  private static Duration computeCallTimeout(Context context) {
+    long remainingMillis =
+        context
+            .timers()
+            .getDueTime(CHECK_IN_TIMER)
+            .map(dueTime -> Duration.between(context.now(), dueTime).toMillis())
+            .orElse(MAX_CALL_TIMEOUT_MILLIS);
+    return Duration.ofMillis(
+        Math.clamp(remainingMillis, MIN_CALL_TIMEOUT_MILLIS, MAX_CALL_TIMEOUT_MILLIS));
   }
 
   private void recordPosition(Context context, Shipment shipment, GpsPing ping) {
@@ -121,7 +211,9 @@ final class ShipmentHandler implements KeyedHandler<ShipmentEvent> {
   }
 
   private static void bookDock(Context context, Shipment shipment) {
-    if (shipment.contract == null || shipment.dockBookingId != null) {
+    if (shipment.contract == null
+        || shipment.dockBookingId != null
+        || context.state(BOOKING_CALL_ID).get().isPresent()) {
       return;
     }
     // context.now() is the same in every replay, so the request is too.
@@ -129,9 +221,25 @@ final class ShipmentHandler implements KeyedHandler<ShipmentEvent> {
     BookingRequest request =
         new BookingRequest(context.key(), shipment.contract.hubId(), arrivalTime);
     try {
-      shipment.dockBookingId = context.call("book-dock", Services.DOCKS, request).id();
+      shipment.dockBookingId =
+          context.call(BOOKING_CALL, Services.DOCKS, request, computeCallTimeout(context)).id();
     } catch (CallRefusedException refusal) {
-      shipment.status = "waiting_for_dock";
+      shipment.status = WAITING_FOR_DOCK;
+    } catch (CallTimeoutException timeout) {
+      context.state(BOOKING_CALL_ID).set(timeout.getCallId());
+    }
+  }
+
+  private static void applyBookingResult(Context context, Shipment shipment, CallResult result) {
+    context.state(BOOKING_CALL_ID).clear();
+    try {
+      shipment.dockBookingId = result.decodeResponse(Services.DOCKS).id();
+      saveShipment(context, shipment, Cause.DOCK_BOOKED, shipment.dockBookingId);
+    } catch (CallRefusedException refusal) {
+      if (shipment.status.equals(CarrierMessage.APPROACHING)) {
+        shipment.status = WAITING_FOR_DOCK;
+      }
+      saveShipment(context, shipment, Cause.DOCK_REFUSED, null);
     }
   }
 
@@ -178,7 +286,14 @@ final class ShipmentHandler implements KeyedHandler<ShipmentEvent> {
   }
 
   private static Shipment loadShipment(Context context) {
-    return context.state(Shipment.STATE).get().orElseGet(Shipment::new);
+    return context.state(Shipment.STATE).get().orElseGet(() -> createShipment(context));
+  }
+
+  private static Shipment createShipment(Context context) {
+    if (context.state(TOMBSTONE).get().isPresent()) {
+      throw new TerminalException("shipment " + context.key() + " was delivered and deleted");
+    }
+    return new Shipment();
   }
 
   private static void saveShipment(

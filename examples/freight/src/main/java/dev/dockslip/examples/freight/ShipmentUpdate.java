@@ -5,7 +5,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A change of a shipment, for downstream systems.
  *
- * @param sourceId the id of the event or the text; null for a missed check-in or a refused text
+ * @param sourceId the id of the event, text or booking; null for a missed check-in, or a refused
+ *     text or booking
  */
 @SnakeCaseJson
 public record ShipmentUpdate(
@@ -15,6 +16,11 @@ public record ShipmentUpdate(
     EVENT,
     CHECK_IN_MISSED,
     DRIVER_TEXTED,
-    DRIVER_UNREACHABLE
+    DRIVER_UNREACHABLE,
+    // The results of calls that their events have stopped waiting for.
+    HOLD_PLACED,
+    HOLD_REFUSED,
+    DOCK_BOOKED,
+    DOCK_REFUSED
   }
 }

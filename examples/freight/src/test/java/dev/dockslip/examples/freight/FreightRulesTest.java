@@ -19,7 +19,6 @@ import dev.dockslip.examples.freight.ShipmentUpdate.Cause;
 import dev.dockslip.testkit.EventResult;
 import dev.dockslip.testkit.Scenarios;
 import dev.dockslip.testkit.TestRuntime;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -72,7 +71,6 @@ class FreightRulesTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "LEADS-F18", message = "Expected size: 1 but was: 2")
   void eventsAfterDeletionBecomeDeadLetters() {
     submit(createTender("CAR-1"));
     submit(createMessage(CarrierMessage.DELIVERED));
@@ -87,7 +85,6 @@ class FreightRulesTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "LEADS-F18", message = "Expecting empty")
   void tenderAfterDeliveryPlacesNoHold() {
     submit(createMessage(CarrierMessage.DELIVERED));
     submit(createTender("CAR-1"));
@@ -96,7 +93,6 @@ class FreightRulesTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "LEADS-F5", message = "Expected size: 1 but was: 0")
   void checkInFiresWhileHoldIsOpen() {
     runtime.fakeService(Services.PAYMENTS, FreightRulesTest::failAttempt);
     submit(createPing(1, 0));
@@ -124,7 +120,6 @@ class FreightRulesTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "LEADS-F5", message = "Expected size: 1 but was: 0")
   void checkInFiresWhileBookingIsOpen() {
     runtime.fakeService(Services.DOCKS, FreightRulesTest::failAttempt);
     submit(createTender("CAR-1"));

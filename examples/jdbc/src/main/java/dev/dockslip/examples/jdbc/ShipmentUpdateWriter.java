@@ -14,6 +14,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Optional;
 import javax.sql.DataSource;
@@ -32,8 +33,10 @@ public final class ShipmentUpdateWriter implements CursorStore, BatchHandler<Shi
 
   /** Starts an instance. Several share the partitions, and take over from one another. */
   public OutputConsumer subscribe(DockslipClient client) {
-    return client.subscribe(
-        FreightApplication.SHIPMENT_UPDATES, ConsumerSettings.named("database"), this, this);
+    // A thread per partition, so that one that waits for a row lock does not stop the others.
+    ConsumerSettings settings =
+        ConsumerSettings.named("database").withExecutor(Thread::startVirtualThread);
+    return client.subscribe(FreightApplication.SHIPMENT_UPDATES, settings, this, this);
   }
 
   @Override
@@ -96,13 +99,27 @@ public final class ShipmentUpdateWriter implements CursorStore, BatchHandler<Shi
             "INSERT INTO shipment_update (shipment_id, event_count, cause, status) VALUES (?, ?, ?, ?)")) {
       for (Emitted<ShipmentUpdate> emit : emits) {
         ShipmentUpdate update = emit.value();
-        insert.setString(1, update.shipmentId());
+        insert.setString(1, replaceNulCharacters(update.shipmentId()));
         insert.setLong(2, update.eventCount());
         insert.setString(3, update.cause().name());
-        insert.setString(4, update.status());
+        insert.setString(4, replaceNulCharacters(update.status()));
         insert.addBatch();
       }
       insert.executeBatch();
+    }
+  }
+
+  /** PostgreSQL refuses U+0000 in text, and a batch that always fails stops its partition. */
+  private static String replaceNulCharacters(String text) {
+    return text.replace('\0', '\uFFFD');
+  }
+
+  /** Makes the database release the row lock of a paused instance. JDBC has no portable way. */
+  private static void setIdleTimeout(Connection connection) throws SQLException {
+    if (connection.getMetaData().getDatabaseProductName().equals("PostgreSQL")) {
+      try (Statement statement = connection.createStatement()) {
+        statement.execute("SET LOCAL idle_in_transaction_session_timeout = '5s'");
+      }
     }
   }
 
@@ -110,6 +127,7 @@ public final class ShipmentUpdateWriter implements CursorStore, BatchHandler<Shi
     try (Connection connection = database.getConnection()) {
       connection.setAutoCommit(false);
       try {
+        setIdleTimeout(connection);
         Cursor cursor = transaction.run(connection);
         connection.commit();
         return cursor;

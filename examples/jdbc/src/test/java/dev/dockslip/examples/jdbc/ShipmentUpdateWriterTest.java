@@ -16,7 +16,6 @@ import dev.dockslip.examples.freight.ShipmentEvent;
 import dev.dockslip.examples.freight.ShipmentUpdate;
 import dev.dockslip.server.cluster.LocalCluster;
 import dev.dockslip.server.cluster.LoopbackPorts;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -104,7 +103,6 @@ class ShipmentUpdateWriterTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "KAFKA-F4", message = "second transaction")
   void blockedTransactionDoesNotStopOtherPartitions(@TempDir Path directory) throws Exception {
     var connectionCount = new AtomicInteger();
     var secondTransaction = new CompletableFuture<Boolean>();
@@ -132,7 +130,6 @@ class ShipmentUpdateWriterTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "KAFKA-F11", message = "stored text")
   void replacesNulCharacters() throws SQLException {
     ShipmentUpdateWriter writer = new ShipmentUpdateWriter(database);
     Cursor cursor = writer.claimPartition(0, new Cursor(1, 0, HISTORY_ID));

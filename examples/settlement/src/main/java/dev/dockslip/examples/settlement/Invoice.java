@@ -19,6 +19,7 @@ public record Invoice(
     AWAITING_CREDIT,
     OFFERED,
     AWAITING_DUE_TIME,
+    REFUND_REFUSED,
     PAID,
     CREDIT_DECLINED,
     DEBIT_REFUSED,

@@ -32,6 +32,10 @@ public sealed interface InvoiceEvent {
     }
   }
 
+  /** Asks the bank again for a refund that it has refused. Does nothing in any other status. */
+  @JsonTypeName("refund_requested")
+  record RefundRequested() implements InvoiceEvent {}
+
   /** The account's answer to {@link AccountEvent.ReservationRequested}. */
   @JsonTypeName("credit_decided")
   record CreditDecided(boolean approved) implements InvoiceEvent {}

@@ -18,6 +18,10 @@ public final class InvoiceHandler implements KeyedHandler<InvoiceEvent> {
   public static final ValueState<Invoice> INVOICE = ValueState.of("invoice", Invoice.class);
   public static final Output<Invoice> UPDATES = Output.of("invoice-updates", Invoice.class);
 
+  /** Present while the status is {@code REFUND_REFUSED}. */
+  private static final ValueState<Bank.Refund> OPEN_REFUND =
+      ValueState.of("open-refund", Bank.Refund.class);
+
   private static final String OFFER_EXPIRY_TIMER = "offer-expiry";
   private static final String DUE_TIMER = "due";
 
@@ -36,6 +40,7 @@ public final class InvoiceHandler implements KeyedHandler<InvoiceEvent> {
       case InvoiceEvent.Issued terms -> requestCredit(context, terms);
       case InvoiceEvent.CreditDecided decision -> applyCreditDecision(context, decision);
       case InvoiceEvent.OfferAccepted acceptance -> acceptOffer(context, acceptance);
+      case InvoiceEvent.RefundRequested _ -> retryRefund(context);
     }
     context.reply(getInvoice(context).status());
   }
@@ -80,30 +85,64 @@ public final class InvoiceHandler implements KeyedHandler<InvoiceEvent> {
             new Offer(context.newId(), amountCents - amountCents / DISCOUNT_DIVISOR)));
   }
 
-  /** Needs no clock: an acceptance that arrives after the expiry runs after the expiry timer. */
+  /** Checks the clock, because after an outage an input can run before timers that are due. */
   private static void acceptOffer(Context context, InvoiceEvent.OfferAccepted acceptance) {
     Invoice invoice = getInvoice(context);
     Offer offer = invoice.offer();
-    if (offer != null && offer.offerId().equals(acceptance.offerId())) {
+    if (offer == null || !offer.offerId().equals(acceptance.offerId())) {
+      return;
+    }
+    if (isDue(context, OFFER_EXPIRY_TIMER) || isDue(context, DUE_TIMER)) {
+      context.timers().cancel(OFFER_EXPIRY_TIMER);
+      saveInvoice(context, invoice.withStatus(Status.AWAITING_DUE_TIME));
+    } else {
       settleInvoice(context, invoice, offer.amountCents());
     }
   }
 
+  private static boolean isDue(Context context, String timerName) {
+    return context.timers().getDueTime(timerName).filter(context.now()::isAfter).isPresent();
+  }
+
   private static void settleInvoice(Context context, Invoice invoice, long amountCents) {
-    Invoice closed = transferMoney(context, invoice, amountCents);
+    Invoice settled = transferMoney(context, invoice, amountCents);
     context.timers().cancel(OFFER_EXPIRY_TIMER);
     context.timers().cancel(DUE_TIMER);
+    if (settled.status() == Status.REFUND_REFUSED) {
+      // A later invocation pauses the key, so that skipping it cannot discard the debit's record.
+      saveInvoice(context, settled);
+      context.send(INVOICES, context.key(), new InvoiceEvent.RefundRequested());
+    } else {
+      closeInvoice(context, settled);
+    }
+  }
+
+  /** Pauses the key for an operator if the bank refuses again. */
+  private static void retryRefund(Context context) {
+    Bank.Refund refund = context.state(OPEN_REFUND).get().orElse(null);
+    if (refund == null) {
+      return;
+    }
+    try {
+      context.call("refund", Bank.REFUNDS, refund);
+    } catch (CallRefusedException refusal) {
+      throw new IllegalStateException(
+          "the refund of debit %s was refused (%s); skip this invocation, and submit refund_requested to try again"
+              .formatted(refund.debitId(), refusal.getMessage()));
+    }
+    context.state(OPEN_REFUND).clear();
+    closeInvoice(context, getInvoice(context).withStatus(Status.REFUNDED));
+  }
+
+  private static void closeInvoice(Context context, Invoice closed) {
     context.send(
         AccountHandler.ACCOUNTS,
-        invoice.terms().accountId(),
+        closed.terms().accountId(),
         new AccountEvent.InvoiceClosed(context.key(), closed.paidCents()));
     saveInvoice(context, closed);
   }
 
-  /**
-   * Debits the payer and pays the supplier, or refunds the debit if the payout is refused. A
-   * refused refund is not caught: it pauses the key, since the payer has been debited.
-   */
+  /** Debits the payer and pays the supplier, or refunds the debit if the payout is refused. */
   private static Invoice transferMoney(Context context, Invoice invoice, long amountCents) {
     String debitId;
     try {
@@ -116,8 +155,17 @@ public final class InvoiceHandler implements KeyedHandler<InvoiceEvent> {
       context.call("payout", Bank.PAYOUTS, new Bank.Payout(debitId, invoice.terms().supplierId()));
       return invoice.withPayment(amountCents);
     } catch (CallRefusedException refusal) {
-      context.call("refund", Bank.REFUNDS, new Bank.Refund(debitId));
-      return invoice.withStatus(Status.REFUNDED);
+      return invoice.withStatus(refundDebit(context, new Bank.Refund(debitId)));
+    }
+  }
+
+  private static Status refundDebit(Context context, Bank.Refund refund) {
+    try {
+      context.call("refund", Bank.REFUNDS, refund);
+      return Status.REFUNDED;
+    } catch (CallRefusedException refusal) {
+      context.state(OPEN_REFUND).set(refund);
+      return Status.REFUND_REFUSED;
     }
   }
 

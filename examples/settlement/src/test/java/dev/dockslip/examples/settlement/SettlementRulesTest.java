@@ -20,7 +20,6 @@ import dev.dockslip.testkit.EventResult;
 import dev.dockslip.testkit.Scenarios;
 import dev.dockslip.testkit.ServiceCall;
 import dev.dockslip.testkit.TestRuntime;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.lang.reflect.Proxy;
 import java.net.URI;
 import java.time.Duration;
@@ -135,7 +134,6 @@ class SettlementRulesTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "KAFKA-F7", message = "Expected size: 1 but was: 2")
   void skippingARefusedRefundKeepsOneDebitThatCanBeRefunded() {
     assertAfterAnyCrash(
         runtime -> {
@@ -161,7 +159,6 @@ class SettlementRulesTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "KAFKA-F6", message = "Expecting empty")
   void ignoresAnAcceptanceThatOvertakesADueTimer() {
     // With the longer validity, only the due time has passed.
     for (int validityDays : List.of(2, 90)) {
