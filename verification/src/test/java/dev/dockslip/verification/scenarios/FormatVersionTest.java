@@ -62,6 +62,7 @@ class FormatVersionTest extends SimulatedScenario {
 
   @Test
   void deadMemberKeepsTheVersionUntilItIsRemoved() {
+    assertServesAtVersion(CURRENT);
     SimulatedNode lost = cluster.getNodes().getLast();
     lost.losePower();
     runFor(cluster.getConfiguration().clusterSettings().deadNodeTimeout());
