@@ -40,7 +40,8 @@ final class LeaderFixture {
   long leaderlessNanos;
   int partitionCount = 1;
 
-  final Journal journal = createJournal(new RowCache(new InMemoryStateStore().openPartition(0)), 0);
+  private final RowCache rowCache = new RowCache(new InMemoryStateStore().openPartition(0));
+  Journal journal = createJournal(rowCache, 0);
   private int committedCount;
 
   static Journal createJournal(RowCache rows, long appliedIndex) {
@@ -102,6 +103,12 @@ final class LeaderFixture {
   Placement createPlacement() {
     return Placement.createUniform(
         new UUID(1, 1), List.of(new Placement.Member(1, "node:1", "node:2")), partitionCount, 1);
+  }
+
+  /** Creates a leader that reads the header from the rows. */
+  Leader createSuccessor(KeyedHandler<byte[]> handler) {
+    journal = createJournal(rowCache, committedCount);
+    return createLeader(handler);
   }
 
   Leader createLeader(KeyedHandler<byte[]> handler) {

@@ -137,6 +137,41 @@ class TimerTest extends SimulatedScenario {
   }
 
   @Test
+  void pauseWithoutAnElectionStartsAGracePeriod() {
+    startCluster();
+    processEvents(List.of("resent", "silent"), "ping");
+    runUntilDueTime("resent", Duration.ofSeconds(-1));
+    cluster.getNodes().forEach(SimulatedNode::pause);
+    var _ = submitEvent("resent", "cancel");
+    runFor(Duration.ofSeconds(2));
+
+    cluster.getNodes().forEach(SimulatedNode::resume);
+
+    assertEmits("silent", "fired");
+    assertEmits("resent");
+  }
+
+  @Test
+  void pauseOfTheFollowersDoesNotShortenTheGracePeriod() {
+    startCluster();
+    processEvents(List.of("resent", "silent"), "ping");
+    runFor(Duration.ofSeconds(1));
+    SimulatedNode leader = findLeader();
+    List<SimulatedNode> followers = findFollowers();
+    followers.forEach(SimulatedNode::pause);
+    leader.losePower();
+    runFor(CHECK_IN_DELAY);
+
+    followers.forEach(SimulatedNode::resume);
+    leader.start();
+    runFor(Duration.ofSeconds(3));
+    processEvent("resent", "cancel");
+
+    assertEmits("silent", "fired");
+    assertEmits("resent");
+  }
+
+  @Test
   void gracePeriodOutlastsASlowResendAndAChangeOfLeader() {
     startCluster();
     processEvents(List.of("resent", "silent"), "ping");
