@@ -170,9 +170,7 @@ final class CallResults {
       String version = call.origin().version();
       VersionPin pin =
           version.isEmpty() ? VersionPin.NONE : new VersionPin(version, /* isReleased= */ false);
-      long arrivalTime = context.clock().getTimerTime(context.clock().getNanoTime());
-      keys.appendToInbox(
-          row, new KeyStore.InboxItem(arrivalTime, Invocation.createUnstarted(trigger, pin)));
+      keys.appendUnqueuedInput(row, Invocation.createUnstarted(trigger, pin));
     } else {
       keys.putOpenInvocation(
           row, keys.getOpenInvocation(row).withCallResult(request.callId(), result));

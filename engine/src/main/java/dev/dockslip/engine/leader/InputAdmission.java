@@ -39,6 +39,7 @@ final class InputAdmission {
   private final InboxQuota inboxQuota;
   private final PartitionQuota partitionQuota;
   private final ArrayDeque<QueuedRequest> queue = new ArrayDeque<>();
+  private final QueuedArrivals arrivals;
   private long queuedBytes;
 
   /** The producer of the batch at the head of the queue, once that batch has begun. */
@@ -56,7 +57,9 @@ final class InputAdmission {
       KeyLoader keyLoader,
       InvocationStarter starter,
       InboxQuota inboxQuota,
-      PartitionQuota partitionQuota) {
+      PartitionQuota partitionQuota,
+      QueuedArrivals arrivals) {
+    this.arrivals = arrivals;
     this.context = context;
     this.producers = producers;
     this.idempotencyKeys = idempotencyKeys;
@@ -78,6 +81,7 @@ final class InputAdmission {
             byteCount,
             keyIds,
             keyLoader.getOpenBatch()));
+    arrivals.addRequest(queue.getLast().arrivalTime(), keyIds);
     queuedBytes += byteCount;
   }
 
@@ -257,6 +261,7 @@ final class InputAdmission {
 
   private QueuedRequest removeHead() {
     QueuedRequest head = queue.remove();
+    arrivals.removeOldestRequest();
     queuedBytes -= head.byteCount();
     return head;
   }

@@ -130,7 +130,7 @@ final class InvocationRecorder {
    * timeout. Each pause rewrites an input, so those that do not fit the open entry are left for the
    * next call.
    */
-  void checkDetachedRuns(long nowNanos) {
+  void checkDetachedRuns(long nowNanos, long handledNanos) {
     Duration timeout = context.settings().handlerTimeout();
     for (Execution run : List.copyOf(runQueue.getDetachedRuns())) {
       if (journal.isEntryFull()) {
@@ -144,7 +144,8 @@ final class InvocationRecorder {
         run.abandon();
       } else if (run.startNanos == null) {
         run.startNanos = run.isStarted() ? nowNanos : null;
-      } else if (nowNanos - run.startNanos < timeout.toNanos()) {
+      } else if (handledNanos - run.startNanos < timeout.toNanos()) {
+        // A result that was posted after handledNanos may still be in the mailbox.
         quarantine.countRunIfLong(run, nowNanos - run.startNanos);
       } else {
         run.abandon();

@@ -12,9 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides what each key runs next, which gives every key one serial order. */
 final class InvocationStarter {
-  /** Keeps a key that re-arms a timer in the past from starving the keys behind it. */
-  private static final int MAX_FIRINGS_PER_HINT = 1024;
-
   private final LeaderContext context;
   private final KeyStore keys;
   private final TimerIndex timers;
@@ -77,7 +74,7 @@ final class InvocationStarter {
     if (row.hintTime == hint.time()) {
       if (!keys.mustWait(row)
           && row.data.getFirstDueTime() <= timers.getHorizon()
-          && cursor.countFiring() <= MAX_FIRINGS_PER_HINT) {
+          && cursor.admitFiring(context.clock().getNanoTime())) {
         return startInvocation(row, row.data.getFirstTimer(), Execution.Source.TIMER);
       }
       timers.removeHint(row);

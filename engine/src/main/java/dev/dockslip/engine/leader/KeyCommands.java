@@ -8,7 +8,6 @@ import dev.dockslip.protocol.message.Response.CommandResult;
 
 /** Carries out operators' commands on keys. They commit like any other write. */
 final class KeyCommands {
-  private final LeaderClock clock;
   private final KeyStore keys;
   private final RunQueue runQueue;
   private final InvocationRecorder recorder;
@@ -16,13 +15,11 @@ final class KeyCommands {
   private final IdempotencyTable idempotencyKeys;
 
   KeyCommands(
-      LeaderClock clock,
       KeyStore keys,
       RunQueue runQueue,
       InvocationRecorder recorder,
       DeadLetters deadLetters,
       IdempotencyTable idempotencyKeys) {
-    this.clock = clock;
     this.keys = keys;
     this.runQueue = runQueue;
     this.recorder = recorder;
@@ -123,8 +120,7 @@ final class KeyCommands {
 
   private void redriveDeadLetter(KeyRow row, long invocationId) {
     Invocation invocation = deadLetters.remove(row.id, invocationId).toRedriven();
-    keys.appendToInbox(
-        row, new KeyStore.InboxItem(clock.getTimerTime(clock.getNanoTime()), invocation));
+    keys.appendUnqueuedInput(row, invocation);
     keys.save(row);
   }
 }

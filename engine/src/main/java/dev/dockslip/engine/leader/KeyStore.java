@@ -21,12 +21,19 @@ final class KeyStore {
   private final TimerIndex timers;
   private final RunQueue runQueue;
   private final InboxQuota inboxQuota;
+  private final QueuedArrivals arrivals;
   private final ByteWriter scratch = new ByteWriter();
 
   /** The row of the latest save, until a load takes it. Nothing else writes a key's main row. */
   private @Nullable KeyRow lastSavedRow;
 
-  KeyStore(LeaderContext context, TimerIndex timers, RunQueue runQueue, InboxQuota inboxQuota) {
+  KeyStore(
+      LeaderContext context,
+      TimerIndex timers,
+      RunQueue runQueue,
+      InboxQuota inboxQuota,
+      QueuedArrivals arrivals) {
+    this.arrivals = arrivals;
     journal = context.journal();
     synchronizedRows = context.host().getSynchronizedRows();
     this.timers = timers;
@@ -78,6 +85,18 @@ final class KeyStore {
   /** Returns whether a new input or a due timer of the key has to wait. */
   boolean mustWait(KeyRow row) {
     return row.isBusy() || runQueue.isHeld(row.id);
+  }
+
+  /**
+   * Appends a call result or a redrive. It overtakes the key's queued inputs, so it takes their
+   * arrival time: a later one would fire the timers that they may cancel.
+   */
+  void appendUnqueuedInput(KeyRow row, Invocation invocation) {
+    long time = arrivals.getHandledTime();
+    boolean mayFollowTimer = mustWait(row) || row.data.getFirstDueTime() <= time;
+    appendToInbox(
+        row,
+        new InboxItem(mayFollowTimer ? arrivals.findNextArrivalTime(row.id) : time, invocation));
   }
 
   void appendToInbox(KeyRow row, InboxItem item) {

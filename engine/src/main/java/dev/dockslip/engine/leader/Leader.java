@@ -49,6 +49,7 @@ public final class Leader {
   private final Calls calls;
   private final InvocationRecorder recorder;
   private final InputAdmission admission;
+  private final QueuedArrivals arrivals;
   private final Subscriptions subscriptions;
   private final RequestRouter router;
   private final WorkShares shares;
@@ -81,7 +82,8 @@ public final class Leader {
     InboxQuota inboxQuota = new InboxQuota(context);
     idempotencyKeys = new IdempotencyTable(context, inboxQuota);
     streams = new Streams(context);
-    KeyStore keys = new KeyStore(context, timers, runQueue, inboxQuota);
+    arrivals = new QueuedArrivals(clock.getTimerTime(clock.getNanoTime()));
+    KeyStore keys = new KeyStore(context, timers, runQueue, inboxQuota, arrivals);
     calls = Calls.resume(context, keys);
     DeadLetters deadLetters = new DeadLetters(journal, streams);
     InvocationStarter starter = new InvocationStarter(context, keys, timers, this::getOutcomes);
@@ -108,7 +110,8 @@ public final class Leader {
             keyLoader,
             starter,
             inboxQuota,
-            new PartitionQuota(context, inboxQuota, streams));
+            new PartitionQuota(context, inboxQuota, streams),
+            arrivals);
     subscriptions = new Subscriptions(context, streams);
     InboxPurge inboxPurge = new InboxPurge(keys, idempotencyKeys, this::getOutcomes);
     router =
@@ -117,7 +120,7 @@ public final class Leader {
             admission,
             subscriptions,
             new KeyQueries(journal, keys, calls.queries(), recentRecords),
-            new KeyCommands(clock, keys, runQueue, recorder, deadLetters, idempotencyKeys),
+            new KeyCommands(keys, runQueue, recorder, deadLetters, idempotencyKeys),
             calls,
             new Purges(
                 context,
@@ -180,17 +183,32 @@ public final class Leader {
     journal.onEntryCommitted(index);
   }
 
+  /** Treats a pause of this node, from {@code startNanos} to {@code endNanos}, as an outage. */
+  public void recordPause(long startNanos, long endNanos) {
+    clock.recordPause(startNanos, endNanos);
+    if (clock.isInGracePeriod(clock.getTime())) {
+      journal.markHeaderDirty();
+    }
+    for (Execution run : runQueue.getDetachedRuns()) {
+      if (run.startNanos != null) {
+        run.startNanos += Math.clamp(endNanos - run.startNanos, 0, endNanos - startNanos);
+      }
+    }
+  }
+
   /** Starts a round. Every request that arrived before {@code handledNanos} has been handled. */
   public void beginRound(long handledNanos) {
     clock.update();
-    timers.setHorizon(Math.min(clock.getTimerTime(handledNanos), admission.getOldestArrivalTime()));
+    long handledTime = clock.getTimerTime(handledNanos);
+    arrivals.advanceHandledTime(handledTime);
+    timers.setHorizon(Math.min(handledTime, admission.getOldestArrivalTime()));
     // The keys of due timers join those of the new inputs.
     timers.getCurrentCursor().hasHint();
     keyLoader.startBatch();
     roundStepCount = 0;
     shares.advanceTime(clock.getNanoTime());
     if (clock.getNanoTime() - lastTickNanos >= BUSY_TICK_NANOS) {
-      tick(clock.getNanoTime());
+      tick(clock.getNanoTime(), handledNanos);
     }
   }
 
@@ -230,7 +248,7 @@ public final class Leader {
     recorder.flushCounts();
     if (journal.hasOpenEntry()) {
       timers.saveProgress();
-      context.host().propose(journal.sealEntry());
+      context.host().propose(clock.sealEntry(journal, admission.getOldestArrivalTime()));
     }
   }
 
@@ -300,11 +318,11 @@ public final class Leader {
             && context.host().getNanoTime() - clock.getNanoTime() >= MAX_ROUND_NANOS);
   }
 
-  private void tick(long nowNanos) {
+  private void tick(long nowNanos, long handledNanos) {
     lastTickNanos = nowNanos;
     runQueue.endBackoffs(nowNanos);
     overdueTimers.tick(nowNanos);
-    recorder.checkDetachedRuns(nowNanos);
+    recorder.checkDetachedRuns(nowNanos, handledNanos);
     subscriptions.answerWaitingFetches();
     idempotencyKeys.expireEntries(nowNanos);
     streams.getOutboxes().forEach(outbox -> outbox.retryIfDue(nowNanos));

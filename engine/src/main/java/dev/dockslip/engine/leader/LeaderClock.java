@@ -1,9 +1,11 @@
 package dev.dockslip.engine.leader;
 
+import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.PartitionHeader;
 import dev.dockslip.engine.replication.ClockBounds;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * A leader's time, in epoch milliseconds, read once per round from the majority's clock bounds.
@@ -20,13 +22,18 @@ final class LeaderClock {
   private final LeaderHost host;
   private final PartitionHeader header;
   private final ResendDetector resendDetector;
+  private final long maxGraceMillis;
   private long nanoTime;
   private long uncertainty;
 
   LeaderClock(LeaderHost host, PartitionHeader header, Duration maxGracePeriod) {
     this.host = host;
     this.header = header;
+    maxGraceMillis = maxGracePeriod.toMillis();
     long lastEntryTime = header.time;
+    // See sealEntry.
+    long queuedMillis =
+        header.graceEndTime == lastEntryTime + 1 ? lastEntryTime - header.outageStartTime : 0;
     readTime();
     // The last entry of an idle partition is older than its outage.
     long outageMillis =
@@ -36,14 +43,36 @@ final class LeaderClock {
                 header.time - lastEntryTime,
                 TimeUnit.NANOSECONDS.toMillis(host.getLeaderlessNanos())
                     + MAX_UNNOTICED_OUTAGE_MILLIS);
-    if (!isInGracePeriod(lastEntryTime)) {
-      header.outageStartTime = lastEntryTime;
-    }
-    long graceMillis = Math.min(outageMillis, maxGracePeriod.toMillis());
-    if (graceMillis > 0) {
-      header.graceEndTime = Math.max(header.graceEndTime, header.time + graceMillis);
-    }
+    startGracePeriod(lastEntryTime, outageMillis + queuedMillis);
     resendDetector = new ResendDetector(header, outageMillis);
+  }
+
+  /** Starts a grace period after a pause that did not end the term. */
+  void recordPause(long startNanos, long endNanos) {
+    readTime();
+    startGracePeriod(
+        host.getClockBounds().getEarliestMillis(startNanos),
+        TimeUnit.NANOSECONDS.toMillis(endNanos - startNanos));
+  }
+
+  /**
+   * Seals the open entry. Queued inputs are lost if it is the term's last, so the successor's
+   * outage has to begin at {@code oldestArrivalTime}. The stored header says so with a grace period
+   * that lasts just beyond the entry's time.
+   */
+  Supplier<byte[]> sealEntry(Journal journal, long oldestArrivalTime) {
+    long outageStartTime = header.outageStartTime;
+    long graceEndTime = header.graceEndTime;
+    if (isInGracePeriod(header.time)) {
+      header.outageStartTime = Math.min(outageStartTime, oldestArrivalTime);
+    } else if (oldestArrivalTime < header.time && maxGraceMillis > 0) {
+      header.outageStartTime = oldestArrivalTime;
+      header.graceEndTime = header.time + 1;
+    }
+    Supplier<byte[]> entry = journal.sealEntry();
+    header.outageStartTime = outageStartTime;
+    header.graceEndTime = graceEndTime;
+    return entry;
   }
 
   void update() {
@@ -89,6 +118,16 @@ final class LeaderClock {
     // The bounds change between readings, and a timer must not see a time before its due time.
     header.time = Math.max(header.time, earliest);
     return isInGracePeriod(earliest) ? Math.min(earliest, header.outageStartTime) : earliest;
+  }
+
+  private void startGracePeriod(long outageStartTime, long outageMillis) {
+    if (!isInGracePeriod(outageStartTime)) {
+      header.outageStartTime = outageStartTime;
+    }
+    long graceMillis = Math.min(outageMillis, maxGraceMillis);
+    if (graceMillis > 0) {
+      header.graceEndTime = Math.max(header.graceEndTime, header.time + graceMillis);
+    }
   }
 
   private void readTime() {

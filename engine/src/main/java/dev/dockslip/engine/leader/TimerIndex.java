@@ -9,6 +9,7 @@ import dev.dockslip.engine.journal.Table;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,11 @@ import org.jspecify.annotations.Nullable;
  * the other all later ones, so that a backlog does not delay timers that are due now.
  */
 final class TimerIndex {
+  /** Keeps a key that re-arms a timer in the past from starving the keys behind it. */
+  private static final int MAX_FIRINGS_PER_HINT = 1024;
+
+  /** Does the same for a key with many due timers and a slow handler. */
+  private static final long MAX_NANOS_PER_HINT = TimeUnit.MILLISECONDS.toNanos(10);
 
   record Hint(long time, KeyId keyId) {}
 
@@ -123,6 +129,7 @@ final class TimerIndex {
     private final ArrayDeque<Hint> page = new ArrayDeque<>();
     private byte[] nextKey;
     private int firingCount;
+    private long firstFiringNanos;
 
     /** The reads of the page's keys, once they have been requested. */
     private KeyLoader.@Nullable Batch pageKeys;
@@ -165,9 +172,13 @@ final class TimerIndex {
       return page.element();
     }
 
-    /** Counts a firing for the current hint, and returns how many it has had. */
-    int countFiring() {
-      return ++firingCount;
+    /** Counts a firing for the current hint, and returns whether it is within the hint's limits. */
+    boolean admitFiring(long nowNanos) {
+      if (firingCount++ == 0) {
+        firstFiringNanos = nowNanos;
+      }
+      return firingCount <= MAX_FIRINGS_PER_HINT
+          && nowNanos - firstFiringNanos < MAX_NANOS_PER_HINT;
     }
 
     void advance() {

@@ -38,6 +38,12 @@ public final class Partition implements ReplicaListener {
   /** How long full rows may wait for one checkpoint before another replica should lead. */
   private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** A longer gap between the event loop's calls is a pause of this node. */
+  private static final long MIN_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** How long after a pause this replica may still name a leader that is gone. */
+  private static final long STALE_LEADER_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   final LoadSampler loadSampler;
 
   /** Set by the leader. */
@@ -60,6 +66,8 @@ public final class Partition implements ReplicaListener {
   /** The latest term with a committed command. A leader that still replays its log has none. */
   private long servedTerm;
 
+  private long staleLeaderEndNanos;
+  private volatile long lastActiveNanos;
   private volatile @Nullable Long leaderSeenNanos;
   private volatile @Nullable ClockBounds clockBounds;
   private volatile @Nullable String shortageDescription;
@@ -74,6 +82,8 @@ public final class Partition implements ReplicaListener {
             replica::openCommittedWindow, services.environment(), services.scanPermits());
     loadSampler = new LoadSampler(services.environment().eventLoop().getNanoTime());
     nextReclamationNanos = services.environment().eventLoop().getNanoTime();
+    lastActiveNanos = nextReclamationNanos;
+    staleLeaderEndNanos = nextReclamationNanos;
     engine = new PartitionEngine(this, services);
   }
 
@@ -99,11 +109,9 @@ public final class Partition implements ReplicaListener {
           request instanceof Request.Produce batch
               ? Math.max(byteCount, batch.inputs().size() * MIN_INPUT_BYTES)
               : byteCount;
-      engine.postRequest(
-          caller,
-          request,
-          services.environment().eventLoop().getNanoTime(),
-          heapBytes + REQUEST_OVERHEAD_BYTES);
+      long nowNanos = services.environment().eventLoop().getNanoTime();
+      detectPause(nowNanos);
+      engine.postRequest(caller, request, nowNanos, heapBytes + REQUEST_OVERHEAD_BYTES);
       requestMemory.addBytes(heapBytes);
     }
   }
@@ -118,7 +126,8 @@ public final class Partition implements ReplicaListener {
     this.shortageDescription = shortageDescription;
     loadSampler.tick(nowNanos);
     requestMemory.setUsedBytes(engine.getQueuedBytes());
-    if (isReady() && servedTerm == replica.getTerm()) {
+    detectPause(nowNanos);
+    if (isReady() && servedTerm == replica.getTerm() && nowNanos - staleLeaderEndNanos >= 0) {
       leaderSeenNanos = nowNanos;
     }
     if (isElected) {
@@ -291,6 +300,25 @@ public final class Partition implements ReplicaListener {
             "node " + services.nodeId() + " does not serve partition " + id,
             replica.getLeaderId(),
             RETRY_AFTER_MILLIS));
+  }
+
+  /**
+   * Returns whether the engine has yet to be told of a pause before {@code nowNanos}. Thread-safe.
+   */
+  boolean hasUnreportedPause(long nowNanos) {
+    return nowNanos - lastActiveNanos > MIN_PAUSE_NANOS;
+  }
+
+  private void detectPause(long nowNanos) {
+    long startNanos = lastActiveNanos;
+    if (hasUnreportedPause(nowNanos)) {
+      staleLeaderEndNanos = nowNanos + STALE_LEADER_NANOS;
+      engine.postToLeader(leader -> leader.recordPause(startNanos, nowNanos));
+    }
+    // Written after the post, so that a round which sees this value also sees the pause.
+    if (nowNanos - startNanos > 0) {
+      lastActiveNanos = nowNanos;
+    }
   }
 
   private boolean isQueueFull(boolean isExternalInput) {

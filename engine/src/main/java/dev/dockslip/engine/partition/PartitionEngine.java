@@ -275,11 +275,15 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   private void beginRound() {
     isInRound = true;
     long startNanos = eventLoop.getNanoTime();
+    // Requests that arrived during a pause are still in their sockets.
+    boolean isPauseUnreported = partition.hasUnreportedPause(startNanos);
     int maxTaskCount = services.settings().limits().maxRoundStepCount();
     for (int taskCount = 0; taskCount < maxTaskCount; taskCount++) {
       Runnable task = mailbox.poll();
       if (task == null) {
-        handledNanos = startNanos;
+        if (!isPauseUnreported) {
+          handledNanos = startNanos;
+        }
         break;
       }
       task.run();

@@ -163,8 +163,8 @@ class TimerTest extends SimulatedScenario {
     runFor(CHECK_IN_DELAY);
 
     followers.forEach(SimulatedNode::resume);
-    leader.start();
-    runFor(Duration.ofSeconds(3));
+    waitUntil("a follower leads", () -> cluster.findLeader(0).isPresent());
+    runFor(Duration.ofMillis(2_500));
     processEvent("resent", "cancel");
 
     assertEmits("silent", "fired");
