@@ -28,12 +28,10 @@ final class CallResults {
   private static final String STOP_CAUSE = "was stopped by an operator";
   private static final int MAX_REASON_LENGTH = 1024;
 
-  private final LeaderContext context;
   private final Journal journal;
   private final KeyStore keys;
 
   CallResults(LeaderContext context, KeyStore keys) {
-    this.context = context;
     this.journal = context.journal();
     this.keys = keys;
   }
