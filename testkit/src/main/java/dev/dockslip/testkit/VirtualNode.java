@@ -176,6 +176,7 @@ final class VirtualNode {
 
   /** Lets the node notice that the clock has advanced. */
   void tick() {
+    partition.skipIdleTime(process.getNanoTime());
     partition.tick(process.getNanoTime(), /* shortageDescription= */ null);
     callScheduler.tick();
   }

@@ -36,6 +36,9 @@ public final class Execution implements HandlerRun {
   Source source;
   boolean isDetached;
 
+  /** Whether this detached run uses the reserve for timers. See {@link RunQueue}. */
+  boolean isReserved;
+
   /** Whether the run has succeeded, and waits to be recorded. */
   boolean isQueued;
 
@@ -46,6 +49,7 @@ public final class Execution implements HandlerRun {
   @Nullable Long startNanos;
 
   boolean isSuspect;
+  long timerDelayMillis;
 
   /** Whether {@link Quarantine} has counted this run as unfinished. */
   boolean isCounted;
@@ -82,6 +86,11 @@ public final class Execution implements HandlerRun {
   @Override
   public @Nullable TraceContext getTraceContext() {
     return invocation.trigger().traceContext();
+  }
+
+  @Override
+  public long getTimerDelayMillis() {
+    return timerDelayMillis;
   }
 
   @Override

@@ -42,6 +42,11 @@ final class InboxQuota {
     return getCountedBytes() >= getMinFullBytes();
   }
 
+  /** Returns whether the backlog is far from its quota, and every inbox far from full. */
+  boolean hasSpareCapacity() {
+    return context.journal().getHeader().backlogBytes < context.settings().maxBacklogBytes() / 4;
+  }
+
   boolean isFull(KeyRow row) {
     long freeBytes = context.settings().maxBacklogBytes() - getCountedBytes();
     return row.inboxBytes >= Math.max(freeBytes, getMinFullBytes());

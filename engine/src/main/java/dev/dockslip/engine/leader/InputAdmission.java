@@ -40,6 +40,7 @@ final class InputAdmission {
   private final PartitionQuota partitionQuota;
   private final ArrayDeque<QueuedRequest> queue = new ArrayDeque<>();
   private final QueuedArrivals arrivals;
+  private final InboxSpill spill;
   private long queuedBytes;
 
   /** The producer of the batch at the head of the queue, once that batch has begun. */
@@ -58,8 +59,8 @@ final class InputAdmission {
       InvocationStarter starter,
       InboxQuota inboxQuota,
       PartitionQuota partitionQuota,
-      QueuedArrivals arrivals) {
-    this.arrivals = arrivals;
+      QueuedArrivals arrivals,
+      InboxSpill spill) {
     this.context = context;
     this.producers = producers;
     this.idempotencyKeys = idempotencyKeys;
@@ -68,6 +69,8 @@ final class InputAdmission {
     this.starter = starter;
     this.inboxQuota = inboxQuota;
     this.partitionQuota = partitionQuota;
+    this.arrivals = arrivals;
+    this.spill = spill;
   }
 
   void enqueueRequest(Caller caller, Request request, long arrivalNanos, int byteCount) {
@@ -86,7 +89,7 @@ final class InputAdmission {
   }
 
   long getQueuedBytes() {
-    return queuedBytes;
+    return queuedBytes + spill.getSpilledBytes();
   }
 
   /** Returns why new input would be refused now, or an empty string. */
@@ -99,9 +102,9 @@ final class InputAdmission {
     }
   }
 
-  /** Returns when the oldest waiting input arrived. Later timers have to wait for it. */
-  long getOldestArrivalTime() {
-    return queue.isEmpty() ? Long.MAX_VALUE : queue.element().arrivalTime();
+  /** Returns for how long the oldest request has been queued, or 0 if there is none. */
+  long getWaitNanos() {
+    return queue.isEmpty() ? 0 : context.clock().getNanoTime() - queue.element().arrivalNanos();
   }
 
   boolean hasWork() {
@@ -111,8 +114,9 @@ final class InputAdmission {
   /** Admits the next input, and returns its run unless it is a duplicate or has to wait. */
   @Nullable Execution admitNext() {
     QueuedRequest head = queue.element();
+    boolean isSpilling = spill.isActive();
     if (head.request() instanceof Request.SubmitEvent submission) {
-      return admitSingleEvent(removeHead(), submission);
+      return admitSingleEvent(removeHead(), submission, isSpilling);
     }
     if (producer == null) {
       beginRequest(head);
@@ -127,6 +131,7 @@ final class InputAdmission {
     }
     KeyId keyId = head.keyIds().get(inputIndex);
     Input input = inputs.get(inputIndex++);
+    arrivals.removeOldestInput();
     if (input.position() <= producer.lastPosition) {
       boolean isQuery = input.position() <= ((Request.Produce) head.request()).previousPosition();
       producers.reportDuplicate(producer, keyId, input.position(), isQuery);
@@ -141,7 +146,7 @@ final class InputAdmission {
       producers.reportRefused(keyId, event);
       return null;
     }
-    Execution run = starter.startEvent(row, event, head.arrivalTime());
+    Execution run = startEvent(row, event, head, isSpilling);
     if (run != null && decodedEvents != null) {
       run.decodedEvent = decodedEvents.takeEvent(inputIndex - 1);
     }
@@ -181,7 +186,7 @@ final class InputAdmission {
   }
 
   private @Nullable Execution admitSingleEvent(
-      QueuedRequest request, Request.SubmitEvent submission) {
+      QueuedRequest request, Request.SubmitEvent submission, boolean isSpilling) {
     KeyRow row;
     Trigger.Event event;
     try {
@@ -202,7 +207,17 @@ final class InputAdmission {
       return null;
     }
     recordLatencyAfterCommit(request);
-    return event == null ? null : starter.startEvent(row, event, request.arrivalTime());
+    return event == null ? null : startEvent(row, event, request, isSpilling);
+  }
+
+  private @Nullable Execution startEvent(
+      KeyRow row, Trigger.Event event, QueuedRequest request, boolean isSpilling) {
+    if (!isSpilling) {
+      return starter.startEvent(row, event, request.arrivalTime());
+    }
+    spill.countSpilledInput(request.byteCount() / request.keyIds().size());
+    starter.appendEvent(row, event, request.arrivalTime());
+    return null;
   }
 
   private void beginRequest(QueuedRequest head) {

@@ -12,9 +12,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides what each key runs next, which gives every key one serial order. */
 final class InvocationStarter {
+  /** A timer that queued input delays for this long has that input spilled into the inboxes. */
+  private static final long MAX_QUEUE_DELAY_MILLIS = 1000;
+
+  /** When a timer behind a queued input is checked again, in case that input is refused or lost. */
+  private static final long DEFERRED_HINT_DELAY_MILLIS = 500;
+
   private final LeaderContext context;
   private final KeyStore keys;
   private final TimerIndex timers;
+  private final QueuedArrivals arrivals;
   private final Function<Trigger.Event, InputOutcomes> outcomes;
   private InvocationEnvironment environment;
 
@@ -22,10 +29,12 @@ final class InvocationStarter {
       LeaderContext context,
       KeyStore keys,
       TimerIndex timers,
+      QueuedArrivals arrivals,
       Function<Trigger.Event, InputOutcomes> outcomes) {
     this.context = context;
     this.keys = keys;
     this.timers = timers;
+    this.arrivals = arrivals;
     this.outcomes = outcomes;
     environment =
         context
@@ -38,10 +47,15 @@ final class InvocationStarter {
     if (!keys.mustWait(row) && arrivalTime < row.data.getFirstDueTime()) {
       return startInvocation(row, event, Execution.Source.BATCH);
     }
+    appendEvent(row, event, arrivalTime);
+    return null;
+  }
+
+  /** Puts a new event into the inbox. */
+  void appendEvent(KeyRow row, Trigger.Event event, long arrivalTime) {
     keys.appendToInbox(row, new KeyStore.InboxItem(arrivalTime, Invocation.createUnstarted(event)));
     keys.save(row);
     outcomes.apply(event).reportAccepted(row.id, event);
-    return null;
   }
 
   /** Starts a key's open invocation, or else the earlier of its first timer and inbox item. */
@@ -66,19 +80,24 @@ final class InvocationStarter {
 
   /**
    * Starts the first due timer of the key at {@code cursor}. The cursor advances when that key is
-   * busy, has no due timer left or has had its turn, and the hint is then replaced.
+   * busy, has an earlier input in the queue, has no due timer left or has had its turn, and the
+   * hint is then replaced.
    */
   @Nullable Execution startTimer(TimerIndex.Cursor cursor) {
     TimerIndex.Hint hint = cursor.getHint();
     KeyRow row = keys.load(hint.keyId());
     if (row.hintTime == hint.time()) {
-      if (!keys.mustWait(row)
-          && row.data.getFirstDueTime() <= timers.getHorizon()
-          && cursor.admitFiring(context.clock().getNanoTime())) {
+      long dueTime = row.data.getFirstDueTime();
+      boolean isDue = !keys.mustWait(row) && dueTime <= timers.getHorizon();
+      boolean isBehindQueuedInput = isDue && arrivals.hasInputBefore(row.id, dueTime);
+      if (isDue && !isBehindQueuedInput && cursor.admitFiring(context.clock().getNanoTime())) {
         return startInvocation(row, row.data.getFirstTimer(), Execution.Source.TIMER);
       }
+      if (isBehindQueuedInput && arrivals.getHandledTime() - dueTime >= MAX_QUEUE_DELAY_MILLIS) {
+        arrivals.markUrgentBefore(dueTime);
+      }
       timers.removeHint(row);
-      keys.save(row);
+      keys.save(row, isBehindQueuedInput ? DEFERRED_HINT_DELAY_MILLIS : 0);
     }
     cursor.advance();
     return null;

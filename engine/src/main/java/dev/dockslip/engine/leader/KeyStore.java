@@ -33,12 +33,12 @@ final class KeyStore {
       RunQueue runQueue,
       InboxQuota inboxQuota,
       QueuedArrivals arrivals) {
-    this.arrivals = arrivals;
     journal = context.journal();
     synchronizedRows = context.host().getSynchronizedRows();
     this.timers = timers;
     this.runQueue = runQueue;
     this.inboxQuota = inboxQuota;
+    this.arrivals = arrivals;
   }
 
   /** Returns a private copy of the key's stored row. */
@@ -53,18 +53,26 @@ final class KeyStore {
 
   /** Stores {@code row}, which must not be used afterwards. */
   void save(KeyRow row) {
+    save(row, /* hintDelayMillis= */ 0);
+  }
+
+  /**
+   * Like {@link #save(KeyRow)}, but a due timer's new hint is reached {@code hintDelayMillis}
+   * later.
+   */
+  void save(KeyRow row, long hintDelayMillis) {
     if (!row.hadOwnRows && row.data.hasOwnRows()) {
       journal.createBundle(row.id);
     }
     row.data.getRows().applyTo(new KeyDataWriter(journal, row.lastRecordIndex != 0));
-    timers.updateHint(row);
+    timers.updateHint(row, hintDelayMillis);
     updateIndex(Table.RUNNABLE_KEY, row.id, row.wasRunnable, row.isRunnable());
     updateIndex(Table.PAUSED_KEY, row.id, row.wasPaused, row.isPaused());
     if (row.wasPaused != row.isPaused()) {
       journal.getHeader().pausedKeyCount += row.wasPaused ? -1 : 1;
     }
     if (row.isRunnable()) {
-      runQueue.add(row.id);
+      runQueue.add(row.id, /* hasDueTimer= */ row.getBlockedDueTime() != TimeIndex.NO_TIME);
     }
     if (row.isEmpty()) {
       journal.delete(row.id.getRowKey());

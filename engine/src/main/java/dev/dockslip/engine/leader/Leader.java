@@ -4,6 +4,7 @@ import dev.dockslip.engine.NodeSettings;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.engine.invocation.Trigger;
 import dev.dockslip.engine.journal.Journal;
+import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.PartitionHeader;
 import dev.dockslip.engine.metrics.LeaderSample;
 import dev.dockslip.protocol.Placement;
@@ -30,6 +31,25 @@ public final class Leader {
 
   private static final long MAX_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+  /**
+   * While inputs are queued, timers wait this long for all of them, which spares a lookup by key.
+   */
+  private static final long MAX_SHARED_QUEUE_DELAY_MILLIS = 500;
+
+  private static final int STEPS_PER_TURN = 64;
+
+  /**
+   * The turn of late timers doubles up to this many times. That of a spill always has this size.
+   */
+  private static final int MAX_TURN_DOUBLING_COUNT = 6;
+
+  /**
+   * The lateness of timers at which their turn first doubles, and the interval of the doublings.
+   */
+  private static final long FIRST_DOUBLING_MILLIS = 1000;
+
+  private static final long DOUBLING_INTERVAL_MILLIS = 400;
+
   private static final int ROW_BYTES_PER_RECORD_INDEX_BYTE = 32;
   private static final long BUSY_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long IDLE_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -40,7 +60,7 @@ public final class Leader {
   private final LeaderClock clock;
   private final KeyLoader keyLoader;
   private final TimerIndex timers;
-  private final OverdueTimers overdueTimers;
+  private final InvocationStarter starter;
   private final RunQueue runQueue;
   private final Quarantine quarantine;
   private final ProducerTable producers;
@@ -50,10 +70,16 @@ public final class Leader {
   private final InvocationRecorder recorder;
   private final InputAdmission admission;
   private final QueuedArrivals arrivals;
+  private final InboxSpill spill;
   private final Subscriptions subscriptions;
   private final RequestRouter router;
   private final WorkShares shares;
+
+  /** The shares while only the detached runs that are reserved for timers are left. */
+  private final WorkShares timerShares;
+
   private final WorkShares housekeeping;
+  private OverdueTimers overdueTimers;
   private int roundStepCount;
   private long lastTickNanos;
   private long nextSampleNanos;
@@ -83,10 +109,11 @@ public final class Leader {
     idempotencyKeys = new IdempotencyTable(context, inboxQuota);
     streams = new Streams(context);
     arrivals = new QueuedArrivals(clock.getTimerTime(clock.getNanoTime()));
+    spill = new InboxSpill(clock, arrivals, inboxQuota);
     KeyStore keys = new KeyStore(context, timers, runQueue, inboxQuota, arrivals);
     calls = Calls.resume(context, keys);
     DeadLetters deadLetters = new DeadLetters(journal, streams);
-    InvocationStarter starter = new InvocationStarter(context, keys, timers, this::getOutcomes);
+    starter = new InvocationStarter(context, keys, timers, arrivals, this::getOutcomes);
     RecentRecordIndex recentRecords =
         new RecentRecordIndex(() -> host.getRowBytesPerLeader() / ROW_BYTES_PER_RECORD_INDEX_BYTE);
     recorder =
@@ -111,7 +138,8 @@ public final class Leader {
             starter,
             inboxQuota,
             new PartitionQuota(context, inboxQuota, streams),
-            arrivals);
+            arrivals,
+            spill);
     subscriptions = new Subscriptions(context, streams);
     InboxPurge inboxPurge = new InboxPurge(keys, idempotencyKeys, this::getOutcomes);
     router =
@@ -130,7 +158,6 @@ public final class Leader {
                 deadLetters,
                 streams),
             this::getStatus);
-    TimerIndex.Cursor current = timers.getCurrentCursor();
     overdueTimers = new OverdueTimers(context, timers, starter);
     ProducerExpiry producerExpiry = new ProducerExpiry(context, producers);
     housekeeping =
@@ -143,25 +170,51 @@ public final class Leader {
                     producers::hasSettledResults, producers::deleteSettledResults),
                 WorkShares.Share.ofHousekeeping(
                     producerExpiry::isDue, producerExpiry::scanNextPage)));
+    WorkShares.Share spillShare =
+        new WorkShares.Share(
+            STEPS_PER_TURN << MAX_TURN_DOUBLING_COUNT,
+            () -> spill.isActive() && admission.hasWork(),
+            admission::admitNext);
+    WorkShares.Share urgentKeyShare =
+        new WorkShares.Share(
+            2 * STEPS_PER_TURN,
+            runQueue::hasUrgentKeys,
+            () -> startWaitingInput(runQueue.removeFirstUrgent()));
+    WorkShares.Share dueTimerShare =
+        new WorkShares.Share(
+            this::countTimerSteps,
+            () -> timers.getCurrentCursor().hasHint(),
+            () -> starter.startTimer(timers.getCurrentCursor()));
+    WorkShares.Share timeoutShare =
+        new WorkShares.Share(
+            STEPS_PER_TURN, calls.timeouts()::hasDueTimeout, calls.timeouts()::handleNextTimeout);
+    WorkShares.Share housekeepingShare =
+        new WorkShares.Share(2, housekeeping::selectShare, housekeeping::runStep);
+    timerShares =
+        new WorkShares(
+            List.of(spillShare, urgentKeyShare, dueTimerShare, timeoutShare, housekeepingShare));
     // Waiting inputs get more steps than new ones, so that a hot key's inbox drains under any load.
     shares =
         new WorkShares(
             List.of(
                 new WorkShares.Share(
-                    128,
+                    2 * STEPS_PER_TURN,
                     () -> !runQueue.isEmpty(),
-                    () -> starter.startWaitingInput(runQueue.removeFirst())),
-                new WorkShares.Share(64, admission::hasWork, admission::admitNext),
-                new WorkShares.Share(64, current::hasHint, () -> starter.startTimer(current)),
+                    () -> startWaitingInput(runQueue.removeFirst())),
+                new WorkShares.Share(STEPS_PER_TURN, admission::hasWork, admission::admitNext),
+                spillShare,
+                urgentKeyShare,
+                dueTimerShare,
+                timeoutShare,
+                housekeepingShare,
                 new WorkShares.Share(
-                    64, calls.timeouts()::hasDueTimeout, calls.timeouts()::handleNextTimeout),
-                new WorkShares.Share(2, housekeeping::selectShare, housekeeping::runStep),
-                new WorkShares.Share(256, overdueTimers::needsCounting, overdueTimers::countNext),
-                new WorkShares.Share(32, overdueTimers::canFire, overdueTimers::fireNext),
+                    256, () -> overdueTimers.needsCounting(), () -> overdueTimers.countNext()),
+                new WorkShares.Share(
+                    32, () -> overdueTimers.canFire(), () -> overdueTimers.fireNext()),
                 new WorkShares.Share(
                     32,
                     () -> !admission.hasWork() && overdueTimers.canPreload(),
-                    overdueTimers::preloadNext)));
+                    () -> overdueTimers.preloadNext())));
     lastTickNanos = clock.getNanoTime();
 
     nextSampleNanos = lastTickNanos;
@@ -183,10 +236,13 @@ public final class Leader {
     journal.onEntryCommitted(index);
   }
 
-  /** Treats a pause of this node, from {@code startNanos} to {@code endNanos}, as an outage. */
+  /**
+   * Keeps a pause of this node from firing timers before waiting inputs, and from timing out runs.
+   */
   public void recordPause(long startNanos, long endNanos) {
-    clock.recordPause(startNanos, endNanos);
-    if (clock.isInGracePeriod(clock.getTime())) {
+    if (clock.recordPause(startNanos, endNanos)) {
+      timers.reopenCursors();
+      overdueTimers = new OverdueTimers(context, timers, starter);
       journal.markHeaderDirty();
     }
     for (Execution run : runQueue.getDetachedRuns()) {
@@ -201,12 +257,19 @@ public final class Leader {
     clock.update();
     long handledTime = clock.getTimerTime(handledNanos);
     arrivals.advanceHandledTime(handledTime);
-    timers.setHorizon(Math.min(handledTime, admission.getOldestArrivalTime()));
+    timers.setHorizon(
+        Math.clamp(
+            arrivals.getOldestTime(), handledTime - MAX_SHARED_QUEUE_DELAY_MILLIS, handledTime));
+    spill.update(admission.getWaitNanos());
+    if (spill.getSpilledBytes() > 0 && runQueue.isEmpty()) {
+      spill.clearSpilledInputs();
+    }
     // The keys of due timers join those of the new inputs.
     timers.getCurrentCursor().hasHint();
     keyLoader.startBatch();
     roundStepCount = 0;
     shares.advanceTime(clock.getNanoTime());
+    timerShares.advanceTime(clock.getNanoTime());
     if (clock.getNanoTime() - lastTickNanos >= BUSY_TICK_NANOS) {
       tick(clock.getNanoTime(), handledNanos);
     }
@@ -219,6 +282,7 @@ public final class Leader {
       Execution run = getActiveShares().runStep();
       if (run != null) {
         quarantine.prepareRun(run);
+        run.timerDelayMillis = run.row.data.getFirstDueTime() - clock.getTime();
         return run;
       }
     }
@@ -248,7 +312,7 @@ public final class Leader {
     recorder.flushCounts();
     if (journal.hasOpenEntry()) {
       timers.saveProgress();
-      context.host().propose(clock.sealEntry(journal, admission.getOldestArrivalTime()));
+      context.host().propose(clock.sealEntry(journal, arrivals));
     }
   }
 
@@ -308,7 +372,25 @@ public final class Leader {
   }
 
   private WorkShares getActiveShares() {
-    return runQueue.canDetachRun() ? shares : housekeeping;
+    if (runQueue.canDetachRun()) {
+      return shares;
+    }
+    return runQueue.canDetachReservedRun() ? timerShares : housekeeping;
+  }
+
+  private @Nullable Execution startWaitingInput(KeyId keyId) {
+    spill.countStartedInput();
+    return starter.startWaitingInput(keyId);
+  }
+
+  /** Lengthens the turn of due timers as they become late, which delays input instead. */
+  private int countTimerSteps() {
+    long latenessMillis = arrivals.getHandledTime() - timers.getCurrentCursor().getFirstTime();
+    long doublingCount =
+        latenessMillis < FIRST_DOUBLING_MILLIS
+            ? 0
+            : 1 + (latenessMillis - FIRST_DOUBLING_MILLIS) / DOUBLING_INTERVAL_MILLIS;
+    return STEPS_PER_TURN << Math.min(doublingCount, MAX_TURN_DOUBLING_COUNT);
   }
 
   private boolean isRoundFull() {

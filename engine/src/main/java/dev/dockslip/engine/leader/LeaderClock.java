@@ -19,21 +19,29 @@ final class LeaderClock {
   /** Allows for the time that a follower needs to notice that its leader is gone. */
   private static final long MAX_UNNOTICED_OUTAGE_MILLIS = 1000;
 
+  /** A shorter pause of the node is no outage, since a busy node may have one after the other. */
+  private static final long MIN_OUTAGE_PAUSE_MILLIS = 1000;
+
+  /** The time after a term's last entry in which the inputs that it had queued are resent. */
+  private static final long QUEUE_RESEND_MILLIS = 2000;
+
   private final LeaderHost host;
   private final PartitionHeader header;
-  private final ResendDetector resendDetector;
   private final long maxGraceMillis;
+  private ResendDetector resendDetector;
   private long nanoTime;
   private long uncertainty;
+
+  /** The latest short pause. Its grace period is not stored, and no later pause extends it. */
+  private long pauseStartTime;
+
+  private long pauseGraceEndTime;
 
   LeaderClock(LeaderHost host, PartitionHeader header, Duration maxGracePeriod) {
     this.host = host;
     this.header = header;
     maxGraceMillis = maxGracePeriod.toMillis();
     long lastEntryTime = header.time;
-    // See sealEntry.
-    long queuedMillis =
-        header.graceEndTime == lastEntryTime + 1 ? lastEntryTime - header.outageStartTime : 0;
     readTime();
     // The last entry of an idle partition is older than its outage.
     long outageMillis =
@@ -43,31 +51,46 @@ final class LeaderClock {
                 header.time - lastEntryTime,
                 TimeUnit.NANOSECONDS.toMillis(host.getLeaderlessNanos())
                     + MAX_UNNOTICED_OUTAGE_MILLIS);
-    startGracePeriod(lastEntryTime, outageMillis + queuedMillis);
+    startGracePeriod(lastEntryTime, outageMillis);
     resendDetector = new ResendDetector(header, outageMillis);
   }
 
-  /** Starts a grace period after a pause that did not end the term. */
-  void recordPause(long startNanos, long endNanos) {
+  /**
+   * Starts a grace period after a pause that did not end the term. Returns whether the pause counts
+   * as an outage.
+   */
+  boolean recordPause(long startNanos, long endNanos) {
     readTime();
-    startGracePeriod(
-        host.getClockBounds().getEarliestMillis(startNanos),
-        TimeUnit.NANOSECONDS.toMillis(endNanos - startNanos));
+    long startTime = host.getClockBounds().getEarliestMillis(startNanos);
+    long pauseMillis = TimeUnit.NANOSECONDS.toMillis(endNanos - startNanos);
+    if (pauseMillis >= MIN_OUTAGE_PAUSE_MILLIS) {
+      startGracePeriod(getTimerTime(startNanos), pauseMillis);
+      resendDetector = new ResendDetector(header, pauseMillis);
+      return true;
+    }
+    if (maxGraceMillis > 0) {
+      pauseStartTime = startTime;
+      pauseGraceEndTime = header.time + Math.min(pauseMillis, maxGraceMillis);
+    }
+    return false;
   }
 
   /**
-   * Seals the open entry. Queued inputs are lost if it is the term's last, so the successor's
-   * outage has to begin at {@code oldestArrivalTime}. The stored header says so with a grace period
-   * that lasts just beyond the entry's time.
+   * Seals the open entry. If it is the term's last, the inputs that have not been admitted are
+   * lost. Its header therefore holds a grace period from their arrival, which only a successor
+   * uses.
    */
-  Supplier<byte[]> sealEntry(Journal journal, long oldestArrivalTime) {
+  Supplier<byte[]> sealEntry(Journal journal, QueuedArrivals arrivals) {
     long outageStartTime = header.outageStartTime;
     long graceEndTime = header.graceEndTime;
-    if (isInGracePeriod(header.time)) {
-      header.outageStartTime = Math.min(outageStartTime, oldestArrivalTime);
-    } else if (oldestArrivalTime < header.time && maxGraceMillis > 0) {
-      header.outageStartTime = oldestArrivalTime;
-      header.graceEndTime = header.time + 1;
+    long firstLostTime = Math.min(arrivals.getOldestTime(), arrivals.getHandledTime());
+    long resendMillis =
+        Math.min(
+            arrivals.getOldestTime() == Long.MAX_VALUE ? 1 : QUEUE_RESEND_MILLIS, maxGraceMillis);
+    if (resendMillis > 0) {
+      header.outageStartTime =
+          isInGracePeriod(header.time) ? Math.min(outageStartTime, firstLostTime) : firstLostTime;
+      header.graceEndTime = Math.max(graceEndTime, header.time + resendMillis);
     }
     Supplier<byte[]> entry = journal.sealEntry();
     header.outageStartTime = outageStartTime;
@@ -117,7 +140,8 @@ final class LeaderClock {
     long earliest = host.getClockBounds().getEarliestMillis(atNanos);
     // The bounds change between readings, and a timer must not see a time before its due time.
     header.time = Math.max(header.time, earliest);
-    return isInGracePeriod(earliest) ? Math.min(earliest, header.outageStartTime) : earliest;
+    long time = earliest < pauseGraceEndTime ? Math.min(earliest, pauseStartTime) : earliest;
+    return isInGracePeriod(earliest) ? Math.min(time, header.outageStartTime) : time;
   }
 
   private void startGracePeriod(long outageStartTime, long outageMillis) {

@@ -4,7 +4,7 @@ import dev.dockslip.engine.metrics.BacklogPacer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Works off the timers that were overdue when this leader started. They wait for the grace period,
+ * Works off the timers that were overdue at the end of an outage. They wait for the grace period,
  * and a storm of them also for the producers' resend. Meanwhile their keys are read into memory,
  * and the hints of postponed timers leave the backlog. They then fire at a pace that leaves CPU for
  * live input. See journal/timer-storm.md.

@@ -7,18 +7,34 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Tells when the inputs that a key has yet to receive arrived. It mirrors the queue of {@link
- * InputAdmission}, and indexes a request by key only once a lookup needs it.
+ * Tells when the inputs that a key has yet to receive arrived, on the timer clock. It mirrors the
+ * queue of {@link InputAdmission}, and indexes a request by key only once a lookup needs it.
  */
 final class QueuedArrivals {
-  private record Arrival(long time, List<KeyId> keyIds) {}
+  private static final class Arrival {
+    final long time;
+    final List<KeyId> keyIds;
+    int admittedCount;
+
+    Arrival(long time, List<KeyId> keyIds) {
+      this.time = time;
+      this.keyIds = keyIds;
+    }
+
+    List<KeyId> getWaitingKeyIds() {
+      return keyIds.subList(admittedCount, keyIds.size());
+    }
+  }
 
   private final ArrayDeque<Arrival> indexedArrivals = new ArrayDeque<>();
   private final ArrayDeque<Arrival> unindexedArrivals = new ArrayDeque<>();
   private final Map<KeyId, ArrayDeque<Arrival>> arrivalsByKey = new HashMap<>();
 
-  /** Every request that arrived before this time on the timer clock has been added. */
+  /** Every request that arrived before this time has been added. */
   private long handledTime;
+
+  /** The latest arrival time of an input that keeps a late timer waiting. */
+  private long urgentTime = Long.MIN_VALUE;
 
   QueuedArrivals(long handledTime) {
     this.handledTime = handledTime;
@@ -32,24 +48,41 @@ final class QueuedArrivals {
     return handledTime;
   }
 
+  /** Returns when the oldest queued request arrived, or {@link Long#MAX_VALUE} if there is none. */
+  long getOldestTime() {
+    Arrival oldest = indexedArrivals.isEmpty() ? unindexedArrivals.peek() : indexedArrivals.peek();
+    return oldest == null ? Long.MAX_VALUE : oldest.time;
+  }
+
   void addRequest(long arrivalTime, List<KeyId> keyIds) {
     unindexedArrivals.add(new Arrival(arrivalTime, keyIds));
     advanceHandledTime(arrivalTime);
   }
 
+  /** Removes the first input of the oldest request. */
+  void removeOldestInput() {
+    Arrival oldest = indexedArrivals.peek();
+    if (oldest == null) {
+      unindexedArrivals.element().admittedCount++;
+    } else {
+      removeFromIndex(oldest.keyIds.get(oldest.admittedCount++));
+    }
+  }
+
   void removeOldestRequest() {
     if (indexedArrivals.isEmpty()) {
       unindexedArrivals.remove();
-      return;
+    } else {
+      indexedArrivals.remove().getWaitingKeyIds().forEach(this::removeFromIndex);
     }
-    for (KeyId keyId : indexedArrivals.remove().keyIds()) {
-      arrivalsByKey.computeIfPresent(
-          keyId,
-          (_, arrivals) -> {
-            arrivals.remove();
-            return arrivals.isEmpty() ? null : arrivals;
-          });
+    if (getOldestTime() > urgentTime) {
+      urgentTime = Long.MIN_VALUE;
     }
+  }
+
+  /** Returns whether an input of {@code keyId} that arrived before {@code time} is queued. */
+  boolean hasInputBefore(KeyId keyId, long time) {
+    return getOldestTime() < time && findNextArrivalTime(keyId) < time;
   }
 
   /** Returns a lower bound on the arrival time of the next input of {@code keyId}. */
@@ -57,11 +90,29 @@ final class QueuedArrivals {
     while (!unindexedArrivals.isEmpty()) {
       Arrival arrival = unindexedArrivals.remove();
       indexedArrivals.add(arrival);
-      for (KeyId queuedKeyId : arrival.keyIds()) {
+      for (KeyId queuedKeyId : arrival.getWaitingKeyIds()) {
         arrivalsByKey.computeIfAbsent(queuedKeyId, _ -> new ArrayDeque<>(1)).add(arrival);
       }
     }
     ArrayDeque<Arrival> arrivals = arrivalsByKey.get(keyId);
-    return arrivals == null ? handledTime : arrivals.element().time();
+    return arrivals == null ? handledTime : arrivals.element().time;
+  }
+
+  /** Marks the queued requests that arrived before {@code dueTime} as urgent. */
+  void markUrgentBefore(long dueTime) {
+    urgentTime = Math.max(urgentTime, dueTime - 1);
+  }
+
+  boolean hasUrgentRequest() {
+    return getOldestTime() <= urgentTime;
+  }
+
+  private void removeFromIndex(KeyId keyId) {
+    arrivalsByKey.computeIfPresent(
+        keyId,
+        (_, arrivals) -> {
+          arrivals.remove();
+          return arrivals.isEmpty() ? null : arrivals;
+        });
   }
 }

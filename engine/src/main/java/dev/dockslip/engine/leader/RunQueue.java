@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The keys that have an open invocation or inbox item to run, served in turn. A key is held back
- * while it has a detached run or is in backoff.
+ * while it has a detached run or is in backoff. <em>Urgent</em> keys, whose inputs keep a due timer
+ * waiting, have a queue of their own.
  *
  * <p>{@link Table#RUNNABLE_KEY} lists them all. While they exceed the queue's memory, it is filled
  * from that table, in cyclic scans of one page at a time.
@@ -34,11 +35,15 @@ final class RunQueue {
   private final EngineLimits limits;
   private final MemoryAccount keyMemory;
   private final MemoryAccount runMemory;
+  private final MemoryAccount reservedRunMemory;
   private final LinkedHashSet<KeyId> keys = new LinkedHashSet<>();
+  private final LinkedHashSet<KeyId> urgentKeys = new LinkedHashSet<>();
   private final Map<KeyId, Execution> detachedRuns = new LinkedHashMap<>();
   private final Map<KeyId, Backoff> backoffs = new HashMap<>();
   private final PriorityQueue<Backoff> backoffsByEnd =
       new PriorityQueue<>((first, second) -> Long.signum(first.endNanos() - second.endNanos()));
+
+  private int reservedRunCount;
 
   /** Where the scan in progress continues, or null. */
   private byte @Nullable [] scanKey;
@@ -51,11 +56,22 @@ final class RunQueue {
     limits = context.limits();
     keyMemory = context.host().openAccount(MemoryUse.RUNNABLE_KEYS);
     runMemory = context.host().openAccount(MemoryUse.DETACHED_RUNS);
+    reservedRunMemory = context.host().openAccount(MemoryUse.DETACHED_RUNS);
+  }
+
+  void add(KeyId keyId, boolean hasDueTimer) {
+    // One page of urgent keys is allowed even if the other keys have taken all the memory.
+    if (hasDueTimer && !isHeld(keyId) && (urgentKeys.size() < limits.pageRowCount() || !isFull())) {
+      keys.remove(keyId);
+      urgentKeys.add(keyId);
+    } else {
+      add(keyId);
+    }
   }
 
   /** Queues a key. It must not overtake those that wait for a scan, so it may join them instead. */
   void add(KeyId keyId) {
-    if (isHeld(keyId) || keys.contains(keyId)) {
+    if (isHeld(keyId) || keys.contains(keyId) || urgentKeys.contains(keyId)) {
       return;
     }
     hasUnqueuedKeys |= scanKey != null || isFull();
@@ -72,25 +88,43 @@ final class RunQueue {
   }
 
   KeyId removeFirst() {
-    keyMemory.setUsedBytes((keys.size() - 1L) * QUEUED_KEY_BYTES);
-    return keys.removeFirst();
+    return removeFirst(keys);
+  }
+
+  boolean hasUrgentKeys() {
+    return !urgentKeys.isEmpty();
+  }
+
+  KeyId removeFirstUrgent() {
+    return removeFirst(urgentKeys);
   }
 
   /** Returns whether a run may start, given that any run may have to be detached. */
   boolean canDetachRun() {
-    return detachedRuns.size() < limits.maxDetachedRunCount() && !runMemory.isExhausted();
+    return detachedRuns.size() - reservedRunCount < limits.maxDetachedRunCount()
+        && !runMemory.isExhausted();
+  }
+
+  /**
+   * Returns whether a timer or an urgent key may still start a run after {@link #canDetachRun} is
+   * false.
+   */
+  boolean canDetachReservedRun() {
+    return reservedRunCount < Math.ceilDiv(limits.maxDetachedRunCount(), 4)
+        && !reservedRunMemory.isExhausted();
   }
 
   void addDetachedRun(Execution run) {
-    runMemory.addBytes(estimateBytes(run));
+    run.isReserved = !canDetachRun();
+    countDetachedRuns(run, 1);
     detachedRuns.put(run.keyId, run);
-    keys.remove(run.keyId);
+    dequeueKey(run.keyId);
   }
 
   @Nullable Execution removeDetachedRun(KeyId keyId) {
     Execution run = detachedRuns.remove(keyId);
     if (run != null) {
-      runMemory.releaseBytes(estimateBytes(run));
+      countDetachedRuns(run, -1);
     }
     return run;
   }
@@ -103,7 +137,7 @@ final class RunQueue {
     Backoff backoff = new Backoff(keyId, endNanos);
     backoffs.put(keyId, backoff);
     backoffsByEnd.add(backoff);
-    keys.remove(keyId);
+    dequeueKey(keyId);
   }
 
   /** Abandons the key's detached run, if it has one, and ends its backoff. */
@@ -136,9 +170,29 @@ final class RunQueue {
     }
   }
 
+  private void countDetachedRuns(Execution run, int count) {
+    (run.isReserved ? reservedRunMemory : runMemory).addBytes((long) count * estimateBytes(run));
+    reservedRunCount += run.isReserved ? count : 0;
+  }
+
+  private KeyId removeFirst(LinkedHashSet<KeyId> queue) {
+    KeyId keyId = queue.removeFirst();
+    updateKeyMemory();
+    return keyId;
+  }
+
+  private void dequeueKey(KeyId keyId) {
+    keys.remove(keyId);
+    urgentKeys.remove(keyId);
+  }
+
   private boolean isFull() {
-    keyMemory.setUsedBytes((long) keys.size() * QUEUED_KEY_BYTES);
+    updateKeyMemory();
     return keyMemory.isExhausted();
+  }
+
+  private void updateKeyMemory() {
+    keyMemory.setUsedBytes(((long) keys.size() + urgentKeys.size()) * QUEUED_KEY_BYTES);
   }
 
   private void scanNextPage() {
@@ -153,7 +207,7 @@ final class RunQueue {
         prefix,
         startKey,
         (key, _) -> {
-          if (isFull()) {
+          if (isFull() && !keys.isEmpty()) {
             scanKey = key;
             return false;
           }

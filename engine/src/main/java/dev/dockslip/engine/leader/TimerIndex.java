@@ -3,7 +3,6 @@ package dev.dockslip.engine.leader;
 import dev.dockslip.engine.invocation.KeyData;
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.KeyId;
-import dev.dockslip.engine.journal.PartitionHeader;
 import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.protocol.ByteReader;
@@ -17,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * due time. Postponing a timer leaves the hint alone; it moves when it is reached. A key that is
  * busy when its timer is due moves to {@link Table#BLOCKED_TIMER} until it is idle again.
  *
- * <p>Two cursors read the hints. One covers those that were overdue when this leader started, and
- * the other all later ones, so that a backlog does not delay timers that are due now.
+ * <p>Two cursors read the hints. One covers those that were overdue at the end of the latest
+ * outage, and the other all later ones, so that a backlog does not delay timers that are due now.
  */
 final class TimerIndex {
   /** Keeps a key that re-arms a timer in the past from starving the keys behind it. */
@@ -32,9 +31,9 @@ final class TimerIndex {
   private final Journal journal;
   private final KeyLoader keyLoader;
   private final int pageSize;
-  private final Cursor overdueCursor;
-  private final Cursor currentCursor;
   private final TimeIndex blockedTimers;
+  private Cursor overdueCursor;
+  private Cursor currentCursor;
 
   /** A cursor may have passed this time, so new hints are later. */
   private long scannedTime;
@@ -46,11 +45,13 @@ final class TimerIndex {
     this.pageSize = pageSize;
     this.keyLoader = keyLoader;
     this.journal = journal;
-    PartitionHeader header = journal.getHeader();
-    scannedTime = header.time;
-    overdueCursor = new Cursor(header.firstHintTime, scannedTime);
-    currentCursor = new Cursor(scannedTime + 1, Long.MAX_VALUE - 1);
     blockedTimers = new TimeIndex(journal, Table.BLOCKED_TIMER);
+    openCursors(journal.getHeader().firstHintTime);
+  }
+
+  /** Makes all hints up to now overdue, after an outage within the term. */
+  void reopenCursors() {
+    openCursors(Math.min(getFirstHintTime(), scannedTime));
   }
 
   Cursor getOverdueCursor() {
@@ -92,9 +93,9 @@ final class TimerIndex {
   }
 
   /** Gives {@code row} the hint or the {@link Table#BLOCKED_TIMER} row that its timers need. */
-  void updateHint(KeyRow row) {
+  void updateHint(KeyRow row, long hintDelayMillis) {
     long dueTime = row.data.getFirstDueTime();
-    long latestHintTime = Math.max(dueTime, scannedTime + 1);
+    long latestHintTime = Math.max(dueTime, scannedTime + 1 + hintDelayMillis);
     boolean isReachedTooEarly = row.hintTime <= scannedTime && dueTime > scannedTime;
     if (row.hintTime > latestHintTime || isReachedTooEarly || row.isEmpty()) {
       removeHint(row);
@@ -117,6 +118,12 @@ final class TimerIndex {
       journal.delete(createHintKey(row));
       row.hintTime = 0;
     }
+  }
+
+  private void openCursors(long firstHintTime) {
+    scannedTime = journal.getHeader().time;
+    overdueCursor = new Cursor(firstHintTime, scannedTime);
+    currentCursor = new Cursor(scannedTime + 1, Long.MAX_VALUE - 1);
   }
 
   private static byte[] createHintKey(KeyRow row) {
@@ -186,7 +193,7 @@ final class TimerIndex {
       firingCount = 0;
     }
 
-    private long getFirstTime() {
+    long getFirstTime() {
       return !page.isEmpty()
           ? page.element().time()
           : nextTime <= lastTime ? nextTime : Long.MAX_VALUE;

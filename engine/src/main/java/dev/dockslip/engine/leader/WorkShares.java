@@ -3,13 +3,18 @@ package dev.dockslip.engine.leader;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves several sources of work in turn, each for a number of steps, so that none starves. */
 final class WorkShares {
   /** {@code step} does one unit of work, and returns the handler run that it needs, if any. */
-  record Share(int stepCount, BooleanSupplier hasWork, Supplier<@Nullable Execution> step) {
+  record Share(IntSupplier stepCount, BooleanSupplier hasWork, Supplier<@Nullable Execution> step) {
+    Share(int stepCount, BooleanSupplier hasWork, Supplier<@Nullable Execution> step) {
+      this(() -> stepCount, hasWork, step);
+    }
+
     /** Returns a share that does one page of housekeeping per turn. */
     static Share ofHousekeeping(BooleanSupplier hasWork, Runnable page) {
       return new Share(
@@ -47,7 +52,7 @@ final class WorkShares {
   boolean selectShare() {
     for (int visitCount = 0; visitCount <= shares.size(); visitCount++) {
       Share share = shares.get(shareIndex);
-      if (usedStepCount < share.stepCount() && share.hasWork().getAsBoolean()) {
+      if (usedStepCount < share.stepCount().getAsInt() && share.hasWork().getAsBoolean()) {
         return true;
       }
       endTurn();

@@ -38,6 +38,9 @@ public final class Partition implements ReplicaListener {
   /** How long full rows may wait for one checkpoint before another replica should lead. */
   private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** How long an elected replica may apply committed entries before another one should lead. */
+  private static final long MAX_REPLAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   /** A longer gap between the event loop's calls is a pause of this node. */
   private static final long MIN_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -66,10 +69,17 @@ public final class Partition implements ReplicaListener {
   /** The latest term with a committed command. A leader that still replays its log has none. */
   private long servedTerm;
 
+  /** When entries were first delivered after the latest election, or null. */
+  private @Nullable Long replayStartNanos;
+
   private long staleLeaderEndNanos;
   private volatile long lastActiveNanos;
   private volatile @Nullable Long leaderSeenNanos;
   private volatile @Nullable ClockBounds clockBounds;
+
+  /** Whether {@link #clockBounds} date from the latest election or later. */
+  private volatile boolean areClockBoundsCurrent;
+
   private volatile @Nullable String shortageDescription;
 
   public Partition(int id, Replica replica, NodeServices services) {
@@ -112,6 +122,7 @@ public final class Partition implements ReplicaListener {
       long nowNanos = services.environment().eventLoop().getNanoTime();
       detectPause(nowNanos);
       engine.postRequest(caller, request, nowNanos, heapBytes + REQUEST_OVERHEAD_BYTES);
+      lastActiveNanos = nowNanos;
       requestMemory.addBytes(heapBytes);
     }
   }
@@ -127,6 +138,7 @@ public final class Partition implements ReplicaListener {
     loadSampler.tick(nowNanos);
     requestMemory.setUsedBytes(engine.getQueuedBytes());
     detectPause(nowNanos);
+    lastActiveNanos = nowNanos;
     if (isReady() && servedTerm == replica.getTerm() && nowNanos - staleLeaderEndNanos >= 0) {
       leaderSeenNanos = nowNanos;
     }
@@ -143,6 +155,11 @@ public final class Partition implements ReplicaListener {
       nextReclamationNanos = nowNanos + RECLAMATION_INTERVAL_NANOS;
       engine.post(() -> engine.getRows().requestReclamation());
     }
+  }
+
+  /** Declares that a virtual clock has jumped to {@code nowNanos}, which is no pause. */
+  public void skipIdleTime(long nowNanos) {
+    lastActiveNanos = nowNanos;
   }
 
   /** Returns how far a virtual clock can jump without passing a timer or a retry. */
@@ -191,12 +208,17 @@ public final class Partition implements ReplicaListener {
         servedTerm = entry.term();
       }
     }
+    if (replayStartNanos == null) {
+      replayStartNanos = services.environment().eventLoop().getNanoTime();
+    }
     engine.post(() -> engine.applyEntries(entries));
   }
 
   @Override
   public void onElected(long term) {
     isElected = true;
+    replayStartNanos = null;
+    areClockBoundsCurrent = false;
     engine.post(() -> engine.onElected(term));
   }
 
@@ -242,11 +264,18 @@ public final class Partition implements ReplicaListener {
   @Override
   public void onClockUpdated(ClockBounds bounds) {
     clockBounds = bounds;
+    areClockBoundsCurrent = true;
   }
 
   @Override
   public boolean isStalled() {
-    return engine.getCheckpointWaitNanos() > STALL_TIMEOUT_NANOS;
+    boolean isReplayingTooLong =
+        isElected
+            && !isServing
+            && replayStartNanos != null
+            && services.environment().eventLoop().getNanoTime() - replayStartNanos
+                > MAX_REPLAY_NANOS;
+    return isReplayingTooLong || engine.getCheckpointWaitNanos() > STALL_TIMEOUT_NANOS;
   }
 
   int getId() {
@@ -264,6 +293,11 @@ public final class Partition implements ReplicaListener {
   /** Thread-safe. */
   @Nullable ClockBounds getClockBounds() {
     return clockBounds;
+  }
+
+  /** Thread-safe. */
+  boolean areClockBoundsCurrent() {
+    return areClockBoundsCurrent;
   }
 
   /** Thread-safe. See {@link LeaderHost#getLeaderlessNanos}. */
@@ -302,22 +336,16 @@ public final class Partition implements ReplicaListener {
             RETRY_AFTER_MILLIS));
   }
 
-  /**
-   * Returns whether the engine has yet to be told of a pause before {@code nowNanos}. Thread-safe.
-   */
-  boolean hasUnreportedPause(long nowNanos) {
-    return nowNanos - lastActiveNanos > MIN_PAUSE_NANOS;
+  /** Returns a time up to which every request and pause has been posted. Thread-safe. */
+  long getLastActiveNanos() {
+    return lastActiveNanos;
   }
 
   private void detectPause(long nowNanos) {
     long startNanos = lastActiveNanos;
-    if (hasUnreportedPause(nowNanos)) {
+    if (nowNanos - startNanos > MIN_PAUSE_NANOS) {
       staleLeaderEndNanos = nowNanos + STALE_LEADER_NANOS;
       engine.postToLeader(leader -> leader.recordPause(startNanos, nowNanos));
-    }
-    // Written after the post, so that a round which sees this value also sees the pause.
-    if (nowNanos - startNanos > 0) {
-      lastActiveNanos = nowNanos;
     }
   }
 

@@ -274,16 +274,13 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
 
   private void beginRound() {
     isInRound = true;
-    long startNanos = eventLoop.getNanoTime();
-    // Requests that arrived during a pause are still in their sockets.
-    boolean isPauseUnreported = partition.hasUnreportedPause(startNanos);
+    // Not the current time: requests that arrive while the event loop pauses stay in their sockets.
+    long startNanos = partition.getLastActiveNanos();
     int maxTaskCount = services.settings().limits().maxRoundStepCount();
     for (int taskCount = 0; taskCount < maxTaskCount; taskCount++) {
       Runnable task = mailbox.poll();
       if (task == null) {
-        if (!isPauseUnreported) {
-          handledNanos = startNanos;
-        }
+        handledNanos = startNanos;
         break;
       }
       task.run();
@@ -328,7 +325,7 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
     if (leadership == null
         && electedTerm != 0
         && getRows().hasReachedTerm(electedTerm)
-        && partition.getClockBounds() != null) {
+        && partition.areClockBoundsCurrent()) {
       leadership = new Leadership(electedTerm, this, partition, services);
       announceLeader();
     }

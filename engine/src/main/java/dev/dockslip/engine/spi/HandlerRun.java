@@ -13,6 +13,12 @@ public interface HandlerRun {
 
   @Nullable TraceContext getTraceContext();
 
+  /**
+   * Returns the milliseconds from this run's creation until a timer of its key is due, which then
+   * waits for it. That is at most 0 for a timer's own run, and very large for a key without timers.
+   */
+  long getTimerDelayMillis();
+
   /** Runs the handler, which may block or spin. Whatever it throws is kept as its result. */
   void execute();
 

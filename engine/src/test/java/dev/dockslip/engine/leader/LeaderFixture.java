@@ -35,6 +35,7 @@ final class LeaderFixture {
   final List<LogScan> startedScans = new ArrayList<>();
   final EngineMetrics metrics = new EngineMetrics();
   final List<Runnable> loadCompletions = new ArrayList<>();
+  final List<Response> responses = new ArrayList<>();
   boolean areRowsCold;
   long nowNanos;
   long leaderlessNanos;
@@ -168,7 +169,7 @@ final class LeaderFixture {
 
     @Override
     public Runnable prepareResponse(Caller caller, Response response) {
-      return () -> {};
+      return () -> responses.add(response);
     }
 
     @Override

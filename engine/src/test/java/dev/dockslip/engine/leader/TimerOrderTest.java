@@ -8,11 +8,14 @@ import dev.dockslip.api.Context;
 import dev.dockslip.api.FiredTimer;
 import dev.dockslip.api.KeyedHandler;
 import dev.dockslip.engine.NodeSettings;
+import dev.dockslip.engine.limit.EngineLimits;
+import dev.dockslip.protocol.message.Input;
 import dev.dockslip.protocol.message.Request;
-import dev.dockslip.testsupport.ExpectedFailure;
+import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Timers and timeouts of a partition that has a backlog. */
@@ -67,27 +70,167 @@ class TimerOrderTest {
     processEvent("driver", "arm");
     fixture.nowNanos += TIMER_DELAY.toNanos();
 
-    assertTimerIsTimely();
+    assertTimerIsTimely("arm", "timer");
   }
 
   @Test
-  @ExpectedFailure(bugs = "K1", message = "lateness of the timer")
   void queuedInputsOfOtherKeysDoNotDelayAnIdleKey() {
     processEvent("driver", "arm");
     submitBacklog(5_000);
 
-    assertTimerIsTimely();
+    assertTimerIsTimely("arm", "timer");
+  }
+
+  @Test
+  void queuedInputsOfOtherKeysDoNotDelayATimerBehindAnEarlierInput() {
+    processEvent("driver", "arm");
+    submitBacklog(5_000);
+    submitEvent("driver", "work");
+
+    assertTimerIsTimely("arm", "work", "timer");
+  }
+
+  @Test
+  void inputDeepInTheQueueCancelsItsTimer() {
+    processEvent("driver", "arm");
+    submitBacklog(5_000);
+    submitEvent("driver", "cancel");
+    fixture.runUntilIdle(leader);
+    runFor(TIMER_DELAY);
+
+    assertThat(triggers).containsExactly("arm", "cancel");
+  }
+
+  @Test
+  void timerFiresAfterTheInputThatDelayedItIsRefused() {
+    processEvent("driver", "arm");
+    submitBacklog(5_000);
+    fixture.submitEvent(leader, "driver", /* idempotencyKey= */ "", "cancel".getBytes(UTF_8));
+
+    assertTimerIsTimely("arm", "timer");
+  }
+
+  @Test
+  void spilledInputsCountAsQueuedUntilTheyHaveRun() {
+    processEvent("driver", "arm");
+    submitBacklog(5_000);
+    submitEvent("driver", "work");
+    long queuedBytes = leader.getQueuedInputBytes();
+
+    while (!triggers.contains("timer")) {
+      fixture.runRound(leader);
+    }
+    assertThat(leader.getQueuedInputBytes()).isGreaterThan(queuedBytes / 2);
+    fixture.runUntilIdle(leader);
+    assertThat(leader.getQueuedInputBytes()).isZero();
+  }
+
+  @Test
+  void slowInputsDoNotDelayManyFastTimers() {
+    for (int index = 0; index < 5_000; index++) {
+      processEvent("fast" + index, "arm");
+    }
+    processEvent("driver", "arm");
+    fixture.nowNanos += TIMER_DELAY.toNanos();
+    submitBacklog(10_000);
+
+    assertTimerIsTimely("arm", "timer");
+  }
+
+  @Test
+  void timerStartsWhileInputsHoldAllDetachedRuns() {
+    processEvent("driver", "arm");
+    submitBacklog(2 * EngineLimits.DEFAULT.maxDetachedRunCount());
+    while (leader.hasWork()) {
+      leader.beginRound(fixture.nowNanos);
+      for (Execution run; (run = leader.startNextRun()) != null; ) {
+        leader.detachRun(run);
+      }
+      fixture.finishRound(leader);
+    }
+    runFor(TIMER_DELAY.multipliedBy(2));
+
+    assertTimerIsTimely("arm", "timer");
+  }
+
+  @Test
+  void successiveShortPausesDoNotStopTimers() {
+    processEvent("driver", "arm");
+
+    for (int index = 0; index < 40; index++) {
+      pauseLeader(Duration.ofMillis(250));
+      fixture.runUntilIdle(leader);
+    }
+
+    assertTimerIsTimely("arm", "timer");
+  }
+
+  @Test
+  void inputThatArrivesDuringAShortPausePrecedesALaterTimer() {
+    processEvent("driver", "arm");
+    fixture.nowNanos += TIMER_DELAY.minusMillis(200).toNanos();
+
+    pauseLeader(Duration.ofMillis(400));
+    fixture.runUntilIdle(leader);
+    processEvent("driver", "cancel");
+    runFor(TIMER_DELAY);
+
+    assertThat(triggers).containsExactly("arm", "cancel");
+  }
+
+  @Test
+  void timersThatWereDueDuringAPauseDoNotDelayLaterOnes() {
+    for (int index = 0; index < 5_000; index++) {
+      processEvent("fast" + index, "arm slow");
+    }
+    pauseLeader(Duration.ofMinutes(1));
+    runFor(NodeSettings.DEFAULT.timerGracePeriod());
+
+    processEvent("driver", "arm");
+    runFor(TIMER_DELAY);
+
+    assertTimerIsTimely("arm", "timer");
+  }
+
+  @Test
+  void slowHandlersDoNotKeepAResendFromEndingInTheGracePeriod() {
+    processEvent("driver", "arm");
+    fixture.leaderlessNanos = Duration.ofSeconds(30).toNanos();
+    fixture.nowNanos += fixture.leaderlessNanos;
+    leader = fixture.createSuccessor(new Handler());
+
+    fixture.handleRequest(
+        leader, new Request.OpenProducer(0, "gateway", 0, 1, /* ephemeral= */ false));
+
+    // A producer sends its next batch once the previous one is answered.
+    for (int batchIndex = 0; batchIndex < 10; batchIndex++) {
+      submitBatch(batchIndex, 500);
+      while (fixture.responses.stream().filter(Response.Produced.class::isInstance).count()
+          <= batchIndex) {
+        fixture.runRound(leader);
+      }
+    }
+    processEvent("driver", "cancel");
+    runFor(TIMER_DELAY);
+
+    assertThat(triggers).containsExactly("arm", "cancel");
+  }
+
+  @Test
+  void pauseOfTheNodeDoesNotCountTowardTheHandlerTimeout() {
+    Execution run = startDetachedRun();
+
+    pauseLeader(NodeSettings.DEFAULT.handlerTimeout().plusSeconds(2));
+    fixture.runRound(leader);
+    leader.completeDetachedRun(run);
+    fixture.runUntilIdle(leader);
+
+    assertThat(fixture.journal.getHeader().pausedKeyCount).isZero();
   }
 
   @Test
   void runDoesNotTimeOutWhileItsResultIsInTheMailbox() {
-    submitEvent("driver", "work");
-    leader.beginRound(fixture.nowNanos);
-    Execution run = requireNonNull(leader.startNextRun());
-    leader.detachRun(run);
-    run.execute();
-    fixture.nowNanos += Duration.ofMillis(20).toNanos();
-    fixture.runRound(leader);
+    Execution run = startDetachedRun();
     long handledNanos = fixture.nowNanos;
 
     fixture.nowNanos += NodeSettings.DEFAULT.handlerTimeout().toNanos();
@@ -96,6 +239,30 @@ class TimerOrderTest {
     fixture.runUntilIdle(leader);
 
     assertThat(fixture.journal.getHeader().pausedKeyCount).isZero();
+  }
+
+  private Execution startDetachedRun() {
+    submitEvent("driver", "work");
+    leader.beginRound(fixture.nowNanos);
+    Execution run = requireNonNull(leader.startNextRun());
+    leader.detachRun(run);
+    run.execute();
+    fixture.nowNanos += Duration.ofMillis(20).toNanos();
+    fixture.runRound(leader);
+    return run;
+  }
+
+  private void pauseLeader(Duration duration) {
+    long startNanos = fixture.nowNanos;
+    fixture.nowNanos += duration.toNanos();
+    leader.recordPause(startNanos, fixture.nowNanos);
+  }
+
+  private void runFor(Duration duration) {
+    for (long endNanos = fixture.nowNanos + duration.toNanos(); fixture.nowNanos < endNanos; ) {
+      fixture.nowNanos += Duration.ofMillis(1).toNanos();
+      fixture.runRound(leader);
+    }
   }
 
   private void redriveAfterDueTime(String cancelledKey) {
@@ -115,10 +282,10 @@ class TimerOrderTest {
         leader, new Request.ControlKey(0, "item", "driver", action, invocationId, 1, 0));
   }
 
-  private void assertTimerIsTimely() {
+  private void assertTimerIsTimely(String... expectedTriggers) {
     fixture.runUntilIdle(leader);
     fixture.runUntilIdle(leader);
-    assertThat(triggers).containsExactly("arm", "timer");
+    assertThat(triggers).containsExactly(expectedTriggers);
     assertThat(lateness).as("lateness of the timer").isLessThan(Duration.ofSeconds(5));
   }
 
@@ -126,6 +293,18 @@ class TimerOrderTest {
     for (int index = 0; index < inputCount; index++) {
       submitEvent("other" + index, "work");
     }
+  }
+
+  private void submitBatch(int batchIndex, int inputCount) {
+    long previousPosition = (long) batchIndex * inputCount;
+    List<Input> inputs =
+        LongStream.rangeClosed(previousPosition + 1, previousPosition + inputCount)
+            .mapToObj(
+                position ->
+                    new Input(position, "item", "other" + position, "work".getBytes(UTF_8), null))
+            .toList();
+    fixture.handleRequest(
+        leader, new Request.Produce(0, "gateway", 1, previousPosition, 0, inputs));
   }
 
   private void submitEvent(String key, String event) {
@@ -144,6 +323,7 @@ class TimerOrderTest {
       recordRun(context, event);
       switch (event) {
         case "arm" -> context.timers().set("check-in", TIMER_DELAY);
+        case "arm slow" -> context.timers().set("slow", TIMER_DELAY);
         case "cancel" -> context.timers().cancel("check-in");
         case "arm many" -> {
           for (int index = 0; index < 1_000; index++) {
@@ -162,13 +342,18 @@ class TimerOrderTest {
     @Override
     public void onTimer(Context context, FiredTimer timer) {
       recordRun(context, "timer");
+      if (timer.name().equals("slow")) {
+        fixture.nowNanos += RUN_DURATION.toNanos();
+      }
       if (context.key().equals("driver")) {
         lateness = Duration.between(timer.dueTime(), context.now());
       }
     }
 
     private void recordRun(Context context, String trigger) {
-      fixture.nowNanos += RUN_DURATION.toNanos();
+      if (!context.key().startsWith("fast")) {
+        fixture.nowNanos += RUN_DURATION.toNanos();
+      }
       if (context.key().equals("driver")) {
         triggers.add(trigger);
       }

@@ -37,9 +37,30 @@ final class ClockEstimatorTest {
     addExactSamples(2 * SECOND, 0, MINUTE);
     assertThat(estimator.estimateBounds(REPLICAS, 2 * SECOND))
         .isEqualTo(new ClockBounds(0, 2_000_000));
-    addExactSamples(11 * SECOND, 0, MINUTE);
-    assertThat(estimator.estimateBounds(REPLICAS, 11 * SECOND))
-        .isEqualTo(new ClockBounds(0, MINUTE));
+  }
+
+  @Test
+  void peerThatIsDownStillOutvotesClockThatIsAhead() {
+    addExactSamples(0, 0, MINUTE, 0);
+    addExactSamples(10 * MINUTE, 0, MINUTE);
+    assertThat(estimator.estimateBounds(REPLICAS, 10 * MINUTE))
+        .isEqualTo(new ClockBounds(0, 600_000_000));
+  }
+
+  @Test
+  void peerThatIsDownStillOutvotesClockThatIsBehind() {
+    addExactSamples(0, 0, -MINUTE, 0);
+    addExactSamples(10 * MINUTE, 0, -MINUTE);
+    assertThat(estimator.estimateBounds(REPLICAS, 10 * MINUTE))
+        .isEqualTo(new ClockBounds(-600_000_000, 0));
+  }
+
+  @Test
+  void expiredSampleDoesNotConfirmClockThatDriftedLater() {
+    addExactSamples(0, 0, 0, MINUTE);
+    addExactSamples(10 * MINUTE, 0, 300_000_000);
+    assertThat(estimator.estimateBounds(REPLICAS, 10 * MINUTE))
+        .isEqualTo(new ClockBounds(0, 300_000_000));
   }
 
   @Test

@@ -3,15 +3,14 @@ package dev.dockslip.server.scheduling;
 import dev.dockslip.engine.spi.HandlerRun;
 import dev.dockslip.engine.spi.PartitionWorker;
 import dev.dockslip.server.containment.HeapReserve;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Executes detached runs in order of arrival, a limited number at once. An abandoned run stops
- * counting against the limit, because it may never return.
+ * Executes detached runs in the order of {@link WaitingRuns}, a limited number at once. An
+ * abandoned run stops counting against the limit, because it may never return.
  *
  * <p>The engine bounds the queue: a key has one open run, which counts against the backlog quota.
  */
@@ -28,7 +27,14 @@ final class IsolatedPool {
   private final Executor threads;
   private final Watchdog watchdog;
   private final SlowRunPredictor predictor;
-  private final Queue<IsolatedRun> waitingRuns = new ArrayDeque<>();
+  private final WaitingRuns<IsolatedRun> waitingRuns = new WaitingRuns<>();
+
+  /**
+   * Further threads, for the runs that a due timer waits for. Blocked runs may free none in time.
+   */
+  private final int reservedSlotCount;
+
+  /** Negative while reserved slots are in use. */
   private int freeSlotCount;
 
   IsolatedPool(
@@ -39,33 +45,49 @@ final class IsolatedPool {
       SlowRunPredictor predictor) {
     this.resource = resource;
     this.freeSlotCount = maxRunCount;
+    reservedSlotCount = resource == Resource.THREADS ? maxRunCount / 4 : 0;
     this.threads = threads;
     this.watchdog = watchdog;
     this.predictor = predictor;
   }
 
   void submit(PartitionWorker worker, HandlerRun run) {
-    IsolatedRun isolatedRun = new IsolatedRun(worker, run);
-    if (acquireSlotOrEnqueue(isolatedRun)) {
-      threads.execute(isolatedRun::execute);
+    startRun(enqueueAndAcquireSlot(new IsolatedRun(worker, run)));
+  }
+
+  private void startRun(@Nullable IsolatedRun run) {
+    if (run != null) {
+      threads.execute(run::execute);
     }
   }
 
-  private synchronized boolean acquireSlotOrEnqueue(IsolatedRun run) {
-    if (freeSlotCount == 0) {
-      waitingRuns.add(run);
-      return false;
-    }
-    freeSlotCount--;
-    return true;
+  private synchronized @Nullable IsolatedRun enqueueAndAcquireSlot(IsolatedRun run) {
+    waitingRuns.addRun(run, run.run.getTimerDelayMillis(), getNowMillis());
+    return acquireSlot();
   }
 
-  private synchronized @Nullable IsolatedRun dequeueOrFreeSlot() {
-    IsolatedRun nextRun = waitingRuns.poll();
-    if (nextRun == null) {
-      freeSlotCount++;
+  private synchronized @Nullable IsolatedRun freeAndAcquireSlot() {
+    freeSlotCount++;
+    return acquireSlot();
+  }
+
+  /** Returns the run that gets a slot, or null if none does. */
+  private @Nullable IsolatedRun acquireSlot() {
+    if (freeSlotCount <= -reservedSlotCount) {
+      return null;
     }
-    return nextRun;
+    IsolatedRun run =
+        freeSlotCount > 0
+            ? waitingRuns.pollRun(getNowMillis())
+            : waitingRuns.pollDueRun(getNowMillis());
+    if (run != null) {
+      freeSlotCount--;
+    }
+    return run;
+  }
+
+  private static long getNowMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 
   private final class IsolatedRun implements RunMonitor.Listener {
@@ -104,9 +126,8 @@ final class IsolatedPool {
     }
 
     private void releaseSlot() {
-      IsolatedRun nextRun = holdsSlot.getAndSet(false) ? dequeueOrFreeSlot() : null;
-      if (nextRun != null) {
-        threads.execute(nextRun::execute);
+      if (holdsSlot.getAndSet(false)) {
+        startRun(freeAndAcquireSlot());
       }
     }
   }

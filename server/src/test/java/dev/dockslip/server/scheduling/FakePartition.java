@@ -21,6 +21,11 @@ final class FakePartition implements PartitionWorker {
     wakeAction = scheduler.register(this);
   }
 
+  /** Creates a partition that no scheduler polls. */
+  FakePartition() {
+    wakeAction = () -> {};
+  }
+
   FakeRun submit(String keyType, String key, FakeRun.Body body) {
     return submitRun(new FakeRun(keyType, key, body));
   }

@@ -14,6 +14,7 @@ final class FakeRun implements HandlerRun {
 
   final CompletableFuture<Void> completion = new CompletableFuture<>();
   final boolean isSuspect;
+  long timerDelayMillis = Long.MAX_VALUE;
   volatile Violation violation;
   volatile boolean isAbandoned;
   volatile boolean isStarted;
@@ -54,6 +55,11 @@ final class FakeRun implements HandlerRun {
   @Override
   public @Nullable TraceContext getTraceContext() {
     return null;
+  }
+
+  @Override
+  public long getTimerDelayMillis() {
+    return timerDelayMillis;
   }
 
   @Override

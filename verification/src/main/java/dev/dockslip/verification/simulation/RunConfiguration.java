@@ -64,13 +64,14 @@ record RunConfiguration(
 
   private static EngineLimits drawLimits(Simulator simulator, boolean hasLargeSteps) {
     EngineLimits defaults = EngineLimits.DEFAULT;
-    // With one record per entry, slow disks or workers could not keep up with the load.
     int fullEntryBytes =
-        simulator.drawElement(List.of(2 << 10, 4 << 10, 32 << 10, defaults.fullEntryBytes()));
+        simulator.drawElement(List.of(256, 4 << 10, 32 << 10, defaults.fullEntryBytes()));
     return new EngineLimits(
         fullEntryBytes,
         fullEntryBytes + (hasLargeSteps ? MAX_LARGE_STEP_BYTES : MAX_SMALL_STEP_BYTES),
-        drawLimit(simulator, 4, defaults.maxUncommittedEntryCount()),
+        // Four of the smallest entries per commit would be less than the offered load.
+        drawLimit(
+            simulator, fullEntryBytes < 4 << 10 ? 16 : 4, defaults.maxUncommittedEntryCount()),
         drawLimit(simulator, 16, defaults.maxRoundStepCount()),
         drawLimit(simulator, 2, defaults.maxDetachedRunCount()),
         drawLimit(simulator, 1, hasLargeSteps ? defaults.pageRowCount() : 4),

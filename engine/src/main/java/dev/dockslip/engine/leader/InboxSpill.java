@@ -1,0 +1,66 @@
+package dev.dockslip.engine.leader;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides when queued inputs move to their keys' inboxes without being run, which is much faster
+ * than slow handlers are. That lets an input pass those of other keys, in two cases:
+ *
+ * <ul>
+ *   <li>A late timer waits for it. The spilled inputs count as queued until they have run, so that
+ *       new input is still refused.
+ *   <li>A producer resends after an outage. It has to send its whole buffer within the grace
+ *       period, or its later inputs cannot cancel their timers.
+ * </ul>
+ */
+final class InboxSpill {
+  /** A resend that waits in the queue for this long is limited by its handlers. */
+  private static final long SLOW_RESEND_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private final LeaderClock clock;
+  private final QueuedArrivals arrivals;
+  private final InboxQuota inboxQuota;
+  private boolean isResendSlow;
+  private long spilledBytes;
+  private long spilledCount;
+
+  InboxSpill(LeaderClock clock, QueuedArrivals arrivals, InboxQuota inboxQuota) {
+    this.clock = clock;
+    this.arrivals = arrivals;
+    this.inboxQuota = inboxQuota;
+  }
+
+  /** Starts a round in which the oldest queued request has waited for {@code waitNanos}. */
+  void update(long waitNanos) {
+    isResendSlow =
+        clock.isInGracePeriod(clock.getTime()) && (isResendSlow || waitNanos >= SLOW_RESEND_NANOS);
+  }
+
+  boolean isActive() {
+    return (isResendSlow || arrivals.hasUrgentRequest()) && inboxQuota.hasSpareCapacity();
+  }
+
+  void countSpilledInput(int byteCount) {
+    if (!isResendSlow) {
+      spilledBytes += byteCount;
+      spilledCount++;
+    }
+  }
+
+  /** Counts the start of any waiting input as that of a spilled one of average size. */
+  void countStartedInput() {
+    if (spilledCount > 0) {
+      spilledBytes -= spilledBytes / spilledCount--;
+    }
+  }
+
+  /** Forgets the spilled inputs, because none of them is runnable. */
+  void clearSpilledInputs() {
+    spilledBytes = 0;
+    spilledCount = 0;
+  }
+
+  long getSpilledBytes() {
+    return spilledBytes;
+  }
+}

@@ -1,0 +1,56 @@
+package dev.dockslip.server.scheduling;
+
+import java.util.Comparator;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The runs that wait for a slot, in order of arrival, except that those for which a due timer waits
+ * get most turns. Times are monotonic milliseconds. Not thread-safe.
+ */
+final class WaitingRuns<T> {
+  /** One turn in this many goes to the oldest run, so that timers cannot starve inputs. */
+  private static final int OLDEST_TURN_INTERVAL = 8;
+
+  private record Entry<T>(T run, long sequence, long dueMillis) {}
+
+  private final TreeSet<Entry<T>> entriesByArrival =
+      new TreeSet<>(Comparator.comparingLong(Entry::sequence));
+  private final TreeSet<Entry<T>> entriesByDueTime =
+      new TreeSet<>(
+          Comparator.<Entry<T>>comparingLong(Entry::dueMillis).thenComparingLong(Entry::sequence));
+  private long addedCount;
+  private long turnCount;
+
+  /** Adds a run whose key has a timer that is due after {@code timerDelayMillis}. */
+  void addRun(T run, long timerDelayMillis, long nowMillis) {
+    long dueMillis = nowMillis + Math.clamp(timerDelayMillis, 0, Integer.MAX_VALUE);
+    Entry<T> entry = new Entry<>(run, addedCount++, dueMillis);
+    entriesByArrival.add(entry);
+    entriesByDueTime.add(entry);
+  }
+
+  @Nullable T pollRun(long nowMillis) {
+    if (entriesByArrival.isEmpty()) {
+      return null;
+    }
+    return ++turnCount % OLDEST_TURN_INTERVAL != 0 && hasDueRun(nowMillis)
+        ? removeEntry(entriesByDueTime.first())
+        : removeEntry(entriesByArrival.first());
+  }
+
+  /** Removes the run for which a timer has waited longest, or returns null if none waits. */
+  @Nullable T pollDueRun(long nowMillis) {
+    return hasDueRun(nowMillis) ? removeEntry(entriesByDueTime.first()) : null;
+  }
+
+  private boolean hasDueRun(long nowMillis) {
+    return !entriesByDueTime.isEmpty() && entriesByDueTime.first().dueMillis() <= nowMillis;
+  }
+
+  private T removeEntry(Entry<T> entry) {
+    entriesByArrival.remove(entry);
+    entriesByDueTime.remove(entry);
+    return entry.run();
+  }
+}
