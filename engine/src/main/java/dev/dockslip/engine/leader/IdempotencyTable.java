@@ -3,6 +3,7 @@ package dev.dockslip.engine.leader;
 import static java.util.Objects.requireNonNull;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.dockslip.engine.invocation.Invocation;
 import dev.dockslip.engine.invocation.Trigger;
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.KeyId;
@@ -47,6 +48,9 @@ final class IdempotencyTable implements InputOutcomes {
   private static final int WAITER_BYTES = 320;
 
   private static final InputResult.Status[] STATUSES = InputResult.Status.values();
+
+  private static final InputResult ACCEPTED_RESULT =
+      new InputResult(0, InputResult.Status.ACCEPTED, RowWriter.EMPTY_VALUE);
 
   private record Waiter(Caller caller, long deadlineNanos) {}
 
@@ -101,14 +105,30 @@ final class IdempotencyTable implements InputOutcomes {
 
   @Override
   public void reportAccepted(KeyId keyId, Trigger.Event event) {
-    putResult(WAITING_DAY, keyId, event, InputResult.Status.ACCEPTED, RowWriter.EMPTY_VALUE);
+    putResult(WAITING_DAY, keyId, event, ACCEPTED_RESULT, /* invocationId= */ 0);
     addWaiter(new WaitKey(keyId, event.producerId()), requireNonNull(submitter));
   }
 
   @Override
+  public void reportRedriven(KeyId keyId, Trigger.Event event, long invocationId) {
+    if (!isUsedByOtherEvent(keyId, event, invocationId)) {
+      // Today's row hides the failure's, and the waiting row outlasts both.
+      putResult(getToday(), keyId, event, ACCEPTED_RESULT, invocationId);
+      putResult(WAITING_DAY, keyId, event, ACCEPTED_RESULT, invocationId);
+    }
+  }
+
+  @Override
   public void reportFinished(
-      KeyId keyId, Trigger.Event event, InputResult result, boolean wasAccepted) {
-    putResult(getToday(), keyId, event, result.status(), result.detail());
+      KeyId keyId,
+      Trigger.Event event,
+      Invocation invocation,
+      InputResult result,
+      boolean wasAccepted) {
+    if (invocation.redriven() && isUsedByOtherEvent(keyId, event, invocation.id())) {
+      return;
+    }
+    putResult(getToday(), keyId, event, result, invocation.id());
     Response response = new Response.Submitted(result.status(), result.detail());
     if (!wasAccepted) {
       context.respondAfterCommit(requireNonNull(submitter).caller(), response);
@@ -213,26 +233,49 @@ final class IdempotencyTable implements InputOutcomes {
         new Response.Submitted(InputResult.Status.ACCEPTED, RowWriter.EMPTY_VALUE));
   }
 
+  /**
+   * Returns whether the idempotency key of a redriven {@code event} has expired, and another event
+   * has used it since. A row of format 2 has no invocation id, so its payload identifies it.
+   */
+  private boolean isUsedByOtherEvent(KeyId keyId, Trigger.Event event, long invocationId) {
+    byte[] value = findRow(keyId, event.producerId(), /* mayBeWaiting= */ true);
+    if (value == null) {
+      return false;
+    }
+    ByteReader row = new ByteReader(value);
+    long payloadHash = row.readLong();
+    InputResult.Status status = row.readEnum(STATUSES);
+    row.skip(row.readVarintAsInt());
+    return row.hasRemaining()
+        ? row.readVarint() != invocationId
+        : status != InputResult.Status.FAILED || payloadHash != hashPayload(event.payload());
+  }
+
   private byte @Nullable [] findRow(KeyRow key, String producerId) {
+    // Only a busy key has waiting events, and each miss costs a read of the state store.
+    return findRow(key.id, producerId, /* mayBeWaiting= */ key.isBusy());
+  }
+
+  private byte @Nullable [] findRow(KeyId keyId, String producerId, boolean mayBeWaiting) {
     long firstDay = journal.getHeader().firstIdempotencyDay;
     for (long day = getToday(); firstDay != 0 && day >= firstDay; day--) {
-      byte[] value = journal.get(createKey(day, key.id, producerId));
+      byte[] value = journal.get(createKey(day, keyId, producerId));
       if (value != null) {
         return value;
       }
     }
-    // Only a busy key has waiting events, and each miss costs a read of the state store.
-    return key.isBusy() ? journal.get(createKey(WAITING_DAY, key.id, producerId)) : null;
+    return mayBeWaiting ? journal.get(createKey(WAITING_DAY, keyId, producerId)) : null;
   }
 
   private void putResult(
-      long day, KeyId keyId, Trigger.Event event, InputResult.Status status, byte[] detail) {
+      long day, KeyId keyId, Trigger.Event event, InputResult result, long invocationId) {
     journal.put(
         createKey(day, keyId, event.producerId()),
         new ByteWriter()
             .writeLong(hashPayload(event.payload()))
-            .writeEnum(status)
-            .writeBytes(detail)
+            .writeEnum(result.status())
+            .writeBytes(result.detail())
+            .writeVarint(invocationId)
             .toByteArray());
   }
 

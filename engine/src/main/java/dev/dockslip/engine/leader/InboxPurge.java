@@ -82,10 +82,12 @@ final class InboxPurge {
    * Gives the input of {@code invocation} its final outcome, if a sender can be waiting for one.
    */
   void reportPurged(KeyId keyId, Invocation invocation) {
-    if (invocation.trigger() instanceof Trigger.Event event && !invocation.redriven()) {
+    if (invocation.trigger() instanceof Trigger.Event event) {
       InputResult result =
           new InputResult(event.position(), InputResult.Status.FAILED, ERROR.getBytes(UTF_8));
-      outcomes.apply(event).reportFinished(keyId, event, result, /* wasAccepted= */ true);
+      outcomes
+          .apply(event)
+          .reportFinished(keyId, event, invocation, result, /* wasAccepted= */ true);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.dockslip.engine.leader;
 
+import dev.dockslip.engine.invocation.Invocation;
 import dev.dockslip.engine.invocation.Trigger;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.protocol.message.InputResult;
@@ -9,6 +10,17 @@ interface InputOutcomes {
   /** Reports that the input being admitted is durable but not processed. */
   void reportAccepted(KeyId keyId, Trigger.Event event);
 
-  /** Reports the final outcome of an input that was accepted earlier or is being admitted. */
-  void reportFinished(KeyId keyId, Trigger.Event event, InputResult result, boolean wasAccepted);
+  /** Reports that a failed input waits again, because its dead letter is redriven. */
+  void reportRedriven(KeyId keyId, Trigger.Event event, long invocationId);
+
+  /**
+   * Reports the outcome of {@code event}, the trigger of {@code invocation}. It was accepted
+   * earlier, is being admitted, or is redriven. The outcome before a redrive may have expired.
+   */
+  void reportFinished(
+      KeyId keyId,
+      Trigger.Event event,
+      Invocation invocation,
+      InputResult result,
+      boolean wasAccepted);
 }

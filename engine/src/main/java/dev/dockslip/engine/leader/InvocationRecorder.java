@@ -176,6 +176,13 @@ final class InvocationRecorder {
     endRecord(row, invocation, source, InputResult.Status.FAILED, error.getBytes(UTF_8));
   }
 
+  /** Withdraws the failure that the sender of a redriven {@code invocation} would be told. */
+  void reportRedriven(KeyId keyId, Invocation invocation) {
+    if (invocation.trigger() instanceof Trigger.Event event) {
+      outcomes.apply(event).reportRedriven(keyId, event, invocation.id());
+    }
+  }
+
   /** Has the records of the open entry counted once it commits. */
   void flushCounts() {
     counter.flush();
@@ -329,12 +336,13 @@ final class InvocationRecorder {
       Execution.Source source,
       InputResult.Status status,
       byte[] detail) {
-    if (invocation.trigger() instanceof Trigger.Event event && !invocation.redriven()) {
+    if (invocation.trigger() instanceof Trigger.Event event) {
       outcomes
           .apply(event)
           .reportFinished(
               row.id,
               event,
+              invocation,
               new InputResult(event.position(), status, detail),
               /* wasAccepted= */ source != Execution.Source.BATCH);
     }

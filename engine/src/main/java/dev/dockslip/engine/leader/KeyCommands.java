@@ -126,5 +126,6 @@ final class KeyCommands {
     keys.appendToInbox(
         row, new KeyStore.InboxItem(clock.getTimerTime(clock.getNanoTime()), invocation));
     keys.save(row);
+    recorder.reportRedriven(row.id, invocation);
   }
 }

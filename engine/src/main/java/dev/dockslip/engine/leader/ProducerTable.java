@@ -3,6 +3,7 @@ package dev.dockslip.engine.leader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.dockslip.engine.invocation.Invocation;
 import dev.dockslip.engine.invocation.Trigger;
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.KeyId;
@@ -232,13 +233,30 @@ final class ProducerTable implements InputOutcomes {
   }
 
   @Override
+  public void reportRedriven(KeyId keyId, Trigger.Event event, long invocationId) {
+    if (hasStoredResult(event)) {
+      results.replaceResult(
+          getProducer(event.producerId()),
+          new InputResult(event.position(), InputResult.Status.ACCEPTED, RowWriter.EMPTY_VALUE));
+    }
+  }
+
+  @Override
   public void reportFinished(
-      KeyId keyId, Trigger.Event event, InputResult result, boolean wasAccepted) {
+      KeyId keyId,
+      Trigger.Event event,
+      Invocation invocation,
+      InputResult result,
+      boolean wasAccepted) {
     if (!wasAccepted) {
       reportInBatch(event, result);
-    } else if (!Producer.isOutbox(event.producerId())) {
+    } else if (invocation.redriven()
+        ? hasStoredResult(event)
+        : !Producer.isOutbox(event.producerId())) {
       Producer producer = getProducer(event.producerId());
-      if (producer.waitingInputCount > 0 && --producer.waitingInputCount == 0) {
+      if (!invocation.redriven()
+          && producer.waitingInputCount > 0
+          && --producer.waitingInputCount == 0) {
         waitingProducers.remove(producer.id);
       }
       if (result.status() == InputResult.Status.PROCESSED
@@ -317,6 +335,11 @@ final class ProducerTable implements InputOutcomes {
 
   private static void checkName(String name) {
     RequestException.validate(() -> Limits.checkKey("producer name", name));
+  }
+
+  private boolean hasStoredResult(Trigger.Event event) {
+    return !Producer.isOutbox(event.producerId())
+        && results.findResult(getProducer(event.producerId()), event.position()) != null;
   }
 
   private boolean predatesRecovery(Producer producer) {

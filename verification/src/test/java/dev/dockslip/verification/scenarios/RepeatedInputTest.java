@@ -8,7 +8,6 @@ import dev.dockslip.client.Outcome;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
@@ -35,9 +34,6 @@ class RepeatedInputTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(
-      bugs = {"CLIENT-F8", "HTTP-F3"},
-      message = "ACCEPTED.*FAILED")
   void redrivenEventIsAcceptedAndThenProcessed() {
     startCluster();
     failAndRedrive(this::submitSingleEvent);
@@ -51,7 +47,6 @@ class RepeatedInputTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CLIENT-F8", message = "purged by an operator")
   void redrivenEventThatIsPurgedFails() {
     startCluster();
     failAndRedrive(this::submitSingleEvent);
@@ -80,10 +75,46 @@ class RepeatedInputTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CLIENT-F8", message = "PROCESSED.*FAILED")
-  void redrivenPositionIsProcessed() {
+  void redriveLeavesTheOutcomeOfAnEqualEventWithItsExpiredIdempotencyKey() {
+    startCluster();
+    rejectsEvents = true;
+    submitSingleEvent();
+    long invocationId = findDeadLetter();
+    setClockOffsets(Duration.ofDays(3));
+    submitSingleEvent();
+
+    rejectsEvents = false;
+    awaitResult(client.getAdmin().redriveDeadLetter(ITEMS.name(), "key", invocationId));
+
+    assertEmits("key", "event");
+    assertThat(submitSingleEvent().status()).isEqualTo(Outcome.Status.FAILED);
+  }
+
+  @Test
+  void redrivenEventIsRememberedWhileItWaitsAndAcrossFailover() {
+    startCluster();
+    failAndRedrive(this::submitSingleEvent);
+    setClockOffsets(Duration.ofDays(3));
+    failOver();
+    var repeat = client.submitEvent(EVENT, "id", Duration.ofSeconds(30));
+    runFor(Duration.ofSeconds(1));
+
+    awaitResult(client.getAdmin().retryKey(ITEMS.name(), "key"));
+
+    assertThat(awaitResult(repeat).decodeReply(Codec.json(String.class))).contains("done");
+    assertEmits("key", "event");
+  }
+
+  @Test
+  void redrivenPositionIsAcceptedAndThenProcessed() {
     startCluster();
     failAndRedrive(this::submitFirstPosition);
+    Producer source =
+        openProducer(
+            ProducerSettings.named("source")
+                .withAcknowledgement(ProducerSettings.Acknowledgement.ACCEPTED));
+    assertThat(awaitResult(source.trySubmit(EVENT.withPosition(1)).orElseThrow()).status())
+        .isEqualTo(Outcome.Status.ACCEPTED);
 
     awaitResult(client.getAdmin().retryKey(ITEMS.name(), "key"));
 

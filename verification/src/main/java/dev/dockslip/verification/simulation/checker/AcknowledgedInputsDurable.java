@@ -1,5 +1,6 @@
 package dev.dockslip.verification.simulation.checker;
 
+import dev.dockslip.verification.simulation.application.InvocationReport;
 import dev.dockslip.verification.simulation.application.Step;
 import dev.dockslip.verification.simulation.history.SubmittedEvent;
 import java.util.List;
@@ -23,10 +24,17 @@ final class AcknowledgedInputsDurable implements Checker {
       CommittedInvocation first = invocations.getFirst();
       boolean isProcessed = submission.getOutcome() == SubmittedEvent.Outcome.PROCESSED;
       boolean isFailed = submission.getOutcome() == SubmittedEvent.Outcome.FAILED;
-      if (first.report() == null ? isProcessed : isFailed) {
+      CommittedInvocation last = invocations.getLast();
+      if (isProcessed
+          ? !hasSucceededBy(last, submission.getOutcomeNanos())
+          : isFailed && first.report() != null) {
         violations.accept(submission + " committed as " + first);
+      } else if (isFailed
+          && last.report() != null
+          && last.deliveryNanos() < submission.getSubmitNanos()) {
+        violations.accept(submission + " was submitted after its redrive had committed as " + last);
       } else if (isProcessed) {
-        String expectedReply = findReply(run, first);
+        String expectedReply = findReply(run, last);
         if (!Objects.equals(submission.getReplyDigest(), expectedReply)) {
           violations.accept(
               "%s got reply %s, expected %s"
@@ -34,6 +42,12 @@ final class AcknowledgedInputsDurable implements Checker {
         }
       }
     }
+  }
+
+  /** A redrive's success explains only an outcome that was received after its run. */
+  private static boolean hasSucceededBy(CommittedInvocation invocation, long timeNanos) {
+    InvocationReport report = invocation.report();
+    return report != null && (!invocation.isRedriven() || report.runNanos() <= timeNanos);
   }
 
   private static @Nullable String findReply(CompletedRun run, CommittedInvocation invocation) {
