@@ -122,5 +122,6 @@ final class KeyCommands {
     Invocation invocation = deadLetters.remove(row.id, invocationId).toRedriven();
     keys.appendUnqueuedInput(row, invocation);
     keys.save(row);
+    recorder.reportRedriven(row.id, invocation);
   }
 }
