@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,7 @@ public final class RowCache implements RowReader {
   private final long maxActiveBytes;
   private final KeyHasher hasher;
   private final ScanCache storedRows;
+  private final EmptyRanges emptyRanges;
   private RowChanges active = new RowChanges(new PointRowTable());
   private @Nullable RowChanges frozen;
   private PointRowTable previousPointRows = new PointRowTable();
@@ -58,6 +60,11 @@ public final class RowCache implements RowReader {
    * Creates a cache that keeps the rows that it reads while it has under {@code maxActiveBytes}.
    */
   public RowCache(PartitionStore store, long maxActiveBytes) {
+    this(store, maxActiveBytes, System::nanoTime);
+  }
+
+  RowCache(PartitionStore store, long maxActiveBytes, LongSupplier nanoClock) {
+    emptyRanges = new EmptyRanges(nanoClock);
     this.store = store;
     this.maxActiveBytes = maxActiveBytes;
     hasher = store.getKeyHasher();
@@ -78,7 +85,7 @@ public final class RowCache implements RowReader {
   public void scan(byte[] prefix, byte[] startKey, RowVisitor visitor) {
     checkOrderedPrefix(prefix);
     RowScanner olderRows = frozen == null ? storedRows : frozen.orderedRows.layerOver(storedRows);
-    active.orderedRows.layerOver(olderRows).scan(prefix, startKey, visitor);
+    emptyRanges.scan(active.orderedRows.layerOver(olderRows), prefix, startKey, visitor);
   }
 
   /**
@@ -161,7 +168,7 @@ public final class RowCache implements RowReader {
     if (RowKeys.isPointKey(key)) {
       put(key, value, 0, value.length);
     } else {
-      active.orderedRows.put(key, value, /* isAbsent= */ false);
+      putOrderedRow(key, value, /* isAbsent= */ false);
     }
   }
 
@@ -182,7 +189,7 @@ public final class RowCache implements RowReader {
    */
   public void insert(byte[] key, byte[] value) {
     checkOrderedPrefix(key);
-    active.orderedRows.put(key, value, /* isAbsent= */ true);
+    putOrderedRow(key, value, /* isAbsent= */ true);
   }
 
   /** Deletes a row without reading it. The cache may keep {@code key}. */
@@ -256,6 +263,11 @@ public final class RowCache implements RowReader {
     if (getActiveBytes() < maxActiveBytes) {
       active.pointRows.addUnchanged(hash, key, value);
     }
+  }
+
+  private void putOrderedRow(byte[] key, byte[] value, boolean isAbsent) {
+    emptyRanges.excludeKey(key);
+    active.orderedRows.put(key, value, isAbsent);
   }
 
   private byte @Nullable [] getOrderedRow(byte[] key) {

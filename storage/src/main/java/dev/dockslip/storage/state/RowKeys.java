@@ -48,4 +48,9 @@ public final class RowKeys {
     }
     return null;
   }
+
+  /** Returns the smallest key after {@code key}. */
+  static byte[] getSuccessorKey(byte[] key) {
+    return Arrays.copyOf(key, key.length + 1);
+  }
 }

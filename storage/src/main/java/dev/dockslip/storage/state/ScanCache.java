@@ -1,7 +1,6 @@
 package dev.dockslip.storage.state;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -41,7 +40,7 @@ final class ScanCache implements RowScanner {
       }
     }
     if (!range.reachesEnd) {
-      byte[] endKey = getSuccessorKey(range.rows.getLast().key());
+      byte[] endKey = RowKeys.getSuccessorKey(range.rows.getLast().key());
       scanStore(prefix, RowKeys.getGreaterKey(startKey, endKey), visitor);
     }
   }
@@ -61,10 +60,6 @@ final class ScanCache implements RowScanner {
     }
   }
 
-  private static byte[] getSuccessorKey(byte[] key) {
-    return Arrays.copyOf(key, key.length + 1);
-  }
-
   /** All stored rows from {@code startKey} to the last of {@code rows}, or to the prefix's end. */
   private static final class Range {
     final List<Row> rows = new ArrayList<>();
@@ -79,7 +74,7 @@ final class ScanCache implements RowScanner {
     /** Passes rows to {@code visitor}, and collects them from the one at which it stops. */
     boolean visitOrAddRow(byte[] key, byte[] value, RowVisitor visitor) {
       if (rows.isEmpty() && visitor.visitRow(key, value)) {
-        startKey = getSuccessorKey(key);
+        startKey = RowKeys.getSuccessorKey(key);
       } else if (value.length == 0 && keyBytes < MAX_READ_AHEAD_KEY_BYTES) {
         rows.add(new Row(key, value));
         keyBytes += key.length;

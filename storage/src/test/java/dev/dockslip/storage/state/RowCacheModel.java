@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Applies random operations to a {@link RowCache} and a sorted map, and compares every read. */
 final class RowCacheModel {
@@ -33,7 +34,7 @@ final class RowCacheModel {
     this.seed = seed;
     random = new SplittableRandom(seed);
     store = emptyStore;
-    cache = new RowCache(store);
+    cache = createCache(Long.MAX_VALUE);
   }
 
   void runSteps(int stepCount) {
@@ -130,7 +131,7 @@ final class RowCacheModel {
   }
 
   private void dropCache() {
-    cache = new RowCache(store, random.nextBoolean() ? 2000 : Long.MAX_VALUE);
+    cache = createCache(random.nextBoolean() ? 2000 : Long.MAX_VALUE);
     expectedRows = new TreeMap<>(expectedStoredRows);
     expectedFrozenRows = null;
     unwrittenChanges = null;
@@ -151,5 +152,16 @@ final class RowCacheModel {
       text.append(KEY_CHARACTERS.charAt(random.nextInt(KEY_CHARACTERS.length())));
     }
     return text.toString();
+  }
+
+  /**
+   * Its clock makes about half of the searches for a row slow, so that {@link EmptyRanges} has
+   * ranges.
+   */
+  private RowCache createCache(long maxActiveBytes) {
+    SplittableRandom clockRandom = new SplittableRandom(seed);
+    AtomicLong nowNanos = new AtomicLong();
+    return new RowCache(
+        store, maxActiveBytes, () -> nowNanos.addAndGet(clockRandom.nextLong(2_000_000)));
   }
 }

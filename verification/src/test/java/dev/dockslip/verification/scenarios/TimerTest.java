@@ -2,13 +2,17 @@ package dev.dockslip.verification.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.client.Outcome;
+import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -124,6 +128,33 @@ class TimerTest extends SimulatedScenario {
   }
 
   @Test
+  void callResultDoesNotLetATimerOvertakeAQueuedInput() {
+    services.latency = Duration.ofMillis(1_050);
+    eventHandler =
+        (context, event) -> {
+          if (event.equals("arm")) {
+            context.timers().set("check-in", Duration.ofSeconds(1));
+            context.callAsync("text", TEXTS, event);
+          } else if (event.equals("cancel")) {
+            context.timers().cancel("check-in");
+            context.emit(LOG, "cancelled");
+          }
+        };
+    startCluster();
+    processEvent("driver", "arm");
+
+    runUntilDueTime("driver", Duration.ofMillis(-100));
+    createNames("other", 8_000)
+        .forEach(
+            key -> {
+              var _ = submitEvent(key, "work");
+            });
+    var _ = submitEvent("driver", "cancel");
+
+    assertEmits("driver", "result answer 0", "cancelled");
+  }
+
+  @Test
   void inputThatIsResentAfterAnOutageCountsAsTimely() {
     startCluster();
     processEvents(List.of("resent", "silent"), "ping");
@@ -169,6 +200,82 @@ class TimerTest extends SimulatedScenario {
 
     assertEmits("silent", "fired");
     assertEmits("resent");
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "K8", message = "timers that fired")
+  void inputOfAProducerThatReconnectsAfterTheGracePeriodCancelsItsTimer() {
+    startCluster();
+    processEvent("resent", "ping");
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    CompletableFuture<Outcome> outcome = submitEvent("resent", "cancel");
+    cluster.getNodes().forEach(node -> cluster.getNetwork().blockLink(CLIENT_HOST, node.getHost()));
+    restartAllNodes(Duration.ofSeconds(30));
+    runFor(nodeSettings.timerGracePeriod().plusSeconds(1));
+
+    cluster
+        .getNodes()
+        .forEach(node -> cluster.getNetwork().unblockLink(CLIENT_HOST, node.getHost()));
+    awaitProcessed(List.of(outcome));
+
+    assertThat(latenessByKey).as("timers that fired").isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-5, 5})
+  void wrongClockDelaysNoTimerWhileAReplicaIsDown(int offsetMinutes) {
+    startCluster();
+    List<SimulatedNode> followers = findFollowers();
+    followers.getFirst().setClockOffset(TimeUnit.MINUTES.toNanos(offsetMinutes));
+    runFor(Duration.ofSeconds(1));
+    followers.getLast().losePower();
+    runFor(Duration.ofSeconds(30));
+
+    processEvent("idle", "ping");
+    runFor(CHECK_IN_DELAY.plusSeconds(5));
+
+    assertThat(latenessByKey).containsKey("idle");
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "K10", message = "timers that fired")
+  void clockThatJumpsWhileAReplicaIsDownDelaysNoTimerAfterTheRepair() {
+    startCluster();
+    List<SimulatedNode> followers = findFollowers();
+    followers.getLast().losePower();
+    runFor(Duration.ofSeconds(1));
+    followers.getFirst().setClockOffset(TimeUnit.MINUTES.toNanos(5));
+    runFor(Duration.ofSeconds(1));
+
+    processEvent("idle", "ping");
+    followers.getLast().start();
+    runFor(CHECK_IN_DELAY.plusSeconds(5));
+
+    assertThat(latenessByKey).as("timers that fired").containsKey("idle");
+  }
+
+  @Test
+  void leaderThatHasToRebuildItsRowsHandsOver() {
+    startCluster();
+    SimulatedNode leader = findLeader();
+    List<SimulatedNode> followers = findFollowers();
+    // The rebuild has to wait for the checkpoint that these events start, like a long replay.
+    leader.stallStateStore(TimeUnit.MINUTES.toNanos(1));
+    processEvents(createNames("key", 100), createRandomText(10_000));
+    processEvent("idle", "ping");
+
+    // The reads after the leader's step-down make proposals that never reach the log.
+    followers.forEach(SimulatedNode::losePower);
+    RawConnection connection = connectToLeader();
+    while (cluster.findLeader(0).isPresent()) {
+      connection.sendRequest(new Request.GetPartitionStatus(0));
+      runFor(Duration.ofNanos(200_000));
+    }
+    followers.getFirst().start();
+    assertThat(findLeader()).isEqualTo(leader);
+    runFor(CHECK_IN_DELAY.plusSeconds(4));
+
+    assertThat(latenessByKey).containsKey("idle");
   }
 
   @Test
