@@ -130,6 +130,7 @@ class TimerOrderTest {
     for (int index = 0; index < 5_000; index++) {
       processEvent("fast" + index, "arm");
     }
+    runFor(Duration.ofMillis(1));
     processEvent("driver", "arm");
     fixture.nowNanos += TIMER_DELAY.toNanos();
     submitBacklog(10_000);

@@ -261,7 +261,7 @@ class TimerTest extends SimulatedScenario {
     List<SimulatedNode> followers = findFollowers();
     // The rebuild has to wait for the checkpoint that these events start, like a long replay.
     leader.stallStateStore(TimeUnit.MINUTES.toNanos(1));
-    processEvents(createNames("key", 100), createRandomText(10_000));
+    createNames("key", 150).forEach(key -> processEvent(key, createRandomText(10_000)));
     processEvent("idle", "ping");
 
     // The reads after the leader's step-down make proposals that never reach the log.
