@@ -22,7 +22,7 @@ Both come from one gap: "the entry is full" covered only what had been written, 
 
 An entry is now at most 512 KiB plus one step. The largest step is a record at every limit at once, which
 `LimitTest.largestInvocationFitsTheEntryLimit` runs. `Journal.sealEntry` checks the bound, and the simulator
-draws it as small as 2 KiB plus 6 KiB. Nothing but that check stops a new loop from ignoring the rule.
+draws it as small as 256 bytes plus 6 KiB. Nothing but that check stops a new loop from ignoring the rule.
 
 ## Audit of loops over stored data
 
@@ -76,3 +76,5 @@ arrived only with the client's query, every 10 s.
 One draw was removed: entries of 256 bytes, which hold one record. With a 30 ms disk or worker, a partition then ran 50 to 75 steps
 a second, less than the offered load, and `TimersTimely` failed in 2 of about 3,700 seeds, with timers up to 11.6 s late. That promise
 does not cover an overloaded cluster, so the smallest entry is now 2 KiB. It does show that timers wait behind queued input for as long as that takes.
+
+That was bug K1, and removing the draw hid it. The draw is back since its fix; see `bug-K1-timers-behind-input.md`.
