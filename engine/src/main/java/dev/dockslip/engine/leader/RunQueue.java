@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -175,7 +176,7 @@ final class RunQueue {
     reservedRunCount += run.isReserved ? count : 0;
   }
 
-  private KeyId removeFirst(LinkedHashSet<KeyId> queue) {
+  private KeyId removeFirst(SequencedSet<KeyId> queue) {
     KeyId keyId = queue.removeFirst();
     updateKeyMemory();
     return keyId;
