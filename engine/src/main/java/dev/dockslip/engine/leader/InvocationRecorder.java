@@ -130,7 +130,7 @@ final class InvocationRecorder {
    * timeout. Each pause rewrites an input, so those that do not fit the open entry are left for the
    * next call.
    */
-  void checkDetachedRuns(long nowNanos) {
+  void checkDetachedRuns(long nowNanos, long handledNanos) {
     Duration timeout = context.settings().handlerTimeout();
     for (Execution run : List.copyOf(runQueue.getDetachedRuns())) {
       if (journal.isEntryFull()) {
@@ -144,7 +144,8 @@ final class InvocationRecorder {
         run.abandon();
       } else if (run.startNanos == null) {
         run.startNanos = run.isStarted() ? nowNanos : null;
-      } else if (nowNanos - run.startNanos < timeout.toNanos()) {
+      } else if (handledNanos - run.startNanos < timeout.toNanos()) {
+        // A result that was posted after handledNanos may still be in the mailbox.
         quarantine.countRunIfLong(run, nowNanos - run.startNanos);
       } else {
         run.abandon();
@@ -174,6 +175,13 @@ final class InvocationRecorder {
               .log("Sent an invocation of key {} to the dead letters: {}", keyId, error);
         });
     endRecord(row, invocation, source, InputResult.Status.FAILED, error.getBytes(UTF_8));
+  }
+
+  /** Withdraws the failure that the sender of a redriven {@code invocation} would be told. */
+  void reportRedriven(KeyId keyId, Invocation invocation) {
+    if (invocation.trigger() instanceof Trigger.Event event) {
+      outcomes.apply(event).reportRedriven(keyId, event, invocation.id());
+    }
   }
 
   /** Has the records of the open entry counted once it commits. */
@@ -329,12 +337,13 @@ final class InvocationRecorder {
       Execution.Source source,
       InputResult.Status status,
       byte[] detail) {
-    if (invocation.trigger() instanceof Trigger.Event event && !invocation.redriven()) {
+    if (invocation.trigger() instanceof Trigger.Event event) {
       outcomes
           .apply(event)
           .reportFinished(
               row.id,
               event,
+              invocation,
               new InputResult(event.position(), status, detail),
               /* wasAccepted= */ source != Execution.Source.BATCH);
     }
