@@ -3,7 +3,9 @@ package dev.dockslip.engine.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.engine.spi.Violation;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -75,6 +77,36 @@ class QuarantineTest {
       assertThat(run.isSuspect()).isEqualTo(count > 0);
       run.reportViolation(new Violation(new OutOfMemoryError(), /* isConclusive= */ false));
       completeRun(run);
+    }
+
+    assertKeyIsPaused();
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CORE-F12", message = "calls of getMessage")
+  void onlyTheHandlersThreadCallsMethodsOfItsException() {
+    AtomicInteger callCount = new AtomicInteger();
+    leader =
+        fixture.createLeader(
+            (_, _) -> {
+              throw new OutOfMemoryError() {
+                private static final long serialVersionUID = 1;
+
+                @Override
+                public String getMessage() {
+                  return "call " + callCount.incrementAndGet();
+                }
+              };
+            });
+    fixture.submitEvent(leader, "key", "first", new byte[0]);
+
+    for (int count = 0; count < 3; count++) {
+      Execution run = startRunAfter(Duration.ofMinutes(1));
+      run.execute();
+      int expectedCount = callCount.get();
+      leader.completeRun(run);
+      fixture.finishRound(leader);
+      assertThat(callCount).as("calls of getMessage").hasValue(expectedCount);
     }
 
     assertKeyIsPaused();

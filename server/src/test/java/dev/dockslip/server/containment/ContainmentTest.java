@@ -16,6 +16,7 @@ import dev.dockslip.server.cluster.LocalCluster;
 import dev.dockslip.server.cluster.LocalNode;
 import dev.dockslip.server.containment.FaultyApplication.Action;
 import dev.dockslip.server.containment.FaultyApplication.EntryPoint;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Runs {@link FaultyApplication} on three processes with small heaps. */
 class ContainmentTest {
@@ -116,6 +118,13 @@ class ContainmentTest {
       restartLostNodes();
       assertThat(isPaused(key)).isTrue();
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"EXIT_BY_METHOD_HANDLE", "HALT_BY_BOUND_HANDLE"})
+  @ExpectedFailure(bugs = "K3", message = "lost nodes")
+  void exitThroughMethodHandleIsQuarantined(Action action) {
+    inputIsQuarantined(EntryPoint.HANDLER, action, "tried to stop the JVM", 0);
   }
 
   @Test

@@ -12,10 +12,14 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
@@ -29,6 +33,8 @@ public final class FaultyApplication implements ApplicationProvider {
   static final ValueState<Integer> COUNT = ValueState.of("count", Integer.class);
   private static final Service<String, String> SERVICE =
       new Service<>("local", Codec.utf8(), Codec.utf8());
+
+  private static final MethodType EXIT_TYPE = MethodType.methodType(void.class, int.class);
 
   /** Keeps the compiler from removing allocations. */
   static volatile Object garbage;
@@ -56,6 +62,8 @@ public final class FaultyApplication implements ApplicationProvider {
     EXIT_AND_CATCH_ERROR,
     HALT_BY_METHOD_REFERENCE,
     EXIT_BY_REFLECTION,
+    EXIT_BY_METHOD_HANDLE,
+    HALT_BY_BOUND_HANDLE,
     CRASH_IN_NATIVE_CODE
   }
 
@@ -129,6 +137,12 @@ public final class FaultyApplication implements ApplicationProvider {
       case EXIT_AND_CATCH_ERROR -> runAndCatchError(() -> Runtime.getRuntime().exit(1));
       case HALT_BY_METHOD_REFERENCE -> ((IntConsumer) Runtime.getRuntime()::halt).accept(1);
       case EXIT_BY_REFLECTION -> exitByReflection();
+      case EXIT_BY_METHOD_HANDLE ->
+          invokeExitHandle(
+              () -> MethodHandles.lookup().findStatic(System.class, "exit", EXIT_TYPE));
+      case HALT_BY_BOUND_HANDLE ->
+          invokeExitHandle(
+              () -> MethodHandles.lookup().bind(Runtime.getRuntime(), "halt", EXIT_TYPE));
       case CRASH_IN_NATIVE_CODE -> dereferenceNullPointer();
     }
   }
@@ -159,6 +173,14 @@ public final class FaultyApplication implements ApplicationProvider {
       System.class.getMethod("exit", int.class).invoke(null, 1);
     } catch (ReflectiveOperationException exception) {
       throw new IllegalStateException(exception);
+    }
+  }
+
+  private static void invokeExitHandle(Callable<MethodHandle> lookup) {
+    try {
+      lookup.call().invokeExact(1);
+    } catch (Throwable failure) {
+      throw new IllegalStateException(failure);
     }
   }
 

@@ -5,11 +5,13 @@ import static dev.dockslip.server.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.server.Conditions;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +25,25 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class ThreadedWorkerSchedulerTest {
+  private static final CountDownLatch INITIALIZER_STARTED = new CountDownLatch(1);
+  private static final CountDownLatch INITIALIZER_RELEASE = new CountDownLatch(1);
+
+  private static final class LazyHolder {
+    static final boolean WAS_INTERRUPTED = awaitRelease();
+
+    static void initializeClass() {}
+
+    private static boolean awaitRelease() {
+      INITIALIZER_STARTED.countDown();
+      try {
+        INITIALIZER_RELEASE.await();
+        return false;
+      } catch (InterruptedException _) {
+        return true;
+      }
+    }
+  }
+
   private final Queue<Throwable> fatalErrors = new ConcurrentLinkedQueue<>();
   private final CountDownLatch release = new CountDownLatch(1);
   private ThreadedWorkerScheduler scheduler;
@@ -165,8 +186,39 @@ class ThreadedWorkerSchedulerTest {
   }
 
   @Test
+  @ExpectedFailure(bugs = "APP-F2", message = "interrupted")
+  void abandonedRunIsNotInterruptedBeforeItsTimeout() throws InterruptedException {
+    FakePartition partition = startPartition(Duration.ofHours(1));
+    FakeRun run = partition.submit("type", "abandoned", release::await);
+    waitUntil("the run is detached", () -> run.wasDetached);
+
+    run.isAbandoned = true;
+    Thread.sleep(300); // Many of the watchdog's ticks.
+    release.countDown();
+    awaitResult(run.completion);
+
+    assertThat(run.wasInterrupted).as("interrupted").isFalse();
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "APP-F2", message = "interrupted")
+  void timeoutDoesNotInterruptClassInitializer() throws InterruptedException {
+    FakePartition partition = startPartition(Duration.ofMillis(1));
+    FakeRun run = partition.submit("type", "key", LazyHolder::initializeClass);
+    INITIALIZER_STARTED.await();
+    waitUntil("the run is detached", () -> run.wasDetached);
+
+    run.isAbandoned = true;
+    Thread.sleep(500); // Several samples of the run's clock.
+    INITIALIZER_RELEASE.countDown();
+    awaitResult(run.completion);
+
+    assertThat(LazyHolder.WAS_INTERRUPTED).as("interrupted").isFalse();
+  }
+
+  @Test
   void interruptsOnlyAbandonedRuns() {
-    FakePartition partition = startPartition();
+    FakePartition partition = startPartition(Duration.ofMillis(1));
     FakeRun abandonedRun = partition.submit("type", "abandoned", release::await);
     FakeRun neededRun = partition.submit("type", "needed", release::await);
     waitUntil("both runs are detached", () -> neededRun.wasDetached);
@@ -233,7 +285,11 @@ class ThreadedWorkerSchedulerTest {
   }
 
   private FakePartition startPartition() {
-    scheduler = new ThreadedWorkerScheduler(1, Conditions.TIMEOUT, fatalErrors::add);
+    return startPartition(Conditions.TIMEOUT);
+  }
+
+  private FakePartition startPartition(Duration handlerTimeout) {
+    scheduler = new ThreadedWorkerScheduler(1, handlerTimeout, fatalErrors::add);
     return new FakePartition(scheduler);
   }
 

@@ -6,6 +6,7 @@ import dev.dockslip.api.Application;
 import dev.dockslip.engine.Node;
 import dev.dockslip.engine.NodeEnvironment;
 import dev.dockslip.engine.control.ClusterSettings;
+import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.replication.ForcedRecovery;
 import dev.dockslip.engine.replication.LogTrust;
 import dev.dockslip.engine.replication.PartitionStatus;
@@ -224,6 +225,11 @@ public final class SimulatedNode {
         .mapToLong(PartitionStatus::term)
         .findAny()
         .orElse(0);
+  }
+
+  /** Returns the metrics of the running process. */
+  public EngineMetrics getMetrics() {
+    return requireNonNull(node).getMetrics();
   }
 
   /** Starts a graceful stop of the process, if there is one. */

@@ -1,0 +1,115 @@
+package dev.dockslip.server.containment;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+
+/**
+ * Application code for {@link StopTest}. Its argument completes once the callback has a violation.
+ */
+public enum StopScenario implements Function<CompletableFuture<?>, String> {
+  /** Each list reaches the old generation, where some of its elements stay alive. */
+  DROP_LISTS {
+    @Override
+    public String apply(CompletableFuture<?> violation) {
+      List<long[]> survivors = new ArrayList<>();
+      for (int pass = 0; pass < 40; pass++) {
+        List<long[]> list = new ArrayList<>();
+        retainArrays(list, HEAP_BYTES / 12);
+        for (int index = 0; index < list.size(); index += 500) {
+          survivors.add(list.get(index));
+        }
+      }
+      return "survivors: " + !survivors.isEmpty();
+    }
+  },
+
+  /** The stop is requested while the thread is inside the JDK, and its next poll is in close. */
+  CLOSE_AFTER_JDK_CALL {
+    @Override
+    public String apply(CompletableFuture<?> violation) {
+      try (Connection _ = new Connection()) {
+        // This method reference and these methods have no poll.
+        garbage = LongStream.range(0, HEAP_BYTES / 100).mapToObj(Long::toBinaryString).toList();
+        violation.join();
+      } catch (OutOfMemoryError _) {
+        garbage = "";
+      }
+      return "free connections: " + PERMITS.availablePermits();
+    }
+  },
+
+  RELEASE_IN_EACH_ITERATION {
+    @Override
+    public String apply(CompletableFuture<?> violation) {
+      List<long[]> arrays = new ArrayList<>();
+      try {
+        while (true) {
+          Connection connection = new Connection();
+          try {
+            arrays.add(new long[128]);
+          } finally {
+            connection.returnToPool();
+          }
+        }
+      } catch (OutOfMemoryError _) {
+        return "free connections: " + PERMITS.availablePermits();
+      }
+    }
+  },
+
+  FILL_HEAP_BESIDE_PERIODIC_TASK {
+    @Override
+    public String apply(CompletableFuture<?> violation) {
+      var executor = Executors.newScheduledThreadPool(1, Thread.ofPlatform().daemon().factory());
+      Future<?> task =
+          executor.scheduleAtFixedRate(StopScenario::refreshTime, 0, 1, TimeUnit.MILLISECONDS);
+      Throwable failure =
+          CompletableFuture.runAsync(
+                  () -> retainArrays(new ArrayList<>(), Long.MAX_VALUE), Thread::startVirtualThread)
+              .handle((_, thrown) -> thrown.getCause())
+              .join();
+      return "stopped: %s, task has ended: %s"
+          .formatted(failure instanceof OutOfMemoryError, task.isDone());
+    }
+  };
+
+  static final long HEAP_BYTES = 256 << 20;
+  private static final Semaphore PERMITS = new Semaphore(1);
+  static volatile Object garbage;
+  static volatile long refreshNanos;
+
+  private static final class Connection implements AutoCloseable {
+    Connection() {
+      PERMITS.acquireUninterruptibly();
+    }
+
+    void returnToPool() {
+      for (int step = 0; step < 50; step++) {
+        refreshTime();
+      }
+      PERMITS.release();
+    }
+
+    @Override
+    public void close() {
+      returnToPool();
+    }
+  }
+
+  private static void refreshTime() {
+    refreshNanos = System.nanoTime();
+  }
+
+  private static void retainArrays(List<long[]> arrays, long byteCount) {
+    while (arrays.size() < byteCount / 1024) {
+      arrays.add(new long[128]);
+    }
+  }
+}
