@@ -127,6 +127,9 @@ class ApplicationLoadingTest {
                     ClassFile.ACC_PUBLIC | ClassFile.ACC_STATIC,
                     code ->
                         code.localVariable(1, "unused", CD_int, code.startLabel(), code.endLabel())
+                            // A method of up to five bytes would be left unchanged.
+                            .nop()
+                            .nop()
                             .iconst_0()
                             .istore(1)
                             .iload(0)

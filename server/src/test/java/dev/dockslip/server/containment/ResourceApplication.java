@@ -56,10 +56,10 @@ public final class ResourceApplication implements ApplicationProvider {
     return event;
   }
 
-  /** Holds 4 MB while it waits, as for a slow look-up. */
+  /** Holds 2 MB while it waits, as for a slow look-up. */
   private static String holdMemory() {
-    byte[][] pages = new byte[40][100_000];
-    LockSupport.parkNanos(Duration.ofMillis(400).toNanos());
+    byte[][] pages = new byte[20][100_000];
+    LockSupport.parkNanos(Duration.ofMillis(500).toNanos());
     garbage = pages[0];
     return "";
   }

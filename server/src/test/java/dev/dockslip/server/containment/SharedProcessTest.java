@@ -63,7 +63,7 @@ class SharedProcessTest {
   @ValueSource(strings = {"hold", "call"})
   @ExpectedFailure(bugs = "APP-F1", type = Throwable.class, message = "exited|timed out|Error")
   void blockedCallbacksThatTogetherExceedTheHeapTakeTurns(String event) {
-    awaitProcessed(submitEvents(200, event));
+    awaitProcessed(submitEvents(600, event));
 
     assertThat(node.getLogFile()).content().doesNotContain("OutOfMemoryError");
   }

@@ -1,5 +1,7 @@
 package dev.dockslip.server.containment;
 
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -70,13 +72,17 @@ public enum StopScenario implements Function<CompletableFuture<?>, String> {
       var executor = Executors.newScheduledThreadPool(1, Thread.ofPlatform().daemon().factory());
       Future<?> task =
           executor.scheduleAtFixedRate(StopScenario::refreshTime, 0, 1, TimeUnit.MILLISECONDS);
-      Throwable failure =
-          CompletableFuture.runAsync(
-                  () -> retainArrays(new ArrayList<>(), Long.MAX_VALUE), Thread::startVirtualThread)
-              .handle((_, thrown) -> thrown.getCause())
-              .join();
-      return "stopped: %s, task has ended: %s"
-          .formatted(failure instanceof OutOfMemoryError, task.isDone());
+      boolean isStopped = false;
+      try {
+        CompletableFuture.runAsync(
+                () -> retainArrays(new ArrayList<>(), Long.MAX_VALUE), Thread::startVirtualThread)
+            .join();
+      } catch (CompletionException exception) {
+        // The heap stays full of garbage, while the task runs again.
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
+        isStopped = exception.getCause() instanceof OutOfMemoryError;
+      }
+      return "stopped: %s, task has ended: %s".formatted(isStopped, task.isDone());
     }
   };
 

@@ -68,7 +68,6 @@ class StopTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "APP-F9", message = "free connections: 0")
   void stopStrikesBetweenIterations() {
     assertThat(runScenario(StopScenario.RELEASE_IN_EACH_ITERATION, "-Xmn8m"))
         .content()
