@@ -25,7 +25,7 @@ public sealed interface RunResult {
     }
 
     /** Describes what a handler threw. Its methods are application code too, and may fail. */
-    static Failed fromThrowable(Recovery recovery, Throwable throwable) {
+    public static Failed fromThrowable(Recovery recovery, Throwable throwable) {
       try {
         return new Failed(recovery, throwable.toString(), throwable);
       } catch (Throwable _) {

@@ -6,6 +6,7 @@ import dev.dockslip.protocol.message.Input;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,12 +39,16 @@ final class DecodedEvents implements OptionalTask {
 
   /** Decodes one event that has not been taken yet. */
   @Override
-  public boolean runStep() {
+  public boolean runStep(BooleanSupplier hasViolation) {
     int index = Math.max(nextIndex, takenCount.getOpaque() + leadCount);
     if (index >= inputs.size()) {
       return false;
     }
-    events.setRelease(index, tryDecode(inputs.get(index)));
+    Object event = tryDecode(inputs.get(index));
+    if (hasViolation.getAsBoolean()) {
+      return false;
+    }
+    events.setRelease(index, event);
     nextIndex = index + 1;
     return true;
   }

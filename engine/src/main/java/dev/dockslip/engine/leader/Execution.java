@@ -11,6 +11,8 @@ import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.spi.HandlerRun;
 import dev.dockslip.engine.spi.Violation;
 import dev.dockslip.protocol.TraceContext;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One run of an invocation: prepared by the leader, executed by a worker, and then recorded. */
@@ -56,9 +58,12 @@ public final class Execution implements HandlerRun {
 
   private final InvocationEnvironment environment;
   private @Nullable RunResult result;
+  private volatile long timeoutExtensionNanos;
   private volatile boolean isStarted;
   private volatile boolean isAbandoned;
   private volatile @Nullable Violation violation;
+  private volatile String violationText = "";
+  private volatile String stackTrace = "";
 
   Execution(InvocationEnvironment environment, KeyRow row, Invocation invocation, Source source) {
     this.environment = environment;
@@ -99,17 +104,55 @@ public final class Execution implements HandlerRun {
     if (!isAbandoned && violation == null) {
       result =
           new InvocationContext(environment, keyId, invocation, row.data).runHandler(decodedEvent);
-      if (result instanceof RunResult.Failed failure
-          && failure.cause() instanceof OutOfMemoryError error) {
-        reportViolation(new Violation(error, /* isConclusive= */ false));
+      if (result instanceof RunResult.Failed failure) {
+        describeFailure(failure);
       }
     }
   }
 
+  /** The methods of a handler's exception are application code, which only this thread may run. */
+  private void describeFailure(RunResult.Failed failure) {
+    if (failure.recovery() != RunResult.Recovery.DEAD_LETTER) {
+      stackTrace = failure.formatStackTrace();
+    }
+    if (failure.cause() instanceof OutOfMemoryError error) {
+      reportViolation(new Violation(error, /* isConclusive= */ false));
+    }
+  }
+
   @Override
-  public synchronized void reportViolation(Violation newViolation) {
-    if (!hasConclusiveViolation()) {
-      violation = newViolation;
+  public void setTimeoutExtension(long nanos) {
+    timeoutExtensionNanos = nanos;
+  }
+
+  long getTimeoutExtensionNanos() {
+    return timeoutExtensionNanos;
+  }
+
+  /** Returns a line break and the stack trace of the run's failure, if it has one. */
+  String getStackTrace() {
+    Violation current = violation;
+    if (!stackTrace.isEmpty() || current == null) {
+      return stackTrace;
+    }
+    // The runtime has created this error, but the application may have added suppressed ones.
+    return Stream.of(current.error().getStackTrace())
+        .map(frame -> System.lineSeparator() + "\tat " + frame)
+        .collect(Collectors.joining());
+  }
+
+  @Override
+  public void reportViolation(Violation newViolation) {
+    if (newViolation.equals(violation)) {
+      return;
+    }
+    String text =
+        RunResult.Failed.fromThrowable(RunResult.Recovery.PAUSE, newViolation.error()).error();
+    synchronized (this) {
+      if (!hasConclusiveViolation()) {
+        violationText = text;
+        violation = newViolation;
+      }
     }
   }
 
@@ -146,10 +189,8 @@ public final class Execution implements HandlerRun {
   }
 
   RunResult getResult() {
-    Violation current = violation;
-    if (current != null) {
-      return new RunResult.Failed(
-          RunResult.Recovery.PAUSE, "quarantined: " + current.error(), current.error());
+    if (violation != null) {
+      return new RunResult.Failed(RunResult.Recovery.PAUSE, "quarantined: " + violationText, null);
     }
     return requireNonNull(result, "the run has not been executed");
   }

@@ -1,20 +1,19 @@
 package dev.dockslip.engine.leader;
 
 import dev.dockslip.engine.invocation.Trigger;
-import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.metrics.InvocationKind;
 
 /** Counts records in plain fields, and adds them to the node's metrics once per committed entry. */
 final class InvocationCounter {
-  private final Journal journal;
+  private final LeaderHost host;
   private final EngineMetrics metrics;
   private int eventCount;
   private int timerCount;
   private int callResultCount;
 
   InvocationCounter(LeaderContext context) {
-    journal = context.journal();
+    host = context.host();
     metrics = context.host().getMetrics();
   }
 
@@ -24,6 +23,10 @@ final class InvocationCounter {
       case Trigger.Timer _ -> timerCount++;
       case Trigger.AsyncResult _ -> callResultCount++;
     }
+  }
+
+  void countDeadLetter() {
+    host.runIfNextEntryCommits(metrics::countDeadLetter);
   }
 
   /** Attaches the counts to the open entry. */
@@ -38,7 +41,7 @@ final class InvocationCounter {
 
   private void addAfterCommit(InvocationKind kind, int count) {
     if (count > 0) {
-      journal.afterCommit(() -> metrics.addInvocations(kind, count));
+      host.runIfNextEntryCommits(() -> metrics.addInvocations(kind, count));
     }
   }
 }

@@ -144,9 +144,12 @@ final class InvocationRecorder {
         run.abandon();
       } else if (run.startNanos == null) {
         run.startNanos = run.isStarted() ? nowNanos : null;
-      } else if (handledNanos - run.startNanos < timeout.toNanos()) {
+      } else if (handledNanos - run.startNanos - run.getTimeoutExtensionNanos()
+          < timeout.toNanos()) {
         // A result that was posted after handledNanos may still be in the mailbox.
-        quarantine.countRunIfLong(run, nowNanos - run.startNanos);
+        if (!context.host().isHandingOver()) {
+          quarantine.countRunIfLong(run, nowNanos - run.startNanos);
+        }
       } else {
         run.abandon();
         runQueue.removeDetachedRun(run.keyId);
@@ -168,12 +171,11 @@ final class InvocationRecorder {
     }
     deadLetters.add(row.id, invocation, error);
     KeyId keyId = row.id;
+    counter.countDeadLetter();
     journal.afterCommit(
-        () -> {
-          context.host().getMetrics().countDeadLetter();
-          KeyLogging.addInvocation(LOGGER.atDebug(), keyId, invocation)
-              .log("Sent an invocation of key {} to the dead letters: {}", keyId, error);
-        });
+        () ->
+            KeyLogging.addInvocation(LOGGER.atDebug(), keyId, invocation)
+                .log("Sent an invocation of key {} to the dead letters: {}", keyId, error));
     endRecord(row, invocation, source, InputResult.Status.FAILED, error.getBytes(UTF_8));
   }
 
@@ -286,7 +288,7 @@ final class InvocationRecorder {
                       run.keyId,
                       run.invocation.id(),
                       failure.error(),
-                      failure.formatStackTrace()));
+                      run.getStackTrace()));
     }
     keys.save(row);
   }

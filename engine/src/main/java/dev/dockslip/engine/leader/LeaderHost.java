@@ -19,6 +19,14 @@ public interface LeaderHost extends CallOwner {
   /** Proposes a log entry in the leader's term. {@code command} is called on the event loop. */
   void propose(Supplier<byte[]> command);
 
+  /** Runs {@code action} once the next proposal has committed, even after the end of this term. */
+  default void runIfNextEntryCommits(Runnable action) {}
+
+  /** Returns whether a planned end of this term is imminent. */
+  default boolean isHandingOver() {
+    return false;
+  }
+
   /** Sends {@code response} at once. Most answers must wait for a commit instead. */
   default void respond(Caller caller, Response response) {
     prepareResponse(caller, response).run();

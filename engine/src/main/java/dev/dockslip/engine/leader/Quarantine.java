@@ -90,9 +90,14 @@ final class Quarantine {
     }
   }
 
-  /** Notes that {@code run} has ended. Returns whether its invocation is rerun as a suspect. */
+  /** Notes that {@code run} has ended. Returns whether its invocation is rerun. */
   boolean endRun(Execution run) {
     Violation violation = run.getViolation();
+    if (violation != null && violation.isContention()) {
+      discountRun(run);
+      runQueue.startBackoff(run.keyId, clock.getNanoTime() + SUSPECT_DELAY_NANOS);
+      return true;
+    }
     int count = violation == null ? 0 : violationCounts.getOrDefault(run.keyId, 0) + 1;
     clearEvidence(run.keyId);
     if (violation == null || violation.isConclusive() || count == MAX_VIOLATION_COUNT) {

@@ -60,6 +60,11 @@ final class CallDrain {
     return !isActive || endNanos - attemptDeadlineNanos < 0;
   }
 
+  /** Returns whether the last attempt has ended, so that the term may end at once. Thread-safe. */
+  boolean isFinishing() {
+    return areResultsCommitted != null;
+  }
+
   /** Returns whether every result has committed, and no attempt can start. Thread-safe. */
   boolean isComplete() {
     AtomicBoolean isCommitted = areResultsCommitted;

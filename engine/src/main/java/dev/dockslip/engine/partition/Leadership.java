@@ -43,6 +43,8 @@ final class Leadership implements LeaderHost {
   /** The sender of each outbox's latest batch, by its request id, which names the outbox. */
   private final Map<Long, Caller> outboxCallers = new TreeMap<>();
 
+  private final List<Runnable> commitActions = new ArrayList<>();
+
   private volatile boolean isLeading = true;
 
   Leadership(long term, PartitionEngine engine, Partition partition, NodeServices services) {
@@ -61,7 +63,13 @@ final class Leadership implements LeaderHost {
     callDrain =
         new CallDrain(
             () -> services.callScheduler().getRemainingAttemptNanos(this),
-            callback -> post(() -> journal.afterCommit(callback)));
+            callback ->
+                post(
+                    () -> {
+                      // A leader without a successor exits without a last entry.
+                      getLeader().discountDetachedRuns();
+                      journal.afterCommit(callback);
+                    }));
     partition.callDrain = callDrain;
     synchronizedRows =
         new SynchronizedRows(engine, journal, services.environment().fatalErrorHandler());
@@ -115,8 +123,19 @@ final class Leadership implements LeaderHost {
 
   @Override
   public void propose(Supplier<byte[]> command) {
-    engine.getRows().addSpeculativeEntry(term);
+    engine.getRows().addSpeculativeEntry(term, List.copyOf(commitActions));
+    commitActions.clear();
     engine.runOnLoop(() -> partition.getReplica().propose(term, command.get()));
+  }
+
+  @Override
+  public void runIfNextEntryCommits(Runnable action) {
+    commitActions.add(action);
+  }
+
+  @Override
+  public boolean isHandingOver() {
+    return callDrain.isFinishing();
   }
 
   @Override

@@ -62,6 +62,8 @@ final class ReplicatedRows {
   /** The first commands of {@link #committedEntries}, whose rows are loaded or being loaded. */
   private final ArrayDeque<DecodedEntry> decodedEntries = new ArrayDeque<>();
 
+  private final ArrayDeque<List<Runnable>> speculativeCommitActions = new ArrayDeque<>();
+
   private boolean isLoadingEntries;
   private RowCache cache;
   private Checkpoint applied;
@@ -118,8 +120,12 @@ final class ReplicatedRows {
         && cache.getActiveBytes() >= getHalfBytes();
   }
 
-  /** Notes that the rows now include one more uncommitted entry of {@code term}. */
-  void addSpeculativeEntry(long term) {
+  /**
+   * Notes that the rows now include one more uncommitted entry of {@code term}. If it commits,
+   * {@code commitActions} run.
+   */
+  void addSpeculativeEntry(long term, List<Runnable> commitActions) {
+    speculativeCommitActions.add(commitActions);
     speculativeTerm = term;
     speculativeEntryCount++;
   }
@@ -258,6 +264,7 @@ final class ReplicatedRows {
   private void confirmSpeculativeEntry() {
     speculativeEntryCount--;
     frozenSpeculativeCount--;
+    speculativeCommitActions.remove().forEach(Runnable::run);
     writeCheckpointIfCommitted();
     listener.onProposalCommitted(applied.index());
   }
@@ -265,6 +272,7 @@ final class ReplicatedRows {
   private void discardSpeculation() {
     cache = new RowCache(store, getHalfBytes());
     speculativeEntryCount = 0;
+    speculativeCommitActions.clear();
     frozenChanges = null;
     Checkpoint checkpoint = store.getCheckpoint();
     if (checkpoint.index() < applied.index()) {

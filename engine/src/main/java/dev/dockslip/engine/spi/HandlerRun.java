@@ -22,8 +22,17 @@ public interface HandlerRun {
   /** Runs the handler, which may block or spin. Whatever it throws is kept as its result. */
   void execute();
 
-  /** Returns whether the result is no longer needed, so that its thread may be interrupted. */
+  /**
+   * Returns whether the result is no longer needed, so that its thread may be interrupted at the
+   * timeout.
+   */
   boolean isAbandoned();
+
+  /**
+   * Sets how much longer than the handler timeout this run may take, because it has waited for a
+   * core or for the node. Thread-safe.
+   */
+  default void setTimeoutExtension(long nanos) {}
 
   /**
    * Replaces the result. A conclusive violation pauses the key even if the run never ends.

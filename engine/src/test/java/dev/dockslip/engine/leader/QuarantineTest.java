@@ -2,8 +2,8 @@ package dev.dockslip.engine.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.engine.spi.HeapContentionError;
 import dev.dockslip.engine.spi.Violation;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
@@ -83,7 +83,6 @@ class QuarantineTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CORE-F12", message = "calls of getMessage")
   void onlyTheHandlersThreadCallsMethodsOfItsException() {
     AtomicInteger callCount = new AtomicInteger();
     leader =
@@ -110,6 +109,32 @@ class QuarantineTest {
     }
 
     assertKeyIsPaused();
+  }
+
+  @Test
+  void stopsForHeapContentionAreNoEvidence() {
+    for (int count = 0; count < 5; count++) {
+      Execution run = startRunAfter(Duration.ofMinutes(1));
+      assertThat(run.isSuspect()).isFalse();
+      run.reportViolation(new Violation(new HeapContentionError(), /* isConclusive= */ false));
+      completeRun(run);
+    }
+
+    completeRun(startRunAfter(Duration.ofMinutes(1)));
+
+    assertThat(handlerRunCount).isOne();
+  }
+
+  @Test
+  void waitForCoreDoesNotCountTowardsTheTimeout() {
+    Execution run = startRunAfter(Duration.ZERO);
+    detachLongRun(run);
+    run.setTimeoutExtension(Duration.ofMinutes(1).toNanos());
+
+    assertThat(startRunAfter(Duration.ofMinutes(1))).isNull();
+    assertThat(run.isAbandoned()).isFalse();
+    assertThat(startRunAfter(Duration.ofMinutes(1))).isNull();
+    assertThat(run.isAbandoned()).isTrue();
   }
 
   private void assertKeyIsPaused() {

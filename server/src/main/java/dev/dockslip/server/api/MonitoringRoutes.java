@@ -39,7 +39,8 @@ final class MonitoringRoutes {
       scrape =
           CompletableFuture.supplyAsync(
               () -> ApiResponse.ofBytes(PROMETHEUS_TEXT, metrics.scrapeMetrics().getBytes(UTF_8)),
-              Thread::startVirtualThread);
+              // Not a virtual thread, since an application can occupy all carriers.
+              Thread.ofPlatform().name("metrics").daemon()::start);
     }
     return scrape;
   }

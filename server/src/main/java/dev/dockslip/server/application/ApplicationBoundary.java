@@ -12,6 +12,7 @@ import dev.dockslip.api.KeyedHandler;
 import dev.dockslip.api.ResponseClassifier;
 import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.api.ServiceResponse;
+import dev.dockslip.engine.spi.Violation;
 import dev.dockslip.server.containment.GuardedThread;
 import java.time.Duration;
 import java.util.Collections;
@@ -139,7 +140,12 @@ public final class ApplicationBoundary {
   private <T> T callOnNetworkThread(Duration timeout, Supplier<T> callback) {
     try (GuardedThread thread = GuardedThread.guardCurrentThread(timeout)) {
       thread.beginCallback();
-      return callInScope(callback);
+      T result = callInScope(callback);
+      Violation violation = thread.endCallback();
+      if (violation != null) {
+        throw violation.error();
+      }
+      return result;
     } catch (Error error) {
       throw new IllegalStateException(error);
     }

@@ -4,22 +4,29 @@ import dev.dockslip.server.containment.ClassRewriter;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.JarURLConnection;
 import java.net.URISyntaxException;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.net.URLConnection;
+import java.net.URLDecoder;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.CodeSigner;
 import java.security.CodeSource;
+import java.util.Collections;
+import java.util.Enumeration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
+import java.util.jar.Manifest;
 import java.util.stream.Stream;
+import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.spi.SLF4JServiceProvider;
 
@@ -37,7 +44,7 @@ public final class ApplicationClassLoader extends URLClassLoader {
           "org/slf4j/LoggerFactory.class",
           "META-INF/services/" + SLF4JServiceProvider.class.getName());
 
-  private final Map<String, JarFile> jarsByUrl = new HashMap<>();
+  private final Map<Path, OpenJar> jarsByPath = new HashMap<>();
 
   private ApplicationClassLoader(URL[] classPath, boolean isLoggingShared) {
     super(classPath, new SharedClassLoader(isLoggingShared));
@@ -49,11 +56,15 @@ public final class ApplicationClassLoader extends URLClassLoader {
    */
   public static ClassLoader createForJars(ApplicationJars jars) throws IOException {
     URL[] classPath = convertToUrls(jars.files());
+    ApplicationClassLoader loader;
     try (URLClassLoader resources = new URLClassLoader(classPath, null)) {
-      return new ApplicationClassLoader(
-          classPath,
-          LOGGING_RESOURCES.stream().anyMatch(path -> resources.findResource(path) == null));
+      loader =
+          new ApplicationClassLoader(
+              classPath,
+              LOGGING_RESOURCES.stream().anyMatch(path -> resources.findResource(path) == null));
     }
+    loader.openAllJars(jars);
+    return loader;
   }
 
   /**
@@ -69,15 +80,28 @@ public final class ApplicationClassLoader extends URLClassLoader {
 
   @Override
   protected Class<?> findClass(String name) throws ClassNotFoundException {
-    URL resource = findResource(name.replace('.', '/') + ".class");
+    URL resource = super.findResource(name.replace('.', '/') + ".class");
     if (resource == null) {
       throw new ClassNotFoundException(name);
     }
     try {
       return defineRewrittenClass(name, resource.openConnection());
     } catch (IOException | URISyntaxException | IllegalArgumentException exception) {
-      throw new ClassNotFoundException(name + " in " + resource, exception);
+      throw new ClassNotFoundException(
+          name + " in " + resource + ": " + exception.getMessage(), exception);
     }
+  }
+
+  @Override
+  public @Nullable URL findResource(String name) {
+    URL resource = super.findResource(name);
+    return resource == null ? null : pinResource(resource);
+  }
+
+  @Override
+  public Enumeration<URL> findResources(String name) throws IOException {
+    return Collections.enumeration(
+        Collections.list(super.findResources(name)).stream().map(this::pinResource).toList());
   }
 
   /**
@@ -99,9 +123,9 @@ public final class ApplicationClassLoader extends URLClassLoader {
   private Class<?> defineRewrittenClass(String name, URLConnection connection)
       throws IOException, URISyntaxException {
     if (connection instanceof JarURLConnection location) {
-      JarFile jar = openJar(location);
-      JarEntry entry = jar.getJarEntry(location.getEntryName());
-      byte[] classFile = readRewrittenClass(jar.getInputStream(entry));
+      OpenJar jar = openJar(location);
+      JarEntry entry = jar.getEntry(location.getEntryName());
+      byte[] classFile = ClassRewriter.rewriteClass(jar.readEntry(entry));
       definePackageIfAbsent(
           name.substring(0, Math.max(0, name.lastIndexOf('.'))), jar, location.getJarFileURL());
       return defineClass(
@@ -123,22 +147,52 @@ public final class ApplicationClassLoader extends URLClassLoader {
     }
   }
 
-  private synchronized JarFile openJar(JarURLConnection location) throws IOException {
-    String url = location.getJarFileURL().toString();
-    JarFile jar = jarsByUrl.get(url);
+  /** A file that later takes the path of one of {@code jars} is not part of their version. */
+  private void openAllJars(ApplicationJars jars) throws IOException {
+    // The superclass opens each jar when a search first reaches it.
+    var _ = Collections.list(super.findResources(JarFile.MANIFEST_NAME));
+    for (Path file : jars.files()) {
+      try {
+        if (Files.isRegularFile(file)) {
+          openJar(file);
+        }
+      } catch (ZipException _) {
+        // The superclass skips a file that is not a jar.
+      }
+    }
+  }
+
+  private URL pinResource(URL resource) {
+    try {
+      return resource.openConnection() instanceof JarURLConnection location
+              && location.getEntryName() != null
+          ? openJar(location).pinResource(resource, location.getEntryName())
+          : resource;
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private OpenJar openJar(JarURLConnection location) throws IOException {
+    // Unlike a URI, this accepts the unescaped characters that a manifest may have.
+    String path = location.getJarFileURL().getPath().replace("+", "%2B");
+    return openJar(new File(URLDecoder.decode(path, StandardCharsets.UTF_8)).toPath());
+  }
+
+  private synchronized OpenJar openJar(Path file) throws IOException {
+    Path key = file.toAbsolutePath().normalize();
+    OpenJar jar = jarsByPath.get(key);
     if (jar == null) {
-      // The JVM's cache may hold an earlier file with this path.
-      location.setUseCaches(false);
-      jar = location.getJarFile();
-      jarsByUrl.put(url, jar);
+      jar = new OpenJar(file);
+      jarsByPath.put(key, jar);
     }
     return jar;
   }
 
-  private synchronized void definePackageIfAbsent(String name, JarFile jar, URL url)
-      throws IOException {
-    if (getDefinedPackage(name) == null && jar.getManifest() != null) {
-      definePackage(name, jar.getManifest(), url);
+  private synchronized void definePackageIfAbsent(String name, OpenJar jar, URL url) {
+    Manifest manifest = jar.getManifest();
+    if (getDefinedPackage(name) == null && manifest != null) {
+      definePackage(name, manifest, url);
     }
   }
 

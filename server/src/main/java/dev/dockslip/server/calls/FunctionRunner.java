@@ -4,6 +4,7 @@ import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.spi.Violation;
 import dev.dockslip.server.containment.GuardedThread;
+import dev.dockslip.server.containment.HeapShare;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -24,10 +25,13 @@ import java.util.function.Consumer;
 final class FunctionRunner {
   private static final AttemptResult NOT_STARTED =
       new AttemptResult.NotProcessed("the function did not start within its timeout", 0);
+  private static final AttemptResult NO_MEMORY =
+      new AttemptResult.NotProcessed(
+          "the running attempts have used up their share of the heap", 0);
 
   private final ExecutorService threads =
       Executors.newThreadPerTaskExecutor(
-          Thread.ofPlatform().name("service-function").daemon().factory());
+          Thread.ofPlatform().name("service-function-", 0).daemon().factory());
 
   /** Starting a platform thread blocks, which the event loop must not. */
   private final ExecutorService threadStarter =
@@ -37,6 +41,8 @@ final class FunctionRunner {
   private final ScheduledThreadPoolExecutor timeouts =
       new ScheduledThreadPoolExecutor(
           1, Thread.ofPlatform().name("service-function-timeouts").daemon().factory());
+
+  private final Map<ServiceEndpoint.Local, HeapShare> heapShares = new ConcurrentHashMap<>();
 
   /** By call id. A function that ignores its interruption overlaps the next attempts. */
   private final Map<String, Integer> runningAttemptCounts = new ConcurrentHashMap<>();
@@ -59,13 +65,19 @@ final class FunctionRunner {
         violation -> result.complete(new AttemptResult.Violated(violation));
     Runnable attempt =
         () -> {
-          try (GuardedThread thread =
-              GuardedThread.guardCurrentThread(timeout, violationListener)) {
+          HeapShare.Lease lease =
+              heapShares.computeIfAbsent(endpoint, _ -> new HeapShare()).tryAcquireLease();
+          if (lease == null) {
+            result.complete(NO_MEMORY);
+            return;
+          }
+          try (lease;
+              GuardedThread thread = GuardedThread.guardCurrentThread(timeout, violationListener)) {
+            lease.attachThread(thread);
             thread.beginCallback();
             AttemptResult functionResult = runAttempt(endpoint, callId, request, deadlineNanos);
             Violation violation = thread.endCallback();
-            result.complete(
-                violation == null ? functionResult : new AttemptResult.Violated(violation));
+            result.complete(violation == null ? functionResult : describeViolation(violation));
           }
         };
     threadStarter.execute(
@@ -87,6 +99,12 @@ final class FunctionRunner {
     threadStarter.shutdownNow();
     threads.shutdownNow();
     timeouts.shutdownNow();
+  }
+
+  private static AttemptResult describeViolation(Violation violation) {
+    return violation.isContention()
+        ? new AttemptResult.Ambiguous(violation.error().toString(), 0)
+        : new AttemptResult.Violated(violation);
   }
 
   private AttemptResult runAttempt(

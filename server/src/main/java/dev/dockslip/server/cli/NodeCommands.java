@@ -4,12 +4,16 @@ import dev.dockslip.api.Application;
 import dev.dockslip.server.DockslipServer;
 import dev.dockslip.server.application.ApplicationClassLoader;
 import dev.dockslip.server.config.ServerConfiguration;
+import dev.dockslip.server.containment.StopError;
 import dev.dockslip.server.logging.AsyncStandardError;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ForkJoinWorkerThread;
+import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -55,6 +59,7 @@ final class NodeCommands {
             server.close();
             AsyncStandardError.awaitDrained();
           };
+      TerminationSignals.runBeforeExit(shutdown);
       Runtime.getRuntime().addShutdownHook(new Thread(shutdown, "shutdown"));
       printResult("Started the node of " + configurationFile);
       Thread.currentThread().join();
@@ -66,12 +71,21 @@ final class NodeCommands {
         LoggerFactory.getLogger(DockslipServer.class)
             .error("Thread {} failed", thread.getName(), failure);
       } finally {
-        if (failure instanceof OutOfMemoryError
-            && !(thread.getContextClassLoader() instanceof ApplicationClassLoader)) {
+        if (failure instanceof OutOfMemoryError && !isApplicationFailure(thread, failure)) {
           AsyncStandardError.awaitDrained();
           Runtime.getRuntime().halt(DockslipServer.FATAL_EXIT_STATUS);
         }
       }
+    }
+
+    /** The node starts no work-stealing pool and no virtual thread. */
+    private static boolean isApplicationFailure(Thread thread, Throwable failure) {
+      return failure instanceof StopError
+          || thread instanceof ForkJoinWorkerThread
+          || thread.isVirtual()
+          || Stream.iterate(
+                  thread.getContextClassLoader(), Objects::nonNull, ClassLoader::getParent)
+              .anyMatch(ApplicationClassLoader.class::isInstance);
     }
   }
 

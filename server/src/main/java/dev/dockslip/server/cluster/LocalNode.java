@@ -95,7 +95,9 @@ public final class LocalNode {
       command.addAll(List.of("taskset", "--cpu-list", options.cores));
     }
     List<String> jvmOptions = new ArrayList<>(options.jvmOptions);
-    jvmOptions.addFirst("-XX:-ExitOnOutOfMemoryError"); // See jvm-node.options.
+    // See jvm-node.options.
+    jvmOptions.addAll(
+        0, List.of("-XX:-ExitOnOutOfMemoryError", "-XX:+ExplicitGCInvokesConcurrent"));
     jvmOptions.addFirst("-XX:MaxRAMPercentage=" + TOTAL_HEAP_PERCENTAGE / nodeCount);
     command.addAll(
         JavaCommand.create(

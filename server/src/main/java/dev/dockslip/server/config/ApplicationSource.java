@@ -67,6 +67,9 @@ public record ApplicationSource(
       ApplicationJars jars = ApplicationJars.findJars(path);
       version = jars.computeVersion();
       loader = ApplicationClassLoader.createForJars(jars);
+      if (!version.equals(ApplicationJars.findJars(path).computeVersion())) {
+        throw new IllegalArgumentException("its files changed while the node opened them");
+      }
     } catch (IllegalArgumentException exception) {
       throw new ConfigurationException(
           "setting " + setting + ": " + exception.getMessage(), exception);

@@ -20,21 +20,39 @@ abstract class AllocationWindow {
   private long minRetainedBytes;
   private long attributedBytes;
 
-  /** Returns an upper bound on the bytes that the thread has allocated in its lifetime. */
+  abstract long getThreadId();
+
+  /** Returns the bytes that the thread has allocated since a point at or before the window. */
   abstract long getAllocatedBytes();
+
+  /** Stops the thread, after {@link #findCausesOfGrowth} has returned this window. */
+  abstract void stopAllocation(long retainedBytes);
+
+  /** Returns whether this cause of growth may retain too much by itself. */
+  final boolean isLarge() {
+    return attributedBytes >= MIN_LIMIT_BYTES;
+  }
+
+  final long getHeapGrowthBytes(long retainedBytes) {
+    return retainedBytes - minRetainedBytes;
+  }
 
   final long getBytesAllocatedInWindow() {
     return getAllocatedBytes() - startAllocatedBytes;
   }
 
   final void restartWindow(long retainedBytes) {
-    startAllocatedBytes = getAllocatedBytes();
+    startWindow(getAllocatedBytes(), retainedBytes);
+  }
+
+  final void startWindow(long allocatedBytes, long retainedBytes) {
+    startAllocatedBytes = allocatedBytes;
     minRetainedBytes = retainedBytes;
   }
 
   /** Returns the error for a window that {@link #findCausesOfGrowth} has returned. */
   final OutOfMemoryError createError() {
-    return new OutOfMemoryError(
+    return new StopError(
         "the application was stopped after it had retained up to %d MiB of a heap of %d MiB"
             .formatted(attributedBytes >> 20, HeapUsage.MAX_BYTES >> 20));
   }

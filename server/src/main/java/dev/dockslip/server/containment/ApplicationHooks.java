@@ -1,10 +1,19 @@
 package dev.dockslip.server.containment;
 
 import dev.dockslip.engine.spi.Violation;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Member;
 import java.lang.reflect.Method;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
 
 /** The methods that {@link ClassRewriter} makes an application's classes call. */
 public final class ApplicationHooks {
+  private static final StackWalker CALLER_WALKER =
+      StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
+
   private ApplicationHooks() {}
 
   /** Throws if the calling thread has been asked to stop. */
@@ -16,7 +25,7 @@ public final class ApplicationHooks {
   public static void pollStopRequestsAndHeap() throws Throwable {
     StopRequest.POLL.invokeExact();
     if (HeapReserve.isHeapExhausted()) {
-      stopIfAllocating();
+      ExhaustionStop.stopIfAllocating();
     }
   }
 
@@ -33,10 +42,58 @@ public final class ApplicationHooks {
 
   /** Precedes {@link Method#invoke}. */
   public static void checkReflectiveCall(Method method) {
-    if (method.getDeclaringClass().getClassLoader() == null
-        && isExitMethod(method.getDeclaringClass().descriptorString(), method.getName())) {
+    if (isExitMethod(method)) {
       throw reportExit("through reflection");
     }
+  }
+
+  /** Follows each method of {@link MethodHandles.Lookup} that can return a direct handle. */
+  public static MethodHandle replaceExitHandle(MethodHandle handle) {
+    MethodType type = handle.type();
+    if (!type.equals(MethodType.methodType(void.class, int.class))
+        && !type.equals(MethodType.methodType(void.class, Runtime.class, int.class))) {
+      return handle;
+    }
+    try {
+      return MethodHandles.reflectAs(Member.class, handle) instanceof Method method
+              && isExitMethod(method)
+          ? MethodHandles.lookup().findStatic(ApplicationHooks.class, "refuseExit", type)
+          : handle;
+    } catch (IllegalArgumentException _) {
+      return handle; // It is not direct.
+    } catch (ReflectiveOperationException exception) {
+      throw new LinkageError("cannot link refuseExit", exception);
+    }
+  }
+
+  /** Replaces {@link MethodHandles.Lookup#bind}, whose result does not reveal its method. */
+  public static MethodHandle bindMethod(
+      MethodHandles.Lookup lookup, Object receiver, String name, MethodType type)
+      throws ReflectiveOperationException {
+    return receiver instanceof Runtime && isExitMethod(Runtime.class.descriptorString(), name)
+        ? replaceExitHandle(lookup.findVirtual(Runtime.class, name, type)).bindTo(receiver)
+        : lookup.bind(receiver, name, type);
+  }
+
+  /**
+   * Precedes a call that may use the context class loader. The threads of a {@link ForkJoinPool},
+   * which run parallel streams, start with the server's, and can serve several versions.
+   */
+  public static void adoptContextLoader() {
+    if (Thread.currentThread() instanceof ForkJoinWorkerThread thread) {
+      ClassLoader loader = CALLER_WALKER.getCallerClass().getClassLoader();
+      ClassLoader current = thread.getContextClassLoader();
+      if (current != null
+          && (current.equals(ClassLoader.getSystemClassLoader())
+              || current.getClass() == loader.getClass())) {
+        thread.setContextClassLoader(loader);
+      }
+    }
+  }
+
+  private static boolean isExitMethod(Method method) {
+    return method.getDeclaringClass().getClassLoader() == null
+        && isExitMethod(method.getDeclaringClass().descriptorString(), method.getName());
   }
 
   static boolean isExitMethod(String ownerDescriptor, String methodName) {
@@ -45,26 +102,13 @@ public final class ApplicationHooks {
             || ownerDescriptor.equals("Ljava/lang/Runtime;"));
   }
 
-  private static void stopIfAllocating() {
-    GuardedThread thread = GuardedThread.findCurrent();
-    if ((thread == null || thread.mayHaveAllocated(HeapReserve.BYTE_COUNT / 4))
-        && !StopRequest.isInitializingClass()) {
-      Error error =
-          new OutOfMemoryError("the application was stopped, because the heap is exhausted");
-      throw reportViolation(new Violation(error, /* isConclusive= */ false));
-    }
-  }
-
   private static Error reportExit(String detail) {
     Error error = new Error("the application tried to stop the JVM " + detail);
-    return reportViolation(new Violation(error, /* isConclusive= */ true));
-  }
-
-  private static Error reportViolation(Violation violation) {
     GuardedThread thread = GuardedThread.findCurrent();
     if (thread != null) {
-      thread.reportViolation(thread.getCallbackId(), violation);
+      thread.reportViolation(
+          thread.getCallbackId(), new Violation(error, /* isConclusive= */ true));
     }
-    return violation.error();
+    return error;
   }
 }

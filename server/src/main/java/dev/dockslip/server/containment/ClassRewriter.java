@@ -1,5 +1,7 @@
 package dev.dockslip.server.containment;
 
+import static java.lang.constant.ConstantDescs.CD_MethodHandle;
+import static java.lang.constant.ConstantDescs.CD_MethodHandles_Lookup;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
@@ -11,13 +13,18 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Label;
+import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
 import java.lang.classfile.attribute.CodeAttribute;
 import java.lang.classfile.attribute.StackMapTableAttribute;
+import java.lang.classfile.constantpool.MethodHandleEntry;
 import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
+import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDesc;
 import java.lang.constant.DirectMethodHandleDesc;
@@ -57,6 +64,9 @@ public final class ClassRewriter {
           Opcode.Kind.NEW_PRIMITIVE_ARRAY,
           Opcode.Kind.NEW_REF_ARRAY,
           Opcode.Kind.NEW_MULTI_ARRAY);
+
+  private static final Set<String> DIRECT_HANDLE_METHODS =
+      Set.of("findStatic", "findVirtual", "unreflect");
 
   private ClassRewriter() {}
 
@@ -99,6 +109,10 @@ public final class ClassRewriter {
               || code.parent().orElseThrow().flags().has(AccessFlag.SYNTHETIC))) {
         insertPoll(builder, /* mayAllocate= */ true);
       }
+      // The new max_locals is computed from the instructions, but the copied tables may name more.
+      if (countUsedSlots() < code.maxLocals()) {
+        builder.iconst_0().istore(code.maxLocals() - 1);
+      }
     }
 
     @Override
@@ -129,6 +143,24 @@ public final class ClassRewriter {
                     "checkReflectiveCall",
                     MethodTypeDesc.of(CD_void, call.owner().asSymbol()))
                 .with(call);
+        case InvokeInstruction call when isLookup(call, Set.of("bind")) ->
+            builder.invokestatic(
+                HOOKS,
+                "bindMethod",
+                call.typeSymbol().insertParameterTypes(0, CD_MethodHandles_Lookup));
+        case InvokeInstruction call when canInsertCode() && isLookup(call, DIRECT_HANDLE_METHODS) ->
+            builder
+                .with(call)
+                .invokestatic(
+                    HOOKS,
+                    "replaceExitHandle",
+                    MethodTypeDesc.of(CD_MethodHandle, CD_MethodHandle));
+        case InvokeInstruction call when canInsertCode() && mayUseContextLoader(call) ->
+            builder.invokestatic(HOOKS, "adoptContextLoader", MTD_void).with(call);
+        case ConstantInstruction.LoadConstantInstruction load
+            when load.constantEntry() instanceof MethodHandleEntry handle
+                && !replaceExitHandle(handle.asSymbol()).equals(handle.asSymbol()) ->
+            builder.loadConstant(replaceExitHandle(handle.asSymbol()));
         case InvokeDynamicInstruction call -> rewriteMethodReferences(builder, call);
         default -> builder.with(element);
       }
@@ -144,6 +176,23 @@ public final class ClassRewriter {
     public void atEnd(CodeBuilder builder) {
       code.findAttribute(Attributes.stackMapTable())
           .ifPresent(table -> builder.with(StackMapTableAttribute.of(table.entries())));
+    }
+
+    /** Returns the slots up to the highest one that a parameter or a store uses. */
+    private int countUsedSlots() {
+      MethodModel method = code.parent().orElseThrow();
+      int slotCount = method.flags().has(AccessFlag.STATIC) ? 0 : 1;
+      for (ClassDesc type : method.methodTypeSymbol().parameterList()) {
+        slotCount += TypeKind.from(type).slotSize();
+      }
+      if (slotCount < code.maxLocals()) {
+        for (CodeElement element : code) {
+          if (element instanceof StoreInstruction store) {
+            slotCount = Math.max(slotCount, store.slot() + store.typeKind().slotSize());
+          }
+        }
+      }
+      return slotCount;
     }
 
     private boolean canInsertCode() {
@@ -182,6 +231,20 @@ public final class ClassRewriter {
 
   private static boolean isExit(ClassDesc owner, String methodName) {
     return ApplicationHooks.isExitMethod(owner.descriptorString(), methodName);
+  }
+
+  private static boolean isLookup(InvokeInstruction call, Set<String> methodNames) {
+    return call.owner().name().equalsString("java/lang/invoke/MethodHandles$Lookup")
+        && methodNames.contains(call.name().stringValue());
+  }
+
+  private static boolean mayUseContextLoader(InvokeInstruction call) {
+    String owner = call.owner().asInternalName();
+    return call.name().equalsString("getContextClassLoader")
+        || owner.equals("java/util/ServiceLoader")
+        || owner.equals("dev/dockslip/api/Codec")
+        || (owner.startsWith("tools/jackson/databind/") && owner.endsWith("Mapper"))
+        || (owner.startsWith("javax/") && call.opcode() != Opcode.INVOKEINTERFACE);
   }
 
   private static boolean isReflective(InvokeInstruction call) {

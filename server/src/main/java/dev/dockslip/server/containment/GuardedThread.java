@@ -27,11 +27,15 @@ public final class GuardedThread implements AutoCloseable {
   /** Used by the guard's thread only. */
   @Nullable ObservedCallback observedCallback;
 
+  /** How much the heap has grown during the observed callback. */
+  volatile long heapGrowthBytes;
+
   private final Consumer<Violation> violationListener;
   private final AtomicLong callbackId = new AtomicLong(NO_CALLBACK);
   private final long startAllocatedBytes = ResourceGuard.THREADS.getCurrentThreadAllocatedBytes();
   private long callbackCount;
   private volatile @Nullable Report report;
+  private volatile long timeoutExtensionNanos;
 
   private GuardedThread(Duration timeout, Consumer<Violation> violationListener) {
     this.violationListener = violationListener;
@@ -39,7 +43,7 @@ public final class GuardedThread implements AutoCloseable {
   }
 
   /**
-   * Guards the calling thread until the result is closed.
+   * Guards the calling platform thread until the result is closed.
    *
    * @param timeout the time after which a callback that keeps computing is stopped
    */
@@ -83,23 +87,46 @@ public final class GuardedThread implements AutoCloseable {
     THREADS_BY_ID.remove(thread.threadId());
   }
 
-  /** Must be called on this thread. The JVM does not count the bytes of a virtual thread. */
-  boolean mayHaveAllocated(long byteCount) {
-    return thread.isVirtual()
-        || ResourceGuard.THREADS.getCurrentThreadAllocatedBytes() - startAllocatedBytes
-            >= byteCount;
+  /** Returns whether the thread has to wait for a garbage collection. Thread-safe. */
+  public boolean isSuspended() {
+    return StopRequest.isSuspended(thread.threadId());
+  }
+
+  /** Makes the timeout longer by {@code nanos}, for this and all later callbacks. Thread-safe. */
+  public void setTimeoutExtension(long nanos) {
+    timeoutExtensionNanos = nanos;
+  }
+
+  long getTimeoutExtensionNanos() {
+    return timeoutExtensionNanos;
+  }
+
+  /** Returns the bytes that the thread has allocated while it was guarded. Thread-safe. */
+  long getAllocatedBytes() {
+    return ResourceGuard.THREADS.getThreadAllocatedBytes(thread.threadId()) - startAllocatedBytes;
+  }
+
+  /**
+   * Returns the allocated bytes. Those beyond a limit are taken for garbage, unless the heap has
+   * grown by as much. Thread-safe.
+   */
+  long estimateRetainedBytes() {
+    return Math.clamp(
+        getAllocatedBytes(), 0, Math.max(AllocationWindow.MIN_LIMIT_BYTES, heapGrowthBytes));
   }
 
   long getCallbackId() {
     return callbackId.get();
   }
 
-  /** Keeps the violation of the latest callback, and of those a conclusive one. */
+  /** Keeps the violation of the latest callback, and of those the most serious one. */
   synchronized void reportViolation(long id, Violation violation) {
     Report previous = report;
     if (previous == null
         || id > previous.callbackId()
-        || (id == previous.callbackId() && !previous.violation().isConclusive())) {
+        || (id == previous.callbackId()
+            && !previous.violation().isConclusive()
+            && !violation.isContention())) {
       report = new Report(id, violation);
       if (violation.isConclusive()) {
         violationListener.accept(violation);

@@ -19,6 +19,11 @@ public final class HeapReserve {
 
   private HeapReserve() {}
 
+  /** Returns a number that changes whenever the reserve is restored. */
+  static int getReserveId() {
+    return System.identityHashCode(probe);
+  }
+
   static boolean isHeapExhausted() {
     return probe.get() == null && isHeapNearlyFull();
   }
@@ -44,7 +49,6 @@ public final class HeapReserve {
   }
 
   private static boolean isHeapNearlyFull() {
-    Runtime runtime = Runtime.getRuntime();
-    return runtime.totalMemory() - runtime.freeMemory() > HeapUsage.MAX_BYTES - 4L * BYTE_COUNT;
+    return HeapUsage.getUsedBytes() > HeapUsage.MAX_BYTES - 4L * BYTE_COUNT;
   }
 }

@@ -36,21 +36,39 @@ final class HeapUsage {
    * without a collection, so its current size counts once that is critical.
    */
   long estimateRetainedBytes() {
-    long collectionCount = 0;
-    for (GarbageCollectorMXBean collector : collectors) {
-      collectionCount += collector.getCollectionCount();
-    }
+    long collectionCount = getCollectionCount();
     if (collectionCount != lastCollectionCount) {
       bytesAfterCollection = readBytesAfterCollection();
       lastCollectionCount = collectionCount;
     }
-    long currentBytes = 0;
-    for (MemoryPoolMXBean pool : oldPools) {
-      currentBytes += pool.getUsage().getUsed();
-    }
+    long currentBytes = getOldGenerationBytes();
     return currentBytes >= CRITICAL_BYTES
         ? currentBytes
         : Math.min(currentBytes, bytesAfterCollection);
+  }
+
+  /** Returns the size of both generations, with their garbage. */
+  static long getUsedBytes() {
+    Runtime runtime = Runtime.getRuntime();
+    return runtime.totalMemory() - runtime.freeMemory();
+  }
+
+  /** Thread-safe. */
+  long getCollectionCount() {
+    long collectionCount = 0;
+    for (GarbageCollectorMXBean collector : collectors) {
+      collectionCount += collector.getCollectionCount();
+    }
+    return collectionCount;
+  }
+
+  /** Thread-safe. */
+  long getOldGenerationBytes() {
+    long byteCount = 0;
+    for (MemoryPoolMXBean pool : oldPools) {
+      byteCount += pool.getUsage().getUsed();
+    }
+    return byteCount;
   }
 
   private long readBytesAfterCollection() {

@@ -2,74 +2,121 @@ package dev.dockslip.server.containment;
 
 import static dev.dockslip.server.containment.ResourceGuard.THREADS;
 
+import dev.dockslip.engine.spi.HeapContentionError;
 import dev.dockslip.engine.spi.Violation;
-import dev.dockslip.server.containment.StopRequest.Repetition;
+import dev.dockslip.server.containment.StopPointSelector.Trigger;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What {@link ResourceGuard} knows of one callback, from the sample in which it first saw it. */
 final class ObservedCallback extends AllocationWindow {
-  /** The JVM keeps no counters for virtual threads. This bounds what one core can allocate. */
-  private static final int MAX_BYTES_PER_NANOSECOND = 10;
-
   /** The CPU time that a callback may use after its timeout. One that only waits is not stopped. */
   private static final long OVERTIME_CPU_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** The share of the free heap that a thread may allocate while it misses its suspension. */
+  private static final int UNSUSPENDED_DIVISOR = 4;
 
   private final GuardedThread guarded;
   private final Thread thread;
   private final long callbackId;
   private final long startNanos;
-  private long lastSampleNanos;
-  private long runnableNanos;
   private long nextCpuCheckAgeNanos;
   private @Nullable Long cpuNanosAtTimeout;
   private @Nullable Violation heapViolation;
+
+  /**
+   * While the thread should be suspended, the allocated bytes at which it counts as unstoppable.
+   */
+  private @Nullable Long maxUnsuspendedBytes;
 
   ObservedCallback(GuardedThread guarded, long callbackId, long nowNanos, long retainedBytes) {
     this.guarded = guarded;
     this.callbackId = callbackId;
     thread = guarded.thread;
     startNanos = nowNanos;
-    lastSampleNanos = nowNanos;
     nextCpuCheckAgeNanos = TimeUnit.NANOSECONDS.convert(guarded.timeout);
-    restartWindow(retainedBytes);
+    // Includes what was allocated before this sample, which is all that a blocked callback holds.
+    startWindow(/* allocatedBytes= */ 0, retainedBytes);
   }
 
   boolean isRunning() {
     return guarded.getCallbackId() == callbackId;
   }
 
-  void takeSample(long nowNanos) {
-    if (thread.isVirtual() && thread.getState() == Thread.State.RUNNABLE) {
-      runnableNanos += nowNanos - lastSampleNanos;
-    }
-    lastSampleNanos = nowNanos;
+  boolean hasHeapViolation() {
+    return heapViolation != null;
+  }
+
+  boolean hasConclusiveHeapViolation() {
+    return heapViolation != null && heapViolation.isConclusive();
+  }
+
+  void takeSample(long nowNanos, long retainedBytes) {
+    guarded.heapGrowthBytes = getHeapGrowthBytes(retainedBytes);
     escalateIfStillAllocating();
-    if (nowNanos - startNanos >= nextCpuCheckAgeNanos) {
-      nextCpuCheckAgeNanos = nowNanos - startNanos + OVERTIME_CPU_NANOS;
+    long ageNanos = nowNanos - startNanos - guarded.getTimeoutExtensionNanos();
+    if (ageNanos >= nextCpuCheckAgeNanos) {
+      nextCpuCheckAgeNanos = ageNanos + OVERTIME_CPU_NANOS;
       stopIfStillComputing();
     }
   }
 
   @Override
+  long getThreadId() {
+    return thread.threadId();
+  }
+
+  @Override
   long getAllocatedBytes() {
-    return thread.isVirtual()
-        ? runnableNanos * MAX_BYTES_PER_NANOSECOND
-        : THREADS.getThreadAllocatedBytes(thread.threadId());
+    return guarded.getAllocatedBytes();
   }
 
   /** A callback that exceeds the limit twice has ignored its stop, and endangers the JVM. */
+  @Override
   void stopAllocation(long retainedBytes) {
-    heapViolation = new Violation(createError(), /* isConclusive= */ heapViolation != null);
+    stopAllocation(retainedBytes, /* isConclusive= */ heapViolation != null);
+  }
+
+  private void stopAllocation(long retainedBytes, boolean isConclusive) {
+    heapViolation = new Violation(createError(), isConclusive);
     requestStop(heapViolation);
     restartWindow(retainedBytes);
   }
 
+  /** A thread that reaches no poll could exhaust the heap before a collection has ended. */
+  void checkSuspension(boolean isSuspended, long retainedBytes) {
+    if (!isSuspended) {
+      maxUnsuspendedBytes = null;
+    } else if (maxUnsuspendedBytes == null) {
+      long freeBytes = HeapUsage.MAX_BYTES - retainedBytes;
+      maxUnsuspendedBytes =
+          getAllocatedBytes() + Math.max(MIN_LIMIT_BYTES, freeBytes / UNSUSPENDED_DIVISOR);
+    } else if (getAllocatedBytes() > maxUnsuspendedBytes && isRunning()) {
+      stopAllocation(retainedBytes, /* isConclusive= */ true);
+    }
+  }
+
+  /** Stops the callback if it allocates further while {@code isContended} is true. */
+  void requestShedding(BooleanSupplier isContended) {
+    if (!StopRequest.hasRequest(getThreadId())) {
+      StopRequest.submitRequest(
+          getThreadId(),
+          new StopRequest(
+              Trigger.ALLOCATION,
+              () -> isRunning() && isContended.getAsBoolean(),
+              () -> {
+                Error error = new HeapContentionError();
+                guarded.reportViolation(
+                    callbackId, new Violation(error, /* isConclusive= */ false));
+                return error;
+              }));
+    }
+  }
+
   void reportCrashIfOnThread(String threadName) {
-    // The report names the carrier of a virtual thread, which only toString reveals.
-    if (thread.isVirtual()
-        ? thread.toString().endsWith("@" + threadName)
-        : thread.getName().equals(threadName)) {
+    if (thread.getName().equals(threadName)) {
       Error error =
           new Error("the application crashed the JVM of process " + ProcessHandle.current().pid());
       guarded.reportViolation(callbackId, new Violation(error, /* isConclusive= */ true));
@@ -80,20 +127,19 @@ final class ObservedCallback extends AllocationWindow {
   private void escalateIfStillAllocating() {
     if (heapViolation != null
         && !heapViolation.isConclusive()
-        && !thread.isVirtual()
         && getBytesAllocatedInWindow() > MIN_LIMIT_BYTES
         && isRunning()) {
       heapViolation = new Violation(heapViolation.error(), /* isConclusive= */ true);
-      requestStop(heapViolation);
+      guarded.reportViolation(callbackId, heapViolation);
     }
   }
 
   private void stopIfStillComputing() {
-    long cpuNanos =
-        thread.isVirtual() ? runnableNanos : THREADS.getThreadCpuTime(thread.threadId());
+    long cpuNanos = THREADS.getThreadCpuTime(thread.threadId());
     if (cpuNanosAtTimeout == null) {
       cpuNanosAtTimeout = cpuNanos;
     } else if (cpuNanos - cpuNanosAtTimeout >= OVERTIME_CPU_NANOS) {
+      nextCpuCheckAgeNanos = Long.MAX_VALUE;
       Error error =
           new Error(
               "the application was stopped, because it did not return within " + guarded.timeout);
@@ -103,11 +149,13 @@ final class ObservedCallback extends AllocationWindow {
 
   private void requestStop(Violation violation) {
     guarded.reportViolation(callbackId, violation);
+    Error error = violation.error();
+    AtomicBoolean hasStackTrace = new AtomicBoolean();
     StopRequest.submitRequest(
+        getThreadId(),
         new StopRequest(
-            thread.threadId(),
-            violation.error(),
-            violation.isConclusive() ? Repetition.AT_ONCE : Repetition.AFTER_CLEANUP,
-            this::isRunning));
+            Trigger.ANY_WORK,
+            this::isRunning,
+            () -> hasStackTrace.getAndSet(true) ? error : (Error) error.fillInStackTrace()));
   }
 }

@@ -25,9 +25,8 @@ final class ResourceGuard {
   private static final long IDLE_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final Map<Long, GuardedThread> guardedThreads;
-  private final HeapUsage heap = new HeapUsage();
   private final CrashReport crashReport = new CrashReport();
-  private final UnguardedThreads unguardedThreads;
+  private final HeapPolicy heapPolicy;
   private final Thread thread =
       Thread.ofPlatform().name("resource-guard").daemon().unstarted(this::sampleForever);
   private volatile boolean isIdle;
@@ -35,7 +34,7 @@ final class ResourceGuard {
 
   private ResourceGuard(Map<Long, GuardedThread> guardedThreads) {
     this.guardedThreads = guardedThreads;
-    unguardedThreads = new UnguardedThreads(guardedThreads.keySet());
+    heapPolicy = new HeapPolicy(guardedThreads.keySet());
   }
 
   static ResourceGuard startGuard(Map<Long, GuardedThread> guardedThreads) {
@@ -75,29 +74,28 @@ final class ResourceGuard {
 
   private void takeSample() {
     long nowNanos = System.nanoTime();
-    long retainedBytes = heap.estimateRetainedBytes();
+    long retainedBytes = heapPolicy.updateRetainedBytes();
     List<ObservedCallback> longCallbacks = new ArrayList<>();
     for (GuardedThread guarded : guardedThreads.values()) {
       long callbackId = guarded.getCallbackId();
       ObservedCallback callback = guarded.observedCallback;
       if (callback != null && callback.isRunning()) {
-        callback.takeSample(nowNanos);
+        callback.takeSample(nowNanos, retainedBytes);
         longCallbacks.add(callback);
       } else if (callbackId != GuardedThread.NO_CALLBACK) {
         guarded.observedCallback =
             new ObservedCallback(guarded, callbackId, nowNanos, retainedBytes);
       }
     }
+    heapPolicy.checkThreads(longCallbacks, nowNanos);
+    HeapShare.takeSample();
     if (!longCallbacks.isEmpty()) {
-      AllocationWindow.findCausesOfGrowth(longCallbacks, retainedBytes)
-          .forEach(callback -> callback.stopAllocation(retainedBytes));
       crashReport
           .findCrashedThreadName()
           .ifPresent(
               name -> longCallbacks.forEach(callback -> callback.reportCrashIfOnThread(name)));
     }
     HeapReserve.restoreIfFreed();
-    unguardedThreads.takeSample(nowNanos, retainedBytes);
     StopRequest.removeInvalidRequests();
   }
 }

@@ -1,16 +1,18 @@
 package dev.dockslip.server.containment;
 
-import java.lang.constant.ConstantDescs;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.invoke.SwitchPoint;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 
 /**
- * Makes the polls of one thread throw. Only application classes poll, so the error never strikes
- * inside the runtime or the JDK. One thread submits and removes all requests.
+ * Makes the polls of one thread throw, or wait. Only application classes poll, so the error never
+ * strikes inside the runtime or the JDK. One thread submits and removes all requests.
  */
 final class StopRequest {
   /** Valid until the first request, so that polls compile to nothing. */
@@ -18,84 +20,97 @@ final class StopRequest {
 
   static final MethodHandle POLL = createPoll();
 
-  /** When the error is thrown again, if the thread continues to poll. */
-  enum Repetition {
-    AT_ONCE(0),
+  private static final Map<Long, StopRequest> REQUESTS_BY_THREAD_ID = new ConcurrentHashMap<>();
 
-    /** Lets finally blocks release their resources. */
-    AFTER_CLEANUP(10_000),
+  /** A monitor, because parking would consume a permit that is meant for the application. */
+  private static final Object SUSPENSION_LOCK = new Object();
 
-    NEVER(Long.MAX_VALUE);
+  private static volatile Set<Long> suspendedThreadIds = Set.of();
+  private static volatile boolean hasRequests;
 
-    private final long skippedPollCount;
-
-    Repetition(long skippedPollCount) {
-      this.skippedPollCount = skippedPollCount;
-    }
-  }
-
-  @SuppressWarnings("VolatileArrayField") // Copied on write.
-  private static volatile StopRequest[] requests = {};
-
-  private final long threadId;
-  private final Error error;
-  private final Repetition repetition;
+  private final StopPointSelector selector;
   private final BooleanSupplier isValid;
-  private long pollCount;
+  private final Supplier<Error> errorSupplier;
 
-  StopRequest(long threadId, Error error, Repetition repetition, BooleanSupplier isValid) {
-    this.threadId = threadId;
-    this.error = error;
-    this.repetition = repetition;
+  /** Creates a request. The stopped thread calls {@code errorSupplier} for each error. */
+  StopRequest(
+      StopPointSelector.Trigger trigger, BooleanSupplier isValid, Supplier<Error> errorSupplier) {
+    selector = new StopPointSelector(trigger);
     this.isValid = isValid;
+    this.errorSupplier = errorSupplier;
   }
 
-  static void submitRequest(StopRequest request) {
-    requests =
-        Stream.concat(
-                Stream.of(requests).filter(other -> other.threadId != request.threadId),
-                Stream.of(request))
-            .toArray(StopRequest[]::new);
-    if (!NO_REQUEST_YET.hasBeenInvalidated()) {
-      SwitchPoint.invalidateAll(new SwitchPoint[] {NO_REQUEST_YET});
+  static void submitRequest(long threadId, StopRequest request) {
+    REQUESTS_BY_THREAD_ID.put(threadId, request);
+    enablePolls();
+  }
+
+  static boolean hasRequest(long threadId) {
+    return REQUESTS_BY_THREAD_ID.containsKey(threadId);
+  }
+
+  /** Makes exactly the threads with {@code threadIds} wait at their polls. */
+  static void setSuspendedThreads(Set<Long> threadIds) {
+    if (!threadIds.equals(suspendedThreadIds)) {
+      synchronized (SUSPENSION_LOCK) {
+        boolean resumesThread = !threadIds.containsAll(suspendedThreadIds);
+        suspendedThreadIds = threadIds;
+        if (resumesThread) {
+          SUSPENSION_LOCK.notifyAll();
+        }
+      }
+      enablePolls();
     }
+  }
+
+  static boolean isSuspended(long threadId) {
+    return suspendedThreadIds.contains(threadId);
   }
 
   static void removeInvalidRequests() {
-    if (requests.length > 0) {
-      requests =
-          Stream.of(requests)
-              .filter(request -> request.isValid.getAsBoolean())
-              .toArray(StopRequest[]::new);
+    if (hasRequests) {
+      REQUESTS_BY_THREAD_ID.values().removeIf(request -> !request.isValid.getAsBoolean());
+      hasRequests = !REQUESTS_BY_THREAD_ID.isEmpty() || !suspendedThreadIds.isEmpty();
     }
   }
 
   static void checkRequests() {
-    for (StopRequest request : requests) {
-      if (request.threadId == Thread.currentThread().threadId()) {
-        request.throwIfDue();
-      }
+    if (hasRequests) {
+      handleRequests(Thread.currentThread().threadId());
     }
   }
 
-  private void throwIfDue() {
-    if (pollCount > 0 && pollCount <= repetition.skippedPollCount) {
-      pollCount++;
-    } else if (isValid.getAsBoolean() && !isInitializingClass()) {
-      if (pollCount++ == 0) {
-        var _ = error.fillInStackTrace();
-      }
-      throw error;
+  private static void handleRequests(Long threadId) {
+    if (suspendedThreadIds.contains(threadId)) {
+      awaitResumption(threadId);
+    }
+    StopRequest request = REQUESTS_BY_THREAD_ID.get(threadId);
+    if (request != null && request.isValid.getAsBoolean() && request.selector.isStopPoint()) {
+      throw request.errorSupplier.get();
     }
   }
 
-  /** A class whose initializer has thrown is unusable for every key, until the JVM restarts. */
-  static boolean isInitializingClass() {
-    return StackWalker.getInstance()
-        .walk(
-            frames ->
-                frames.anyMatch(
-                    frame -> frame.getMethodName().equals(ConstantDescs.CLASS_INIT_NAME)));
+  private static void awaitResumption(Long threadId) {
+    boolean wasInterrupted = false;
+    synchronized (SUSPENSION_LOCK) {
+      while (suspendedThreadIds.contains(threadId)) {
+        try {
+          SUSPENSION_LOCK.wait();
+        } catch (InterruptedException _) {
+          wasInterrupted = true;
+        }
+      }
+    }
+    if (wasInterrupted) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private static void enablePolls() {
+    hasRequests = true;
+    if (!NO_REQUEST_YET.hasBeenInvalidated()) {
+      SwitchPoint.invalidateAll(new SwitchPoint[] {NO_REQUEST_YET});
+    }
   }
 
   private static MethodHandle createPoll() {

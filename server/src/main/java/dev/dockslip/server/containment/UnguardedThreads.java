@@ -2,10 +2,12 @@ package dev.dockslip.server.containment;
 
 import static dev.dockslip.server.containment.ResourceGuard.THREADS;
 
-import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Stops an application's own threads, such as those of an executor or a parallel stream, from
@@ -16,31 +18,63 @@ final class UnguardedThreads {
   /** Short enough that the growth of the node's caches is not attributed to a busy thread. */
   private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  // Static, like the guard that owns the only instance.
+  private static final Map<Long, ThreadWindow> WINDOWS = new ConcurrentHashMap<>();
+  private static volatile boolean isCauseGuarded;
+
   private final Set<Long> guardedThreadIds;
-  private final Map<Long, ThreadWindow> windows = new HashMap<>();
+  private final long collectorThreadId;
   private long startNanos = System.nanoTime() - WINDOW_NANOS;
   private long lastRetainedBytes;
+  private List<? extends AllocationWindow> causes = List.of();
 
-  UnguardedThreads(Set<Long> guardedThreadIds) {
+  UnguardedThreads(Set<Long> guardedThreadIds, long collectorThreadId) {
+    this.collectorThreadId = collectorThreadId;
     this.guardedThreadIds = guardedThreadIds;
   }
 
-  void takeSample(long nowNanos, long retainedBytes) {
-    if (nowNanos - startNanos >= WINDOW_NANOS) {
+  /** Returns how much the calling thread may have contributed to the heap's exhaustion. */
+  static long estimateCurrentShare() {
+    Thread thread = Thread.currentThread();
+    if (isCauseGuarded) {
+      return 0;
+    }
+    if (thread.isVirtual()) {
+      return HeapReserve.BYTE_COUNT; // Unknown, so its further allocations decide.
+    }
+    ThreadWindow window = WINDOWS.get(thread.threadId());
+    return window == null
+        ? THREADS.getCurrentThreadAllocatedBytes()
+        : window.getBytesAllocatedInWindow();
+  }
+
+  /**
+   * Returns the threads that may have made the heap critical.
+   *
+   * @param hasGuardedCause whether a guarded callback accounts for the growth
+   */
+  List<? extends AllocationWindow> findCauses(
+      long nowNanos, long retainedBytes, boolean hasGuardedCause) {
+    isCauseGuarded = hasGuardedCause;
+    if (hasGuardedCause) {
+      causes = List.of();
+      return causes;
+    }
+    if (causes.isEmpty() && nowNanos - startNanos >= WINDOW_NANOS) {
       startNanos = nowNanos;
-      windows.clear();
-    } else if (retainedBytes == lastRetainedBytes) {
-      return;
+      WINDOWS.clear();
+    } else if (causes.isEmpty() && retainedBytes == lastRetainedBytes) {
+      return causes;
     }
     lastRetainedBytes = retainedBytes;
     for (long threadId : THREADS.getAllThreadIds()) {
-      windows.computeIfAbsent(threadId, _ -> new ThreadWindow(threadId, retainedBytes));
+      WINDOWS.computeIfAbsent(threadId, _ -> new ThreadWindow(threadId, retainedBytes));
     }
-    windows.keySet().removeAll(guardedThreadIds);
-    var causes = AllocationWindow.findCausesOfGrowth(windows.values(), retainedBytes);
-    if (retainedBytes >= HeapUsage.CRITICAL_BYTES) {
-      causes.forEach(window -> window.requestStop(retainedBytes));
-    }
+    WINDOWS.keySet().removeAll(guardedThreadIds);
+    WINDOWS.remove(collectorThreadId);
+    var largestWindows = AllocationWindow.findCausesOfGrowth(WINDOWS.values(), retainedBytes);
+    causes = retainedBytes >= HeapUsage.CRITICAL_BYTES ? largestWindows : List.of();
+    return causes;
   }
 
   private final class ThreadWindow extends AllocationWindow {
@@ -52,18 +86,33 @@ final class UnguardedThreads {
     }
 
     @Override
+    long getThreadId() {
+      return threadId;
+    }
+
+    @Override
     long getAllocatedBytes() {
       return THREADS.getThreadAllocatedBytes(threadId);
     }
 
-    void requestStop(long retainedBytes) {
+    /** Throws one error, and only if the thread allocates further. */
+    @Override
+    void stopAllocation(long retainedBytes) {
       long endNanos = System.nanoTime() + WINDOW_NANOS;
+      Error error = createError();
+      AtomicBoolean isThrown = new AtomicBoolean();
       StopRequest.submitRequest(
+          threadId,
           new StopRequest(
-              threadId,
-              createError(),
-              StopRequest.Repetition.NEVER,
-              () -> !guardedThreadIds.contains(threadId) && System.nanoTime() - endNanos < 0));
+              StopPointSelector.Trigger.ALLOCATION,
+              () ->
+                  !isThrown.get()
+                      && !guardedThreadIds.contains(threadId)
+                      && System.nanoTime() - endNanos < 0,
+              () -> {
+                isThrown.set(true);
+                return (Error) error.fillInStackTrace();
+              }));
       restartWindow(retainedBytes);
     }
   }

@@ -3,6 +3,7 @@ package dev.dockslip.server.scheduling;
 import dev.dockslip.engine.spi.HandlerRun;
 import dev.dockslip.engine.spi.PartitionWorker;
 import dev.dockslip.server.containment.HeapReserve;
+import dev.dockslip.server.containment.HeapShare;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -52,7 +53,7 @@ final class IsolatedPool {
   }
 
   void submit(PartitionWorker worker, HandlerRun run) {
-    startRun(enqueueAndAcquireSlot(new IsolatedRun(worker, run)));
+    startRun(enqueueAndAcquireSlot(new IsolatedRun(worker, run, /* lease= */ null)));
   }
 
   private void startRun(@Nullable IsolatedRun run) {
@@ -93,18 +94,26 @@ final class IsolatedPool {
   private final class IsolatedRun implements RunMonitor.Listener {
     private final PartitionWorker worker;
     private final HandlerRun run;
+    private final HeapShare.@Nullable Lease lease;
     private final AtomicBoolean holdsSlot = new AtomicBoolean(true);
 
-    IsolatedRun(PartitionWorker worker, HandlerRun run) {
+    IsolatedRun(PartitionWorker worker, HandlerRun run, HeapShare.@Nullable Lease lease) {
+      this.lease = lease;
       this.worker = worker;
       this.run = run;
     }
 
     void execute() {
+      HeapShare.Lease grantedLease = lease != null ? lease : watchdog.tryAdmit(run, this::resubmit);
+      if (grantedLease == null) {
+        releaseSlot();
+        return;
+      }
       if (run.isSuspect()) {
         HeapReserve.collectGarbageIfFreed();
       }
       try (RunMonitor monitor = watchdog.monitorCurrentThread(worker, this)) {
+        monitor.holdLease(grantedLease);
         if (monitor.execute(run)) {
           predictor.recordFastIsolatedRun(run);
         }
@@ -123,6 +132,10 @@ final class IsolatedPool {
     @Override
     public void onAbandonedRun() {
       releaseSlot();
+    }
+
+    private void resubmit(HeapShare.Lease grantedLease) {
+      startRun(enqueueAndAcquireSlot(new IsolatedRun(worker, run, grantedLease)));
     }
 
     private void releaseSlot() {

@@ -6,6 +6,8 @@ import dev.dockslip.engine.spi.HandlerRun;
 import dev.dockslip.engine.spi.PartitionWorker;
 import dev.dockslip.engine.spi.Violation;
 import dev.dockslip.server.containment.GuardedThread;
+import dev.dockslip.server.containment.HeapShare;
+import java.lang.constant.ConstantDescs;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.lang.management.ThreadMXBean;
@@ -13,6 +15,7 @@ import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +31,7 @@ final class RunMonitor implements AutoCloseable {
     /** The slow run is blocked, or has used so much CPU time that it may never end. */
     default void onUnboundedRun() {}
 
-    /** The slow run's result is no longer needed, and its thread has been interrupted. */
+    /** The slow run's result is no longer needed. */
     default void onAbandonedRun() {}
   }
 
@@ -50,6 +53,7 @@ final class RunMonitor implements AutoCloseable {
   private final GuardedThread guardedThread;
   private final PartitionWorker worker;
   private final SlowRunPredictor predictor;
+  private final Duration handlerTimeout;
   private final Listener listener;
   private final Consumer<RunMonitor> closeAction;
 
@@ -62,11 +66,14 @@ final class RunMonitor implements AutoCloseable {
 
   // Guarded by this.
   private boolean mayInterrupt = true;
+  private HeapShare.@Nullable Lease lease;
+  private boolean isClosed;
 
   // Used by the watchdog only.
   private long observedState = NO_RUN;
   private int tickCount;
   private long startCpuNanos;
+  private @Nullable RunClock clock;
   private boolean isUnbounded;
   private boolean isAbandoned;
 
@@ -78,6 +85,7 @@ final class RunMonitor implements AutoCloseable {
       Consumer<RunMonitor> closeAction) {
     this.worker = worker;
     this.predictor = predictor;
+    this.handlerTimeout = handlerTimeout;
     this.listener = listener;
     this.closeAction = closeAction;
     guardedThread = GuardedThread.guardCurrentThread(handlerTimeout);
@@ -109,9 +117,55 @@ final class RunMonitor implements AutoCloseable {
     return wasFast;
   }
 
-  /** Returns whether a sample has found the run abandoned. No further sample may follow. */
+  /**
+   * Returns whether a sample has found the run abandoned. Only {@link #interruptIfTimedOut} may
+   * follow.
+   */
   boolean isAbandoned() {
     return isAbandoned;
+  }
+
+  /** Returns the run that was found slow, or null. */
+  @Nullable HandlerRun getSlowRun() {
+    return state.get() == SLOW_RUN ? currentRun : null;
+  }
+
+  synchronized boolean hasLease() {
+    return lease != null;
+  }
+
+  /** Charges the thread's allocations to {@code newLease}, and closes it with this monitor. */
+  synchronized void holdLease(HeapShare.Lease newLease) {
+    lease = newLease;
+    if (isClosed) {
+      newLease.close();
+    } else {
+      newLease.attachThread(guardedThread);
+    }
+  }
+
+  /**
+   * Takes one sample of an abandoned run, and returns whether no further one is needed. An
+   * interrupt closes any channel that the thread uses, and fails a class initializer for good. That
+   * would break other keys, so a run that has only lost its leader may finish within its timeout.
+   */
+  boolean interruptIfTimedOut() {
+    synchronized (this) {
+      if (!mayInterrupt) {
+        return true;
+      }
+    }
+    if (!sampleClock(requireNonNull(currentRun))
+        || requireNonNull(clock).getActiveNanos() < TimeUnit.NANOSECONDS.convert(handlerTimeout)
+        || isInitializingClass()) {
+      return false;
+    }
+    synchronized (this) {
+      if (mayInterrupt) {
+        thread.interrupt();
+      }
+    }
+    return true;
   }
 
   /** Takes one sample. A run is reported slow only if {@code mayReport}. */
@@ -156,14 +210,10 @@ final class RunMonitor implements AutoCloseable {
   private void inspectSlowRun(HandlerRun run, boolean mayReport) {
     if (run.isAbandoned()) {
       isAbandoned = true;
-      synchronized (this) {
-        if (mayInterrupt) {
-          thread.interrupt();
-        }
-      }
       listener.onAbandonedRun();
       return;
     }
+    var _ = sampleClock(run);
     reportViolation(run, guardedThread.findCurrentViolation());
     if (mayReport
         && !isUnbounded
@@ -171,6 +221,24 @@ final class RunMonitor implements AutoCloseable {
       isUnbounded = true;
       listener.onUnboundedRun();
     }
+  }
+
+  /** Returns false if no sample is due. */
+  private boolean sampleClock(HandlerRun run) {
+    if (clock == null) {
+      clock = new RunClock(thread, System.nanoTime());
+    }
+    if (!clock.takeSample(System.nanoTime(), guardedThread.isSuspended())) {
+      return false;
+    }
+    run.setTimeoutExtension(clock.getWaitNanos());
+    guardedThread.setTimeoutExtension(clock.getWaitNanos());
+    return true;
+  }
+
+  private boolean isInitializingClass() {
+    return Stream.of(thread.getStackTrace())
+        .anyMatch(frame -> frame.getMethodName().equals(ConstantDescs.CLASS_INIT_NAME));
   }
 
   private static void reportViolation(HandlerRun run, @Nullable Violation violation) {
@@ -186,6 +254,12 @@ final class RunMonitor implements AutoCloseable {
   @Override
   public void close() {
     OPEN_MONITOR.remove();
+    synchronized (this) {
+      isClosed = true;
+      if (lease != null) {
+        lease.close();
+      }
+    }
     guardedThread.close();
     closeAction.accept(this);
   }

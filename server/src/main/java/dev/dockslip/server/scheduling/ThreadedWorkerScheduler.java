@@ -17,6 +17,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -126,7 +127,7 @@ public final class ThreadedWorkerScheduler implements WorkerScheduler {
       return suspectPool;
     }
     return switch (predictor.predictCause(run)) {
-      case null -> null;
+      case null -> watchdog.isRestricted(run) ? blockingPool : null;
       case CPU_BOUND -> cpuBoundPool;
       case BLOCKING -> blockingPool;
     };
@@ -134,9 +135,10 @@ public final class ThreadedWorkerScheduler implements WorkerScheduler {
 
   private void runOptionalTask(OptionalTask task) {
     try (GuardedThread thread = GuardedThread.guardCurrentThread(handlerTimeout)) {
+      BooleanSupplier hasViolation = () -> thread.endCallback() != null;
       do {
         thread.beginCallback();
-      } while (task.runStep());
+      } while (task.runStep(hasViolation));
     } catch (Error _) {
       // The run that repeats the step reports its failure.
     }

@@ -2,6 +2,7 @@ package dev.dockslip.server.scheduling;
 
 import java.util.Comparator;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,17 @@ final class WaitingRuns<T> {
   /** Removes the run for which a timer has waited longest, or returns null if none waits. */
   @Nullable T pollDueRun(long nowMillis) {
     return hasDueRun(nowMillis) ? removeEntry(entriesByDueTime.first()) : null;
+  }
+
+  boolean isEmpty() {
+    return entriesByArrival.isEmpty();
+  }
+
+  void removeRuns(Predicate<T> filter) {
+    entriesByArrival.stream()
+        .filter(entry -> filter.test(entry.run()))
+        .toList()
+        .forEach(this::removeEntry);
   }
 
   private boolean hasDueRun(long nowMillis) {

@@ -1,12 +1,16 @@
 package dev.dockslip.server.scheduling;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.engine.spi.HandlerRun;
 import dev.dockslip.engine.spi.PartitionWorker;
+import dev.dockslip.server.containment.HeapShare;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,9 +23,13 @@ final class Watchdog {
   /** Only a restart frees the threads of abandoned runs that never return. */
   private static final int MAX_ABANDONED_RUN_COUNT = 8192;
 
-  private final AtomicInteger abandonedRunCount = new AtomicInteger();
+  private final RunAdmission admission = new RunAdmission(MAX_ABANDONED_RUN_COUNT);
   private final Duration handlerTimeout;
   private final Set<RunMonitor> monitors = ConcurrentHashMap.newKeySet();
+
+  /** The monitors of abandoned runs that have not been interrupted yet. */
+  private final Set<RunMonitor> abandonedMonitors = ConcurrentHashMap.newKeySet();
+
   private final SlowRunPredictor predictor;
   private final int maxThreadCount;
   private volatile boolean wasUsedSinceTick;
@@ -41,9 +49,22 @@ final class Watchdog {
     RunMonitor monitor =
         new RunMonitor(worker, predictor, handlerTimeout, listener, this::removeMonitor);
     monitors.add(monitor);
-    wasUsedSinceTick = true;
-    LockSupport.unpark(parkedThread);
+    resumeTicks();
     return monitor;
+  }
+
+  /** See {@link RunAdmission#isRestricted}. */
+  boolean isRestricted(HandlerRun run) {
+    return admission.isRestricted(run);
+  }
+
+  /** See {@link RunAdmission#tryAdmit}. The watchdog's thread runs {@code continuation}. */
+  HeapShare.@Nullable Lease tryAdmit(HandlerRun run, Consumer<HeapShare.Lease> continuation) {
+    HeapShare.Lease lease = admission.tryAdmit(run, continuation);
+    if (lease == null) {
+      resumeTicks();
+    }
+    return lease;
   }
 
   /** The body of the watchdog's thread. */
@@ -53,7 +74,9 @@ final class Watchdog {
       LockSupport.parkNanos(this, TICK_NANOS);
       boolean mayReport = monitors.size() <= maxThreadCount;
       monitors.forEach(monitor -> inspectMonitor(monitor, mayReport));
-      if (monitors.isEmpty()) {
+      abandonedMonitors.removeIf(RunMonitor::interruptIfTimedOut);
+      admission.admitWaitingRuns();
+      if (monitors.isEmpty() && abandonedMonitors.isEmpty() && !admission.hasWaitingRuns()) {
         parkWhileUnused();
       }
     }
@@ -61,20 +84,28 @@ final class Watchdog {
 
   private void inspectMonitor(RunMonitor monitor, boolean mayReport) {
     monitor.inspect(mayReport);
-    if (monitor.isAbandoned()
-        && monitors.remove(monitor)
-        && abandonedRunCount.incrementAndGet() > MAX_ABANDONED_RUN_COUNT) {
-      throw new IllegalStateException(
-          "more than "
-              + MAX_ABANDONED_RUN_COUNT
-              + " abandoned handler runs ignore their interrupt; set a timeout on their blocking operations");
+    HandlerRun slowRun = monitor.getSlowRun();
+    if (slowRun == null) {
+      return;
+    }
+    if (!monitor.hasLease()) {
+      monitor.holdLease(admission.chargeRun(slowRun));
+    }
+    if (monitor.isAbandoned() && monitors.remove(monitor)) {
+      admission.addAbandonedRuns(slowRun, 1);
+      abandonedMonitors.add(monitor);
     }
   }
 
   private void removeMonitor(RunMonitor monitor) {
     if (!monitors.remove(monitor)) {
-      abandonedRunCount.decrementAndGet();
+      admission.addAbandonedRuns(requireNonNull(monitor.getSlowRun()), -1);
     }
+  }
+
+  private void resumeTicks() {
+    wasUsedSinceTick = true;
+    LockSupport.unpark(parkedThread);
   }
 
   private void parkWhileUnused() {

@@ -5,7 +5,6 @@ import static java.lang.constant.ConstantDescs.CD_int;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassBuilder;
@@ -44,7 +43,6 @@ class ApplicationLoadingTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "APP-F12", message = "version after the library changed")
   void versionOfDirectoryCoversClassPathLibraries() throws IOException {
     writeLibrary(type -> type.withField("oldField", CD_int, 0));
     String oldVersion = ApplicationJars.findJars(directory).computeVersion();
@@ -57,7 +55,6 @@ class ApplicationLoadingTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "APP-F17", message = "newField")
   void ignoresLibraryThatReplacesTheHashedOne() throws Exception {
     writeLibrary(type -> type.withField("oldField", CD_int, 0));
     ClassLoader loader = createLoader();
@@ -70,7 +67,6 @@ class ApplicationLoadingTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "APP-F12", message = "version after the library changed")
   void versionCoversLibrariesOfLibraries() throws IOException {
     Path outerJar = directory.resolve("outer.jar");
     writeJarWithClassPath(outerJar, "middle.jar");
@@ -86,7 +82,6 @@ class ApplicationLoadingTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "APP-F17", message = "newField")
   void readsResourcesOfTheHashedLibrary() throws IOException {
     writeLibrary(type -> type.withField("oldField", CD_int, 0));
     ClassLoader loader = createLoader();
@@ -100,7 +95,6 @@ class ApplicationLoadingTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "APP-F17", message = "Expecting code to raise a throwable")
   void refusesClassOfLibraryThatWasOverwrittenInPlace() throws IOException {
     Path library = directory.resolve("lib/library.jar");
     writeLibrary(type -> type.withField("newLongerField", CD_int, 0));
@@ -116,7 +110,6 @@ class ApplicationLoadingTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "APP-F11", type = ClassFormatError.class, message = "Invalid index 1")
   void loadsMethodWhoseTableNamesAnUnusedLocalVariable() throws Exception {
     writeLibrary(
         type ->
@@ -143,7 +136,6 @@ class ApplicationLoadingTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "APP-L1", message = "context class loader")
   void workStealingThreadHasTheLoaderOfTheApplication() throws Exception {
     ClassLoader loader = ApplicationClassLoader.createForClassPath();
     Callable<?> task =

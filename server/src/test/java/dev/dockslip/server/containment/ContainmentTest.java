@@ -16,7 +16,6 @@ import dev.dockslip.server.cluster.LocalCluster;
 import dev.dockslip.server.cluster.LocalNode;
 import dev.dockslip.server.containment.FaultyApplication.Action;
 import dev.dockslip.server.containment.FaultyApplication.EntryPoint;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /** Runs {@link FaultyApplication} on three processes with small heaps. */
 class ContainmentTest {
@@ -84,6 +82,8 @@ class ContainmentTest {
     "HANDLER,  EXIT_AND_CATCH_ERROR,     tried to stop the JVM, 0",
     "HANDLER,  HALT_BY_METHOD_REFERENCE, tried to stop the JVM, 0",
     "HANDLER,  EXIT_BY_REFLECTION,       tried to stop the JVM, 0",
+    "HANDLER,  EXIT_BY_METHOD_HANDLE,    tried to stop the JVM, 0",
+    "HANDLER,  HALT_BY_BOUND_HANDLE,     tried to stop the JVM, 0",
     "CODEC,    RETAIN_SMALL_OBJECTS,     OutOfMemoryError,      0",
     "CODEC,    EXIT,                     tried to stop the JVM, 0",
     "FUNCTION, RETAIN_SMALL_OBJECTS,     OutOfMemoryError,      0",
@@ -118,13 +118,6 @@ class ContainmentTest {
       restartLostNodes();
       assertThat(isPaused(key)).isTrue();
     }
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = {"EXIT_BY_METHOD_HANDLE", "HALT_BY_BOUND_HANDLE"})
-  @ExpectedFailure(bugs = "K3", message = "lost nodes")
-  void exitThroughMethodHandleIsQuarantined(Action action) {
-    inputIsQuarantined(EntryPoint.HANDLER, action, "tried to stop the JVM", 0);
   }
 
   @Test

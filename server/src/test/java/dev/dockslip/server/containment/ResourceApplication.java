@@ -31,7 +31,6 @@ public final class ResourceApplication implements ApplicationProvider {
             KEYS,
             (context, event) -> {
               switch (event) {
-                case "hold" -> holdMemory();
                 case "call" -> context.call("call", SERVICE, "");
                 case "fail in pool" -> failInWorkStealingPool();
                 case "start spinning" -> occupyCarrier();
@@ -56,10 +55,10 @@ public final class ResourceApplication implements ApplicationProvider {
     return event;
   }
 
-  /** Holds 2 MB while it waits, as for a slow look-up. */
+  /** Holds 4 MB while it waits, as for a slow look-up. */
   private static String holdMemory() {
-    byte[][] pages = new byte[20][100_000];
-    LockSupport.parkNanos(Duration.ofMillis(500).toNanos());
+    byte[][] pages = new byte[40][100_000];
+    LockSupport.parkNanos(Duration.ofMillis(400).toNanos());
     garbage = pages[0];
     return "";
   }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.server.application.ApplicationClassLoader;
 import dev.dockslip.server.cluster.ChildProcess;
 import dev.dockslip.server.cluster.JavaCommand;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -51,7 +50,6 @@ class StopTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "APP-F4", message = "the application was stopped")
   void garbageInTheOldGenerationCausesNoStop() {
     // A small young generation makes each list reach the old one.
     assertThat(runScenario(StopScenario.DROP_LISTS, "-Xmn8m"))
@@ -60,7 +58,6 @@ class StopTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "APP-F9", message = "free connections: 0")
   void stopDuringJdkCallLetsResourceClose() {
     assertThat(runScenario(StopScenario.CLOSE_AFTER_JDK_CALL, "-Xmn8m"))
         .content()
@@ -75,7 +72,6 @@ class StopTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "APP-F10", message = "task has ended: true")
   void exhaustionSparesTaskThatAllocatesNothing() {
     assertThat(runScenario(StopScenario.FILL_HEAP_BESIDE_PERIODIC_TASK, "-Xmn32m"))
         .content()

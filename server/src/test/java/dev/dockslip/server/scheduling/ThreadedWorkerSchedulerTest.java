@@ -5,7 +5,6 @@ import static dev.dockslip.server.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.server.Conditions;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.net.InetAddress;
@@ -186,7 +185,6 @@ class ThreadedWorkerSchedulerTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "APP-F2", message = "interrupted")
   void abandonedRunIsNotInterruptedBeforeItsTimeout() throws InterruptedException {
     FakePartition partition = startPartition(Duration.ofHours(1));
     FakeRun run = partition.submit("type", "abandoned", release::await);
@@ -201,7 +199,6 @@ class ThreadedWorkerSchedulerTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "APP-F2", message = "interrupted")
   void timeoutDoesNotInterruptClassInitializer() throws InterruptedException {
     FakePartition partition = startPartition(Duration.ofMillis(1));
     FakeRun run = partition.submit("type", "key", LazyHolder::initializeClass);

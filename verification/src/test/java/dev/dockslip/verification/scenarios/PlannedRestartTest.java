@@ -2,7 +2,6 @@ package dev.dockslip.verification.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import dev.dockslip.verification.simulation.kernel.SimulatedWorkerScheduler;
@@ -30,7 +29,6 @@ class PlannedRestartTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "APP-F13", message = "3 leaders were lost")
   void cleanRestartsQuarantineNoLongRun() {
     startCluster();
     List<String> keys = createNames("key-", 1000);

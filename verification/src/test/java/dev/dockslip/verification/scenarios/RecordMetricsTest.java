@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.api.TerminalException;
 import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.metrics.InvocationKind;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -14,7 +13,6 @@ import org.junit.jupiter.api.Test;
 
 class RecordMetricsTest extends SimulatedScenario {
   @Test
-  @ExpectedFailure(bugs = "APP-F14", message = "dead letters")
   void recordThatCommitsAfterItsLeaderHasSteppedDownCountsOnce() {
     failEventWhileFollowersArePaused();
 

@@ -1,0 +1,69 @@
+package dev.dockslip.server.containment;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Decides which threads are stopped for the heap's growth. The estimate of that growth includes
+ * garbage, so they are first suspended, and are stopped only if a collection confirms it.
+ */
+final class HeapPolicy {
+  /** From here on, callbacks that retain little each are stopped too. */
+  private static final long CONTENDED_BYTES = HeapUsage.MAX_BYTES / 8 * 5;
+
+  private final HeapUsage heap = new HeapUsage();
+  private final OldGenerationCollector collector = new OldGenerationCollector(heap);
+  private final UnguardedThreads unguardedThreads;
+  private boolean hasCollected;
+  private long retainedBytes;
+
+  /** Whether a collection has confirmed that such callbacks fill the heap, and they still do. */
+  private volatile boolean isShedding;
+
+  HeapPolicy(Set<Long> guardedThreadIds) {
+    unguardedThreads = new UnguardedThreads(guardedThreadIds, collector.getThreadId());
+  }
+
+  /** Starts a sample, and returns its estimate. */
+  long updateRetainedBytes() {
+    hasCollected = collector.pollCompletion();
+    retainedBytes = heap.estimateRetainedBytes();
+    return retainedBytes;
+  }
+
+  void checkThreads(List<ObservedCallback> callbacks, long nowNanos) {
+    List<ObservedCallback> causes = AllocationWindow.findCausesOfGrowth(callbacks, retainedBytes);
+    List<ObservedCallback> largeCauses = causes.stream().filter(AllocationWindow::isLarge).toList();
+    boolean isContended = retainedBytes >= CONTENDED_BYTES && causes.size() > largeCauses.size();
+    boolean hasKnownCause =
+        !largeCauses.isEmpty() || callbacks.stream().anyMatch(ObservedCallback::hasHeapViolation);
+    List<AllocationWindow> suspects =
+        new ArrayList<>(unguardedThreads.findCauses(nowNanos, retainedBytes, hasKnownCause));
+    largeCauses.stream()
+        .filter(callback -> !callback.hasConclusiveHeapViolation())
+        .forEach(suspects::add);
+    isShedding = isContended && (isShedding || hasCollected);
+
+    Set<Long> suspendedIds = new HashSet<>();
+    if (hasCollected) {
+      suspects.forEach(suspect -> suspect.stopAllocation(retainedBytes));
+    } else if (suspects.isEmpty() && !isContended) {
+      collector.cancelRequest();
+    } else {
+      collector.requestCollection();
+      suspects.forEach(suspect -> suspendedIds.add(suspect.getThreadId()));
+      if (isContended && !isShedding) {
+        callbacks.forEach(callback -> suspendedIds.add(callback.getThreadId()));
+      }
+    }
+    for (ObservedCallback callback : callbacks) {
+      callback.checkSuspension(!hasCollected && suspects.contains(callback), retainedBytes);
+      if (isShedding) {
+        callback.requestShedding(() -> isShedding);
+      }
+    }
+    StopRequest.setSuspendedThreads(suspendedIds);
+  }
+}

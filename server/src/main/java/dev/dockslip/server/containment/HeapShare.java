@@ -1,0 +1,190 @@
+package dev.dockslip.server.containment;
+
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The heap that the concurrent callbacks of one key type or service may retain. A callback reserves
+ * what its predecessors have allocated before it starts, and is charged more if it allocates more.
+ * All shares of a JVM have one budget. Thread-safe.
+ */
+public final class HeapShare {
+  private static final long BUDGET_BYTES = HeapUsage.MAX_BYTES / 3;
+
+  /** Each share gets this much, whatever the others use. */
+  private static final long MIN_SHARE_BYTES = BUDGET_BYTES / 16;
+
+  /** Allocations include garbage, so the budget applies only if the heap would fill beyond this. */
+  private static final long UNRESTRICTED_HEAP_BYTES = HeapUsage.MAX_BYTES / 2;
+
+  /** Fewer callbacks say little about the next ones. */
+  private static final int MIN_SAMPLE_COUNT = 4;
+
+  private static final long MAX_SAMPLE_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+  private static final long HALF_LIFE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** The shares that have leases. Its monitor guards all other state. */
+  private static final Set<HeapShare> ACTIVE_SHARES = new HashSet<>();
+
+  private static long totalChargedBytes;
+  private static long lastSampleNanos = System.nanoTime();
+
+  /** The heap's usage, plus the reservations that have not been allocated yet. */
+  private static long projectedHeapBytes;
+
+  private static volatile boolean hasOverdrawnShare;
+
+  private final Set<Lease> leases = new HashSet<>();
+  private long chargedBytes;
+  private long meanRunningBytes;
+  private final long[] finishedBytes = new long[2 * MIN_SAMPLE_COUNT];
+  private long medianFinishedBytes;
+  private long lastFinishNanos;
+  private volatile boolean isOverdrawn;
+
+  /** Returns whether {@link #isOverdrawn} may be true of any share. */
+  public static boolean hasOverdrawnShare() {
+    return hasOverdrawnShare;
+  }
+
+  /** Returns whether the allocations alone, without the reservations, leave no room. */
+  public boolean isOverdrawn() {
+    return isOverdrawn;
+  }
+
+  /** Reserves memory for a callback, or returns null if that has to wait. */
+  public @Nullable Lease tryAcquireLease() {
+    synchronized (ACTIVE_SHARES) {
+      if (System.nanoTime() - lastSampleNanos > MAX_SAMPLE_AGE_NANOS) {
+        takeSample(); // A burst of callbacks can starve the guard's thread.
+      }
+      long bytes = estimateCallbackBytes();
+      return exceedsBudget(chargedBytes, totalChargedBytes + bytes, projectedHeapBytes + bytes)
+          ? null
+          : acquireLease();
+    }
+  }
+
+  /** Charges a callback that is already running. */
+  public Lease acquireLease() {
+    synchronized (ACTIVE_SHARES) {
+      Lease lease = new Lease();
+      leases.add(lease);
+      ACTIVE_SHARES.add(this);
+      lease.setCharge(estimateCallbackBytes());
+      projectedHeapBytes += lease.leaseBytes;
+      return lease;
+    }
+  }
+
+  /** Updates all charges. */
+  static void takeSample() {
+    synchronized (ACTIVE_SHARES) {
+      long allocatedBytes = 0;
+      for (HeapShare share : ACTIVE_SHARES) {
+        allocatedBytes += share.updateCharges();
+      }
+      long usedBytes = ACTIVE_SHARES.isEmpty() ? 0 : HeapUsage.getUsedBytes();
+      projectedHeapBytes = usedBytes + totalChargedBytes - allocatedBytes;
+      boolean isAnyOverdrawn = false;
+      for (HeapShare share : ACTIVE_SHARES) {
+        share.isOverdrawn = exceedsBudget(share.sumRetainedBytes(), allocatedBytes, usedBytes);
+        isAnyOverdrawn |= share.isOverdrawn;
+      }
+      hasOverdrawnShare = isAnyOverdrawn;
+      lastSampleNanos = System.nanoTime();
+    }
+  }
+
+  private static boolean exceedsBudget(long shareBytes, long totalBytes, long heapBytes) {
+    return shareBytes >= MIN_SHARE_BYTES
+        && totalBytes > BUDGET_BYTES
+        && heapBytes > UNRESTRICTED_HEAP_BYTES;
+  }
+
+  /** Returns the bytes that the running callbacks may retain. */
+  private long updateCharges() {
+    int runningCount = 0;
+    for (Lease lease : leases) {
+      if (lease.thread != null) {
+        lease.retainedBytes = lease.thread.estimateRetainedBytes();
+        runningCount++;
+      }
+    }
+    long retainedBytes = sumRetainedBytes();
+    meanRunningBytes = runningCount < MIN_SAMPLE_COUNT ? 0 : retainedBytes / runningCount;
+    long reservationBytes = estimateCallbackBytes();
+    for (Lease lease : leases) {
+      lease.setCharge(Math.max(lease.retainedBytes, reservationBytes));
+    }
+    return retainedBytes;
+  }
+
+  private long sumRetainedBytes() {
+    long byteCount = 0;
+    for (Lease lease : leases) {
+      byteCount += lease.retainedBytes;
+    }
+    return byteCount;
+  }
+
+  private long estimateCallbackBytes() {
+    long halvingCount = (System.nanoTime() - lastFinishNanos) / HALF_LIFE_NANOS;
+    return Math.max(
+        meanRunningBytes, medianFinishedBytes >> Math.clamp(halvingCount, 0, Long.SIZE - 1));
+  }
+
+  /** The median ignores a first callback, which allocates much for its classes. */
+  private void addFinishedCallback(long byteCount) {
+    System.arraycopy(finishedBytes, 0, finishedBytes, 1, finishedBytes.length - 1);
+    finishedBytes[0] = byteCount;
+    long[] sortedBytes = finishedBytes.clone();
+    Arrays.sort(sortedBytes);
+    medianFinishedBytes = sortedBytes[sortedBytes.length / 2];
+    lastFinishNanos = System.nanoTime();
+  }
+
+  /** The charge of one callback. */
+  public final class Lease implements AutoCloseable {
+    private @Nullable GuardedThread thread;
+    private long retainedBytes;
+    private long leaseBytes;
+
+    private Lease() {}
+
+    /** Names the thread whose allocations are charged from now on. */
+    public void attachThread(GuardedThread guardedThread) {
+      synchronized (ACTIVE_SHARES) {
+        thread = guardedThread;
+        if (leases.size() == MIN_SAMPLE_COUNT) {
+          updateCharges();
+        }
+      }
+    }
+
+    @Override
+    public void close() {
+      synchronized (ACTIVE_SHARES) {
+        if (thread != null) {
+          addFinishedCallback(thread.estimateRetainedBytes());
+        }
+        setCharge(0);
+        leases.remove(this);
+        if (leases.isEmpty()) {
+          ACTIVE_SHARES.remove(HeapShare.this);
+          isOverdrawn = false;
+          meanRunningBytes = 0;
+        }
+      }
+    }
+
+    private void setCharge(long newBytes) {
+      chargedBytes += newBytes - leaseBytes;
+      totalChargedBytes += newBytes - leaseBytes;
+      leaseBytes = newBytes;
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package dev.dockslip.server.scheduling;
+
+import static dev.dockslip.server.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.nio.channels.Pipe;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Samples a real thread at virtual times, in which it gets almost no CPU time. */
+class RunClockTest {
+  private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int SAMPLE_COUNT = 4;
+
+  private Thread thread;
+
+  @AfterEach
+  void stopThread() throws InterruptedException {
+    thread.interrupt();
+    thread.join();
+  }
+
+  @Test
+  void computingThreadIsChargedItsCpuTime() {
+    startLoop(Thread::onSpinWait);
+
+    RunClock clock = takeSamples(/* isSuspended= */ false);
+
+    long cpuNanos = ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId());
+    assertThat(clock.getActiveNanos()).isLessThanOrEqualTo(cpuNanos);
+    assertThat(clock.getActiveNanos() + clock.getWaitNanos())
+        .isEqualTo(SAMPLE_COUNT * SECOND_NANOS);
+  }
+
+  @Test
+  void parkedThreadIsChargedAllTimeUnlessItIsSuspended() {
+    startLoop(LockSupport::park);
+    waitUntil("the thread is parked", () -> thread.getState() == Thread.State.WAITING);
+
+    assertThat(takeSamples(/* isSuspended= */ false).getWaitNanos()).isZero();
+    assertThat(takeSamples(/* isSuspended= */ true).getActiveNanos()).isLessThan(SECOND_NANOS);
+  }
+
+  @Test
+  void threadInNativeReadIsChargedAllTime() throws IOException {
+    Pipe pipe = Pipe.open();
+    try (var _ = pipe.sink();
+        Pipe.SourceChannel source = pipe.source()) {
+      startLoop(() -> readByte(source));
+      waitUntil(
+          "the thread reads",
+          () ->
+              Stream.of(thread.getStackTrace())
+                  .anyMatch(frame -> frame.getMethodName().equals("read0")));
+
+      assertThat(takeSamples(/* isSuspended= */ false).getWaitNanos()).isZero();
+    }
+  }
+
+  private static void readByte(Pipe.SourceChannel source) {
+    try {
+      source.read(ByteBuffer.allocate(1));
+    } catch (IOException _) {
+      // The test has closed the pipe.
+    }
+  }
+
+  private void startLoop(Runnable step) {
+    thread =
+        Thread.ofPlatform()
+            .start(
+                () -> {
+                  while (!Thread.currentThread().isInterrupted()) {
+                    step.run();
+                  }
+                });
+  }
+
+  private RunClock takeSamples(boolean isSuspended) {
+    RunClock clock = new RunClock(thread, 0);
+    for (int count = 1; count <= SAMPLE_COUNT; count++) {
+      assertThat(clock.takeSample(count * SECOND_NANOS, isSuspended)).isTrue();
+    }
+    return clock;
+  }
+}
