@@ -7,6 +7,7 @@ import dev.dockslip.api.KeyType;
 import dev.dockslip.api.Service;
 import dev.dockslip.api.ServicePolicy;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.Map;
@@ -97,7 +98,7 @@ public final class ResourceApplication implements ApplicationProvider {
   private static void addShutdownHook(int clientPort) {
     Runnable hook =
         () -> {
-          try (Socket _ = new Socket("127.0.0.1", clientPort)) {
+          try (Socket _ = new Socket(InetAddress.getLoopbackAddress(), clientPort)) {
             System.out.println("the hook ran while the node served");
           } catch (IOException _) {
             System.out.println("the hook ran after the node had stopped");

@@ -51,6 +51,7 @@ public enum StopScenario implements Function<CompletableFuture<?>, String> {
     @Override
     public String apply(CompletableFuture<?> violation) {
       List<long[]> arrays = new ArrayList<>();
+      garbage = arrays;
       try {
         while (true) {
           Connection connection = new Connection();

@@ -46,8 +46,11 @@ class BlockedRunMemoryTest {
 
     private static void holdMemory() throws InterruptedException {
       byte[][] pages = new byte[10][100_000];
-      RELEASE.await();
-      Reference.reachabilityFence(pages);
+      try {
+        RELEASE.await();
+      } finally {
+        Reference.reachabilityFence(pages);
+      }
     }
   }
 
