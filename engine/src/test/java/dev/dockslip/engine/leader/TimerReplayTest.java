@@ -6,12 +6,15 @@ import dev.dockslip.api.Application;
 import dev.dockslip.api.Codec;
 import dev.dockslip.api.KeyType;
 import dev.dockslip.api.KeyedHandler;
+import dev.dockslip.api.MapState;
 import dev.dockslip.engine.replay.KeyReplay;
 import dev.dockslip.engine.replay.ReplayResult;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.raft.Entry;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Instant;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -57,6 +60,12 @@ class TimerReplayTest {
     assertThat(result.difference() == null).isEqualTo(isEqual);
   }
 
+  @Test
+  @ExpectedFailure(bugs = "UPGRADE-F9", message = "expected: 2.*but was: 1")
+  void replayIgnoresTheClearingOfAnEmptyMap() {
+    replayComparesNetChanges("cancel", "large cancel clear", "small cancel clear", true);
+  }
+
   private Response.ReplayPage readReplayPage(Leader leader) {
     fixture.handleRequest(
         leader, new Request.ReadJournal(0, "item", "key", new byte[0], 100, /* forReplay= */ true));
@@ -78,6 +87,8 @@ class TimerReplayTest {
       for (String step : (event.length == 0 ? firstSteps : laterSteps).split(" ", -1)) {
         if (step.equals("cancel")) {
           context.timers().cancel("timer");
+        } else if (step.equals("clear")) {
+          context.state(MapState.of("entries", String.class)).clear();
         } else {
           byte[] payload = new byte[step.equals("large") ? 3000 : 1];
           context.timers().set("timer", DUE_TIME, Codec.bytes(), payload);

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -147,6 +148,45 @@ final class RocksDbStateStoreTest extends StateStoreContractTest {
     assertThatThrownBy(() -> readAllRows(store.openPartition(0)))
         .isInstanceOf(CorruptStateStoreException.class);
     assertThatThrownBy(this::reopenStore).isInstanceOf(CorruptStateStoreException.class);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bugs = "CORE-F1",
+      type = CorruptStateStoreException.class,
+      message = "does not match its checksum")
+  void corruptRowLeavesOtherPartitionsReadable() throws IOException {
+    writeRows(store.openPartition(0), 1, Map.of(POINT + "a", "value"));
+    Path segmentFile = findFiles("segments/*").getFirst();
+    writeRows(store.openPartition(1), 1, ROWS);
+    store.close();
+    invertByte(segmentFile, 0);
+    store = openStore();
+    assertThatThrownBy(() -> getValue(store.openPartition(0), POINT + "a"))
+        .isInstanceOf(CorruptStateStoreException.class);
+
+    reopenStore();
+
+    assertThat(readAllRows(store.openPartition(1))).isEqualTo(ROWS);
+  }
+
+  /** A closed channel fails the read at the same call as an unreadable sector. */
+  @Test
+  @ExpectedFailure(bugs = "CORE-F11", message = "CorruptStateStoreException.*failed to read a row")
+  void unreadableRowIsCorruption() throws IOException {
+    writeRows(store.openPartition(0), 1, Map.of(POINT + "a", "value"));
+    store.close();
+    long segmentNumber =
+        Long.parseLong(
+            findFiles("segments/*").getFirst().getFileName().toString().replaceAll("\\D", ""));
+    try (Database database = openDatabase()) {
+      RowSegment segment = RowSegment.open(database.segments, segmentNumber).segment();
+      database.segments.close();
+
+      assertThatThrownBy(
+              () -> database.call("read a row", db -> segment.readRow(0, database.keyHasher)))
+          .isInstanceOf(CorruptStateStoreException.class);
+    }
   }
 
   @Test
