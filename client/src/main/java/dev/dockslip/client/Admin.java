@@ -7,6 +7,7 @@ import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -28,6 +29,7 @@ import java.util.function.IntFunction;
 public final class Admin {
   private static final long NO_INVOCATION = 0;
   private static final int NO_REFUSAL = 0;
+  private static final long UNUSED_EPOCH = Long.MAX_VALUE;
   static final Duration STOP_POLL_INTERVAL = Duration.ofMillis(200);
 
   private final Router router;
@@ -176,6 +178,9 @@ public final class Admin {
     return findPartitionsWithOutput(output)
         .thenCompose(
             partitions ->
+                checkDeletable(partitions, output, subscription).thenApply(accepted -> partitions))
+        .thenCompose(
+            partitions ->
                 callPartitions(
                     partitions,
                     partition ->
@@ -237,15 +242,22 @@ public final class Admin {
   /**
    * Deletes the keys of a type that the application no longer has, and returns their count. Their
    * state, timers, inputs and dead letters go with them, and their calls are stopped and dropped.
-   * Fails with {@code CONFLICT} while a leader's application, or another version of it, has the
-   * type.
+   * Fails with {@code CONFLICT} while the application of a reachable node, or another version on a
+   * leader, has the type.
    */
   public CompletableFuture<Long> purgeKeyType(String keyType) {
     Limits.checkKey("keyType", keyType);
-    return PagedPurge.start(
-        router,
-        listPartitions(),
-        (partition, pageToken) -> new Request.PurgeKeyType(partition, keyType, pageToken));
+    return new ClusterAdmin(router)
+        .queryNodes(new Request.GetMetadata(), Response.Metadata.class, TreeMap::new)
+        .thenCompose(
+            nodes -> {
+              nodes.values().forEach(node -> checkKeyTypeRemoved(keyType, node));
+              return PagedPurge.start(
+                  router,
+                  listPartitions(),
+                  (partition, pageToken) ->
+                      new Request.PurgeKeyType(partition, keyType, pageToken));
+            });
   }
 
   /** Lets every partition make calls again after a forced recovery. */
@@ -259,6 +271,29 @@ public final class Admin {
     return callAllPartitions(
         partition ->
             router.call(createStatusRequest(partition), Response.PartitionStatus.class, timeout));
+  }
+
+  private static void checkKeyTypeRemoved(String keyType, Response.Metadata node) {
+    if (node.keyTypes().contains(keyType)) {
+      throw new DockslipException(
+          DockslipException.Reason.CONFLICT,
+          "the application of node %d has key type '%s'; only a type that no configured jar has can be purged"
+              .formatted(node.nodeId(), keyType));
+    }
+  }
+
+  /**
+   * Lets every leader refuse a deletion before any applies it. No cursor has the epoch of these
+   * requests, so they delete nothing. One partition alone cannot apply a part.
+   */
+  private CompletableFuture<Void> checkDeletable(
+      List<Integer> partitions, String output, String subscription) {
+    return callPartitions(
+        partitions.size() > 1 ? partitions : List.of(),
+        partition ->
+            router.call(
+                new Request.DeleteSubscription(partition, output, subscription, UNUSED_EPOCH),
+                Response.CommandResult.class));
   }
 
   private Request.GetPartitionStatus createStatusRequest(int partition) {

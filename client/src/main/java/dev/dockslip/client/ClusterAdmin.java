@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** An operator's view of the nodes, and the commands that add and remove them. Thread-safe. */
 public final class ClusterAdmin {
@@ -29,29 +30,38 @@ public final class ClusterAdmin {
    * within two seconds counts as unreachable.
    */
   public CompletableFuture<ClusterStatus> getStatus() {
+    return queryNodes(
+        new Request.GetNodeStatus(),
+        Response.NodeStatus.class,
+        statuses -> ClusterStatus.create(router.getPlacement(), statuses, router::describeLink));
+  }
+
+  /**
+   * Sends {@code request} to every node, and combines the responses that arrive in time, by node
+   * id.
+   */
+  <R extends Response, T> CompletableFuture<T> queryNodes(
+      Request request, Class<R> responseType, Function<Map<Integer, R>, T> combiner) {
     return loop.startOperation(
         result -> {
-          Map<Integer, Response.NodeStatus> statuses = new TreeMap<>();
+          Map<Integer, R> responses = new TreeMap<>();
           Set<Integer> nodeIds = router.getLinkedNodeIds();
-          Runnable finish =
-              () ->
-                  result.complete(
-                      ClusterStatus.create(router.getPlacement(), statuses, router::describeLink));
+          Runnable finish = () -> result.complete(combiner.apply(responses));
           loop.schedule(STATUS_TIMEOUT.toNanos(), finish);
           repeatUntilDone(
               result,
               () ->
                   nodeIds.stream()
-                      .filter(nodeId -> !statuses.containsKey(nodeId))
+                      .filter(nodeId -> !responses.containsKey(nodeId))
                       .forEach(
                           nodeId ->
                               router.sendIfReady(
                                   nodeId,
-                                  new Request.GetNodeStatus(),
+                                  request,
                                   response -> {
-                                    if (response instanceof Response.NodeStatus status) {
-                                      statuses.put(nodeId, status);
-                                      if (statuses.size() == nodeIds.size()) {
+                                    if (responseType.isInstance(response)) {
+                                      responses.put(nodeId, responseType.cast(response));
+                                      if (responses.size() == nodeIds.size()) {
                                         finish.run();
                                       }
                                     }

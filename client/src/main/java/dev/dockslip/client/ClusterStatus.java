@@ -50,7 +50,7 @@ public record ClusterStatus(
    *
    * @param leaderId 0 if no node that answered leads the group
    * @param status the leader's report, or null without a leader
-   * @param underReplicated whether fewer replicas are in sync than the placement requires
+   * @param underReplicated whether a replica is not in sync, other than one that a move removes
    */
   public record GroupState(
       Placement.Partition assignment,
@@ -74,7 +74,7 @@ public record ClusterStatus(
                     assignment,
                     nodeId,
                     status,
-                    status.inSyncReplicas().size() < assignment.getTarget().size()),
+                    !status.inSyncReplicas().containsAll(assignment.getTarget())),
                 (first, second) ->
                     requireNonNull(first.status()).term() > status.term() ? first : second);
           }

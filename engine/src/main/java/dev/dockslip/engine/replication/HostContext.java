@@ -96,11 +96,37 @@ final class HostContext {
     }
     if (offered.version() > placement.version()) {
       NodeIdFence.checkPlacement(nodeId, configuredPlacement, placement, offered);
+      checkFounders(offered);
       Placement previous = placement;
       placement = offered;
       metadata.putPlacement(offered);
       placementChangeHandler.accept(previous);
       scheduleFlush();
+    }
+  }
+
+  /**
+   * Stops a founder that votes in a group which has other founders in {@code offered}. Each founder
+   * derives version 1 from its own configuration.
+   */
+  private void checkFounders(Placement offered) {
+    if (placement.version() != 1) {
+      return;
+    }
+    for (Placement.Partition group : placement.listGroups(nodeId)) {
+      if (!metadata.getHardState(group.id()).recovering()
+          && (offered.partitions().size() != placement.partitions().size()
+              || !Set.copyOf(offered.getGroup(group.id()).founders())
+                  .equals(Set.copyOf(group.founders())))) {
+        throw new IllegalStateException(
+            "the founders' settings differ: node %d has cluster.partitions = %d and cluster.replicas = %d, and its peers have %d and %d; these settings, the members and their zones must be equal on all founders"
+                .formatted(
+                    nodeId,
+                    placement.partitions().size(),
+                    placement.getReplicaCount(),
+                    offered.partitions().size(),
+                    offered.getReplicaCount()));
+      }
     }
   }
 

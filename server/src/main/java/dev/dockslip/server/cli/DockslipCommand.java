@@ -8,6 +8,8 @@ import dev.dockslip.server.logging.JsonLogProvider;
 import dev.dockslip.storage.state.StateStoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
@@ -30,6 +32,8 @@ import picocli.CommandLine.ScopeType;
     versionProvider = DockslipCommand.VersionProvider.class,
     synopsisSubcommandLabel = "COMMAND")
 public final class DockslipCommand {
+  private static final int FILE_TYPE_MASK = 0xF000;
+  private static final int FILE_TYPE_PIPE = 0x1000;
   private static final List<Class<?>> SUBCOMMANDS =
       List.of(
           NewCommand.class,
@@ -80,9 +84,26 @@ public final class DockslipCommand {
       JsonLogProvider.install();
     }
     // Building the other subcommands would prolong every restart of a node.
-    System.exit(
+    int exitStatus =
         buildCommandLine(isServer ? List.of(NodeCommands.Server.class) : SUBCOMMANDS)
-            .execute(arguments));
+            .execute(arguments);
+    if (exitStatus == CommandLine.ExitCode.OK
+        && System.out.checkError()
+        && !isStandardOutputPipe()) {
+      System.err.println("error: cannot write to standard output, so the output is incomplete");
+      exitStatus = CommandLine.ExitCode.SOFTWARE;
+    }
+    System.exit(exitStatus);
+  }
+
+  /** A write to a pipe fails when its reader, such as {@code head}, needs no more output. */
+  private static boolean isStandardOutputPipe() {
+    try {
+      int mode = (Integer) Files.getAttribute(Path.of("/dev/stdout"), "unix:mode");
+      return (mode & FILE_TYPE_MASK) == FILE_TYPE_PIPE;
+    } catch (IOException | UnsupportedOperationException _) {
+      return false;
+    }
   }
 
   /** Returns the command line, with {@code extraCommands} from other modules. */

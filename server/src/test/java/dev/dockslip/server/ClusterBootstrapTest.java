@@ -1,0 +1,81 @@
+package dev.dockslip.server;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.server.cluster.LocalCluster;
+import dev.dockslip.server.cluster.LocalNode;
+import dev.dockslip.server.config.ServerConfiguration;
+import dev.dockslip.testsupport.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What founders derive from their configuration files. */
+class ClusterBootstrapTest {
+  @TempDir Path directory;
+
+  @Test
+  void foundersWithDifferentSettingsDoNotBothRun() throws IOException {
+    try (LocalCluster cluster = createCluster(3)) {
+      LocalNode misconfigured = cluster.getNode(3);
+      Path file = misconfigured.getConfigurationFile();
+      Files.writeString(
+          file,
+          Files.readString(file).replaceAll("cluster.replicas *= *3", "cluster.replicas = 1"));
+      Files.move(misconfigured.getDataDirectory(), directory.resolve("unused"));
+      DockslipServer.bootstrap(ServerConfiguration.load(file));
+
+      cluster.getNodes().forEach(LocalNode::start);
+
+      // The settings of the control group's leader prevail.
+      Conditions.waitUntil(
+          "a founder exits", () -> !cluster.getNodes().stream().allMatch(LocalNode::isAlive));
+      LocalNode exited =
+          cluster.getNodes().stream().filter(node -> !node.isAlive()).findFirst().orElseThrow();
+      assertThat(exited.getLogFile()).content().contains("settings differ");
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "K12", message = "hash seed derives from the cluster id")
+  void hashSeedIsIndependentOfTheClusterId() throws IOException {
+    try (LocalCluster cluster = createCluster(1)) {
+      cluster.start();
+      LocalNode node = cluster.getNode(1);
+      node.stop();
+      UUID clusterId =
+          ServerConfiguration.load(node.getConfigurationFile()).placement().clusterId();
+      String publicSeed =
+          Long.toHexString(
+              clusterId.getMostSignificantBits() ^ clusterId.getLeastSignificantBits());
+
+      // The name of each column family ends with its hash seed.
+      try (var manifests =
+          Files.newDirectoryStream(
+              node.getDataDirectory().resolve("state/rocksdb"), "MANIFEST-*")) {
+        for (Path manifest : manifests) {
+          assertThat(Files.readString(manifest, ISO_8859_1))
+              .withFailMessage("the hash seed derives from the cluster id")
+              .doesNotContain(publicSeed);
+        }
+      }
+    }
+  }
+
+  private LocalCluster createCluster(int nodeCount) {
+    return LocalCluster.builder(directory)
+        .nodeCount(nodeCount)
+        .replicaCount(nodeCount)
+        .partitionCount(3)
+        .applicationProvider(ScriptedApplication.class)
+        .applicationProperty(ScriptedApplication.SERVICE_URL_PROPERTY, "http://127.0.0.1/unused")
+        .setting("log.retention", "8MiB")
+        .setting("limits.min-free-disk", "16MiB")
+        .jvmOptions(ScriptedCluster.JVM_OPTIONS)
+        .create();
+  }
+}
