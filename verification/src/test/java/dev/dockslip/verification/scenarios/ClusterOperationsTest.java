@@ -100,7 +100,6 @@ class ClusterOperationsTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CLUSTER-F13", message = "until node 3 has no replica")
   void deadNodeIsReplacedWithFourReplicas() {
     foundingNodeCount = 5;
     replicaCount = 4;
