@@ -7,7 +7,6 @@ import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -29,7 +28,6 @@ import java.util.function.IntFunction;
 public final class Admin {
   private static final long NO_INVOCATION = 0;
   private static final int NO_REFUSAL = 0;
-  private static final long UNUSED_EPOCH = Long.MAX_VALUE;
   static final Duration STOP_POLL_INTERVAL = Duration.ofMillis(200);
 
   private final Router router;
@@ -175,20 +173,20 @@ public final class Admin {
    */
   public CompletableFuture<Void> deleteSubscription(String output, String subscription) {
     Limits.checkKey("subscription name", subscription);
+    IntFunction<CompletableFuture<Void>> deletion =
+        partition ->
+            ConditionalCommand.start(
+                router,
+                (commandId, version) ->
+                    new Request.DeleteSubscription(partition, output, subscription, version));
     return findPartitionsWithOutput(output)
         .thenCompose(
             partitions ->
-                checkDeletable(partitions, output, subscription).thenApply(accepted -> partitions))
-        .thenCompose(
-            partitions ->
-                callPartitions(
-                    partitions,
-                    partition ->
-                        ConditionalCommand.start(
-                            router,
-                            (commandId, version) ->
-                                new Request.DeleteSubscription(
-                                    partition, output, subscription, version))));
+                partitions.size() == 1
+                    ? deletion.apply(partitions.get(0))
+                    : new DeletionCheck(router)
+                        .checkSubscription(partitions, output, subscription)
+                        .thenCompose(accepted -> callPartitions(partitions, deletion::apply)));
   }
 
   /**
@@ -242,22 +240,20 @@ public final class Admin {
   /**
    * Deletes the keys of a type that the application no longer has, and returns their count. Their
    * state, timers, inputs and dead letters go with them, and their calls are stopped and dropped.
-   * Fails with {@code CONFLICT} while the application of a reachable node, or another version on a
-   * leader, has the type.
+   * Fails with {@code CONFLICT} while any version of a node's application has the type, or a member
+   * does not answer.
    */
   public CompletableFuture<Long> purgeKeyType(String keyType) {
     Limits.checkKey("keyType", keyType);
-    return new ClusterAdmin(router)
-        .queryNodes(new Request.GetMetadata(), Response.Metadata.class, TreeMap::new)
+    return new DeletionCheck(router)
+        .checkKeyType(keyType)
         .thenCompose(
-            nodes -> {
-              nodes.values().forEach(node -> checkKeyTypeRemoved(keyType, node));
-              return PagedPurge.start(
-                  router,
-                  listPartitions(),
-                  (partition, pageToken) ->
-                      new Request.PurgeKeyType(partition, keyType, pageToken));
-            });
+            accepted ->
+                PagedPurge.start(
+                    router,
+                    listPartitions(),
+                    (partition, pageToken) ->
+                        new Request.PurgeKeyType(partition, keyType, pageToken)));
   }
 
   /** Lets every partition make calls again after a forced recovery. */
@@ -271,29 +267,6 @@ public final class Admin {
     return callAllPartitions(
         partition ->
             router.call(createStatusRequest(partition), Response.PartitionStatus.class, timeout));
-  }
-
-  private static void checkKeyTypeRemoved(String keyType, Response.Metadata node) {
-    if (node.keyTypes().contains(keyType)) {
-      throw new DockslipException(
-          DockslipException.Reason.CONFLICT,
-          "the application of node %d has key type '%s'; only a type that no configured jar has can be purged"
-              .formatted(node.nodeId(), keyType));
-    }
-  }
-
-  /**
-   * Lets every leader refuse a deletion before any applies it. No cursor has the epoch of these
-   * requests, so they delete nothing. One partition alone cannot apply a part.
-   */
-  private CompletableFuture<Void> checkDeletable(
-      List<Integer> partitions, String output, String subscription) {
-    return callPartitions(
-        partitions.size() > 1 ? partitions : List.of(),
-        partition ->
-            router.call(
-                new Request.DeleteSubscription(partition, output, subscription, UNUSED_EPOCH),
-                Response.CommandResult.class));
   }
 
   private Request.GetPartitionStatus createStatusRequest(int partition) {
@@ -331,7 +304,7 @@ public final class Admin {
     return callPartitions(listPartitions(), call);
   }
 
-  private static CompletableFuture<Void> callPartitions(
+  static CompletableFuture<Void> callPartitions(
       List<Integer> partitions, IntFunction<CompletableFuture<?>> call) {
     return CompletableFuture.allOf(
         partitions.stream().map(call::apply).toArray(CompletableFuture<?>[]::new));

@@ -14,7 +14,7 @@ import java.util.function.Function;
 
 /** An operator's view of the nodes, and the commands that add and remove them. Thread-safe. */
 public final class ClusterAdmin {
-  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+  static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
   private static final int RETRY_INTERVAL_TICKS = 4;
 
   private final Router router;
@@ -33,21 +33,31 @@ public final class ClusterAdmin {
     return queryNodes(
         new Request.GetNodeStatus(),
         Response.NodeStatus.class,
+        STATUS_TIMEOUT,
         statuses -> ClusterStatus.create(router.getPlacement(), statuses, router::describeLink));
   }
 
   /**
-   * Sends {@code request} to every node, and combines the responses that arrive in time, by node
-   * id.
+   * Sends {@code request} to every node, and combines the responses that arrive within {@code
+   * timeout}, by node id. An exception of {@code combiner} fails the result.
    */
   <R extends Response, T> CompletableFuture<T> queryNodes(
-      Request request, Class<R> responseType, Function<Map<Integer, R>, T> combiner) {
+      Request request,
+      Class<R> responseType,
+      Duration timeout,
+      Function<Map<Integer, R>, T> combiner) {
+    Requests.checkEncodable(request);
     return loop.startOperation(
         result -> {
           Map<Integer, R> responses = new TreeMap<>();
           Set<Integer> nodeIds = router.getLinkedNodeIds();
-          Runnable finish = () -> result.complete(combiner.apply(responses));
-          loop.schedule(STATUS_TIMEOUT.toNanos(), finish);
+          Runnable finish =
+              () -> {
+                if (!result.isDone()) {
+                  var unused = result.completeAsync(() -> combiner.apply(responses), Runnable::run);
+                }
+              };
+          loop.schedule(timeout.toNanos(), finish);
           repeatUntilDone(
               result,
               () ->

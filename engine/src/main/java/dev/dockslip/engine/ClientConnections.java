@@ -64,8 +64,14 @@ final class ClientConnections implements ConnectionListener {
       }
       Caller caller = new Caller(session, frame.requestId());
       switch (request) {
-        case Request.ToPartition partitionRequest ->
+        case Request.ToPartition partitionRequest -> {
+          Response.Failure refusal = DeletionGuard.findRefusal(application, request);
+          if (refusal == null) {
             partitions.routeRequest(caller, partitionRequest, bytes.length);
+          } else {
+            caller.respond(refusal);
+          }
+        }
         case Request.Ping _ -> caller.respond(new Response.Done());
         case Request.GetNodeStatus _ -> caller.respond(controlPlane.getStatus());
         case Request.SetMemberState command ->

@@ -10,6 +10,7 @@ import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,12 +32,12 @@ class ClusterBootstrapTest {
 
       cluster.getNodes().forEach(LocalNode::start);
 
-      // The settings of the control group's leader prevail.
-      Conditions.waitUntil(
-          "a founder exits", () -> !cluster.getNodes().stream().allMatch(LocalNode::isAlive));
-      LocalNode exited =
-          cluster.getNodes().stream().filter(node -> !node.isAlive()).findFirst().orElseThrow();
-      assertThat(exited.getLogFile()).content().contains("settings differ");
+      Conditions.waitUntil("the misconfigured founder exits", () -> !misconfigured.isAlive());
+      assertThat(misconfigured.getLogFile())
+          .content()
+          .contains("settings differ")
+          .doesNotContain("leads partition");
+      assertThat(List.of(cluster.getNode(1), cluster.getNode(2))).allMatch(LocalNode::isAlive);
     }
   }
 

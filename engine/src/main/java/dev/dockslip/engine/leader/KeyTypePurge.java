@@ -1,6 +1,5 @@
 package dev.dockslip.engine.leader;
 
-import dev.dockslip.api.Application;
 import dev.dockslip.engine.invocation.Invocation;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.Table;
@@ -56,8 +55,6 @@ final class KeyTypePurge {
   /** Counts the deleted keys in {@code page}, and returns the next page's cursor or null. */
   @Nullable PurgeCursor purgeKeyType(String keyType, @Nullable PurgeCursor cursor, PurgePage page) {
     RequestException.validate(() -> Limits.checkKey("keyType", keyType));
-    checkRemoved(keyType, context.application());
-    context.application().otherVersions().values().forEach(other -> checkRemoved(keyType, other));
     if (cursor == null) {
       return Phase.STOP_CALLS.createCursor();
     }
@@ -73,15 +70,6 @@ final class KeyTypePurge {
       case DELETE_DEAD_LETTERS ->
           deadLetters.discardLetters(keyType, "", cursor, new PurgePage(context));
     };
-  }
-
-  private static void checkRemoved(String keyType, Application application) {
-    if (application.keyTypes().containsKey(keyType)) {
-      throw new RequestException(
-          ErrorCode.CONFLICT,
-          "application version %s has key type '%s'; only a type that no configured jar has can be purged"
-              .formatted(application.version(), keyType));
-    }
   }
 
   /** The first pass stops all calls, so that the second waits for their attempts together. */

@@ -12,7 +12,6 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
@@ -39,6 +38,7 @@ final class HostContext {
   private final ArrayDeque<OutboundLink> changedLinks = new ArrayDeque<>();
   private final Placement configuredPlacement;
   private final Consumer<Placement> placementChangeHandler;
+  private final Runnable foundingHandler;
   private Set<Integer> replicationPeerIds = new TreeSet<>();
   private boolean isFlushScheduled;
 
@@ -51,18 +51,26 @@ final class HostContext {
   /** The groups of {@link #placement} that have a replica on this node. */
   List<Placement.Partition> localGroups = List.of();
 
+  /** Set while this founder waits for the others. Meanwhile {@link #placement} has version 0. */
+  @Nullable FoundingQuorum foundingQuorum;
+
   boolean isStarted;
   boolean isHandingOver;
   boolean isDiskSpaceLow;
 
-  /** Creates a context that passes the previous placement to {@code placementChangeHandler}. */
+  /**
+   * Creates a context that passes the previous placement to {@code placementChangeHandler}, and
+   * runs {@code foundingHandler} when a {@link FoundingQuorum} is reached.
+   */
   HostContext(
       int nodeId,
       Placement configuredPlacement,
       int maxFormatVersion,
       ReplicationHost.Environment environment,
       PeerConnections.Acceptor acceptor,
-      Consumer<Placement> placementChangeHandler) {
+      Consumer<Placement> placementChangeHandler,
+      Runnable foundingHandler) {
+    this.foundingHandler = foundingHandler;
     this.nodeId = nodeId;
     this.maxFormatVersion = maxFormatVersion;
     this.configuredPlacement = configuredPlacement;
@@ -75,10 +83,16 @@ final class HostContext {
     this.metadata = new NodeMetadata(logStore);
     long startPosition = logStore.getWrittenPosition();
     metadata.claimStore(configuredPlacement.clusterId(), nodeId);
+    Placement stored = metadata.getPlacement(maxFormatVersion);
+    if (stored != null
+        && logStore.getCondition() == LogStore.Condition.INTACT
+        && FoundingQuorum.isUnused(nodeId, stored, metadata)) {
+      foundingQuorum = new FoundingQuorum(nodeId, stored);
+    }
     this.placement =
-        Objects.requireNonNullElse(
-            metadata.getPlacement(maxFormatVersion),
-            Placement.createEmpty(configuredPlacement.clusterId(), List.of()));
+        stored == null || foundingQuorum != null
+            ? Placement.createEmpty(configuredPlacement.clusterId(), List.of())
+            : stored;
     this.bootHistory = new BootHistory(metadata, environment.random().nextLong(), startPosition);
   }
 
@@ -94,9 +108,12 @@ final class HostContext {
           "placement is of cluster %s, expected %s"
               .formatted(offered.clusterId(), placement.clusterId()));
     }
+    if (foundingQuorum != null && offered.version() > 0) {
+      FoundingQuorum.checkSettings(nodeId, foundingQuorum.proposal, offered);
+      adoptProposal(foundingQuorum);
+    }
     if (offered.version() > placement.version()) {
       NodeIdFence.checkPlacement(nodeId, configuredPlacement, placement, offered);
-      checkFounders(offered);
       Placement previous = placement;
       placement = offered;
       metadata.putPlacement(offered);
@@ -105,29 +122,21 @@ final class HostContext {
     }
   }
 
-  /**
-   * Stops a founder that votes in a group which has other founders in {@code offered}. Each founder
-   * derives version 1 from its own configuration.
-   */
-  private void checkFounders(Placement offered) {
-    if (placement.version() != 1) {
-      return;
+  /** Takes the founding placement of a node that does not use it yet either. */
+  void handleProposal(int senderId, PlacementUpdate update) {
+    if (foundingQuorum != null
+        && foundingQuorum.addProposal(
+            senderId,
+            PlacementFormat.decodePlacement(update.encodedPlacement(), maxFormatVersion))) {
+      adoptProposal(foundingQuorum);
     }
-    for (Placement.Partition group : placement.listGroups(nodeId)) {
-      if (!metadata.getHardState(group.id()).recovering()
-          && (offered.partitions().size() != placement.partitions().size()
-              || !Set.copyOf(offered.getGroup(group.id()).founders())
-                  .equals(Set.copyOf(group.founders())))) {
-        throw new IllegalStateException(
-            "the founders' settings differ: node %d has cluster.partitions = %d and cluster.replicas = %d, and its peers have %d and %d; these settings, the members and their zones must be equal on all founders"
-                .formatted(
-                    nodeId,
-                    placement.partitions().size(),
-                    placement.getReplicaCount(),
-                    offered.partitions().size(),
-                    offered.getReplicaCount()));
-      }
-    }
+  }
+
+  private void adoptProposal(FoundingQuorum quorum) {
+    foundingQuorum = null;
+    placement = quorum.proposal;
+    foundingHandler.run();
+    scheduleFlush();
   }
 
   /** Derives the local groups and their peers from the placement, and returns the former peers. */

@@ -53,6 +53,9 @@ final class InboundConnections {
       return null;
     }
     if (hello.receiverId() == Hello.ANY_RECEIVER) {
+      if (messages.getLast() instanceof PeerMessage.PlacementUpdate proposal) {
+        host.handleProposal(hello.senderId(), proposal);
+      }
       return PlacementFetcher.answerRequest(host, connection, hello);
     }
     if (hello.formatVersion() > host.maxFormatVersion) {

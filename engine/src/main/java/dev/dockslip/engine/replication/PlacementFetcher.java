@@ -30,10 +30,15 @@ final class PlacementFetcher implements PeerConnections.Handler {
     return new PlacementFetcher(host, _ -> connection);
   }
 
-  /** Asks the node at {@code address}. */
+  /** Asks the node at {@code address}. A founder that waits for the others adds its proposal. */
   static void sendRequest(HostContext host, String address) {
+    Hello hello = host.createHello(Hello.ANY_RECEIVER);
+    FoundingQuorum quorum = host.foundingQuorum;
     new PlacementFetcher(host, handler -> host.connections.connect(address, handler))
-        .connection.send(PeerMessage.encodeFrame(host.createHello(Hello.ANY_RECEIVER)));
+        .connection.send(
+            quorum == null
+                ? PeerMessage.encodeFrame(hello)
+                : PeerMessage.encodeFrame(hello, new PlacementUpdate(quorum.proposal)));
   }
 
   @Override

@@ -99,7 +99,8 @@ public final class ReplicationHost {
             maxFormatVersion,
             environment,
             this::acceptConnection,
-            this::applyPlacement);
+            this::applyPlacement,
+            this::openReplicas);
     localReplicas = new LocalReplicas(host, listener);
     diskMonitor = new DiskMonitor(logStore);
     inboundConnections = new InboundConnections(host, listener);
@@ -111,12 +112,7 @@ public final class ReplicationHost {
   /** Opens the local replicas, which blocks, connects to their peers and starts the heartbeats. */
   public void start() {
     host.isStarted = true;
-    if (host.placement.version() > 0) {
-      listener.onPlacementChanged(host.placement);
-    }
-    localReplicas.openStoredReplicas();
-    host.requiredPosition = host.logStore.getWrittenPosition();
-    host.updateReplicationPeers();
+    openReplicas();
     host.loop.execute(this::tick);
   }
 
@@ -255,6 +251,15 @@ public final class ReplicationHost {
           "%s has %d bytes, above the limit of %d"
               .formatted(name, payload.length, MAX_PAYLOAD_BYTES));
     }
+  }
+
+  private void openReplicas() {
+    if (host.placement.version() > 0) {
+      listener.onPlacementChanged(host.placement);
+    }
+    localReplicas.openStoredReplicas();
+    host.requiredPosition = host.logStore.getWrittenPosition();
+    host.updateReplicationPeers();
   }
 
   private void applyPlacement(Placement previous) {

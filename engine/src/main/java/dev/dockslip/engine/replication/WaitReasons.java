@@ -27,7 +27,9 @@ final class WaitReasons {
     if (cause != DataLossCause.NONE) {
       reasons.add(cause.description);
     }
-    if (host.placement.version() == 0) {
+    if (host.foundingQuorum != null) {
+      reasons.add(host.foundingQuorum.describeWait());
+    } else if (host.placement.version() == 0) {
       reasons.add(
           "it needs the placement from one of %s; a new cluster needs 'dockslip bootstrap' on empty directories first"
               .formatted(seedRotation.listAddresses()));

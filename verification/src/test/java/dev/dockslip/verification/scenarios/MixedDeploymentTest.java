@@ -42,6 +42,41 @@ class MixedDeploymentTest extends SimulatedScenario {
   }
 
   @Test
+  void subscriptionThatOnlyAFollowerDeclaresIsNotDeleted() {
+    partitionCount = 2;
+    startCluster();
+    deployExceptOn(cluster.getNodes().getLast());
+    assertThat(cluster.getNodes().getLast().getLeadingTerm(0)).isZero();
+    assertThat(cluster.getNodes().getLast().getLeadingTerm(1)).isZero();
+
+    assertThatThrownBy(
+            () -> awaitResult(client.getAdmin().deleteSubscription(LOG.name(), SUBSCRIPTION)))
+        .hasMessageContainingAll("on node 3", "is declared by the application");
+  }
+
+  @Test
+  void keyTypeOfAFollowersOtherVersionIsNotPurged() {
+    startCluster();
+    SimulatedNode follower = findFollowers().getLast();
+    Application current =
+        Application.builder()
+            .addKeyType(ITEMS, SimulatedScenario::countAndEmit)
+            .build()
+            .withVersion("2");
+    follower.setApplication(
+        current.withOtherVersion(
+            Application.builder()
+                .addKeyType(PARCELS, SimulatedScenario::countAndEmit)
+                .build()
+                .withVersion("1")));
+    follower.kill();
+    follower.start();
+    waitUntilReady();
+
+    assertPurgeIsRefused();
+  }
+
+  @Test
   void keyTypeOfAFollowerIsNotPurged() {
     startWithKeyTypeOnOneFollower();
 
@@ -49,7 +84,6 @@ class MixedDeploymentTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "UPGRADE-F12", message = "Expecting code to raise a throwable")
   void keyTypeOfAnUnreachableNodeIsNotPurged() {
     startWithKeyTypeOnOneFollower().kill();
 

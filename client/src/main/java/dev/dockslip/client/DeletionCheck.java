@@ -1,0 +1,95 @@
+package dev.dockslip.client;
+
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.ErrorCode;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Lets the nodes refuse a deletion before any partition applies it. Their applications differ
+ * during a deployment, and any of them may lead next.
+ */
+final class DeletionCheck {
+  /** No partition has this id, so a node checks the request without applying it. */
+  private static final int NO_PARTITION = Placement.CONTROL_GROUP_ID;
+
+  /** No cursor has this epoch, so a leader checks the request without applying it. */
+  private static final long UNUSED_EPOCH = Long.MAX_VALUE;
+
+  private final Router router;
+
+  DeletionCheck(Router router) {
+    this.router = router;
+  }
+
+  /** Completes once every member has reported that none of its jars has {@code keyType}. */
+  CompletableFuture<Void> checkKeyType(String keyType) {
+    return new ClusterAdmin(router)
+        .queryNodes(
+            new Request.GetMetadata(),
+            Response.Metadata.class,
+            router.getRequestTimeout(),
+            nodes -> checkMembers(keyType, nodes))
+        .thenCompose(
+            nodes ->
+                checkReachableNodes(new Request.PurgeKeyType(NO_PARTITION, keyType, new byte[0])));
+  }
+
+  /**
+   * Completes once no reachable node, and no leader of {@code partitions}, declares {@code
+   * subscription}. It tolerates unreachable nodes, because the deletion is a remedy for full disks.
+   */
+  CompletableFuture<Void> checkSubscription(
+      List<Integer> partitions, String output, String subscription) {
+    return checkReachableNodes(
+            new Request.DeleteSubscription(NO_PARTITION, output, subscription, UNUSED_EPOCH))
+        .thenCompose(
+            accepted ->
+                Admin.callPartitions(
+                    partitions,
+                    partition ->
+                        router.call(
+                            new Request.DeleteSubscription(
+                                partition, output, subscription, UNUSED_EPOCH),
+                            Response.CommandResult.class)));
+  }
+
+  /** Also covers the nodes of earlier releases, which check a request only as leaders. */
+  private Map<Integer, Response.Metadata> checkMembers(
+      String keyType, Map<Integer, Response.Metadata> nodes) {
+    for (int nodeId : router.getLinkedNodeIds()) {
+      Response.Metadata node = nodes.get(nodeId);
+      if (node == null) {
+        throw new DockslipException(
+            DockslipException.Reason.CONFLICT,
+            "node %d does not answer, and its application may have key type '%s'; start the node or run 'dockslip node remove' first: %s"
+                .formatted(nodeId, keyType, router.describeLink(nodeId)));
+      }
+      if (node.keyTypes().contains(keyType)) {
+        throw new DockslipException(
+            DockslipException.Reason.CONFLICT,
+            "the application of node %d has key type '%s'; only a type that no configured jar has can be purged"
+                .formatted(nodeId, keyType));
+      }
+    }
+    return nodes;
+  }
+
+  private CompletableFuture<Void> checkReachableNodes(Request request) {
+    return new ClusterAdmin(router)
+        .queryNodes(request, Response.Failure.class, ClusterAdmin.STATUS_TIMEOUT, TreeMap::new)
+        .thenAccept(
+            failures ->
+                failures.forEach(
+                    (nodeId, failure) -> {
+                      if (failure.code() == ErrorCode.CONFLICT) {
+                        throw DockslipException.fromResponse(
+                            request.getClass().getSimpleName() + " on node " + nodeId, failure);
+                      }
+                    }));
+  }
+}
