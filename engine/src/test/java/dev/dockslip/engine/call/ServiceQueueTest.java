@@ -13,6 +13,7 @@ import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.protocol.message.PermitMessage;
 import dev.dockslip.protocol.transport.EventLoop;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -115,6 +116,23 @@ class ServiceQueueTest {
     assertThat(results).containsExactly(FAILURE);
     assertThat(attempts).hasSizeBetween(25, 48);
     assertThat(attempts.getLast().startMillis()).isLessThan(DEADLINE_MILLIS - 1_000);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "ServiceLimiter", message = "circuit without calls")
+  void circuitIsNotReportedAsOpenLongAfterItsLastCall() {
+    queue = createQueue(POLICY.withMaxConcurrency(2));
+    automaticAnswer = FAILURE;
+    submitCalls(2, false);
+    advanceClock(5_000);
+    assertThat(queue.takeSample().isCircuitOpen()).isTrue();
+
+    isLeading = false;
+    advanceClock(5_000);
+    assertThat(queue.takeSample().isCircuitOpen()).isTrue();
+    advanceClock(60_000);
+
+    assertThat(queue.takeSample().isCircuitOpen()).as("circuit without calls").isFalse();
   }
 
   @Test

@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.server.Conditions;
 import dev.dockslip.server.ScriptedCluster;
 import dev.dockslip.server.cluster.LocalNode;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -90,6 +91,24 @@ class ConsoleTest {
       browser.waitForText("#health", "Unreachable nodes: 1");
     } finally {
       cluster.nodes.start();
+    }
+    browser.waitForText("#health", "Healthy");
+  }
+
+  /** Runs late, because leaders move for some time after the pause. */
+  @Test
+  @Order(Integer.MAX_VALUE - 1)
+  @ExpectedFailure(bugs = "K18", type = Throwable.class, message = "Health unknown")
+  void overviewIsNotHealthyWhileItsNodeHangs() {
+    openPage(cluster.nodes.getNode(1), "");
+    browser.waitForText("#health", "Healthy");
+
+    cluster.nodes.getNode(1).pause();
+    try {
+      browser.waitForText("#health", "Health unknown");
+      assertThat(browser.getText("#health")).doesNotContain("Healthy");
+    } finally {
+      cluster.nodes.getNode(1).resume();
     }
     browser.waitForText("#health", "Healthy");
   }

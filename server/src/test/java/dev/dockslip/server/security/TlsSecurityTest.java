@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dockslip.server.config.ConfigurationException;
 import dev.dockslip.server.security.CertificateAuthority.CertifiedKey;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -16,6 +17,8 @@ import java.util.Date;
 import java.util.List;
 import java.util.UUID;
 import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
@@ -42,6 +45,32 @@ class TlsSecurityTest {
         .isInstanceOf(ConfigurationException.class)
         .hasMessageContaining("security.certificate = " + settings.certificateFile())
         .hasRootCauseInstanceOf(CertificateExpiredException.class);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "NodeIdentity", message = "Expecting code to raise a throwable")
+  void identityInADnsNameIsIgnored() throws Exception {
+    CertifiedKey root = CertificateAuthority.create(IDENTITY.clusterId()).getRoot();
+    X509Certificate issuer = root.certificate();
+    var certificate =
+        new JcaX509v3CertificateBuilder(
+                issuer,
+                issuer.getSerialNumber(),
+                issuer.getNotBefore(),
+                issuer.getNotAfter(),
+                issuer.getSubjectX500Principal(),
+                issuer.getPublicKey())
+            .addExtension(
+                Extension.subjectAlternativeName,
+                false,
+                new GeneralNames(new GeneralName(GeneralName.dNSName, IDENTITY.toUri())))
+            .build(new JcaContentSignerBuilder("SHA256withECDSA").build(root.privateKey()));
+
+    assertThatThrownBy(
+            () ->
+                NodeIdentity.fromCertificate(
+                    new JcaX509CertificateConverter().getCertificate(certificate)))
+        .hasMessageContaining("no subject alternative name");
   }
 
   private SecuritySettings writeFiles(Instant expiryTime) throws Exception {

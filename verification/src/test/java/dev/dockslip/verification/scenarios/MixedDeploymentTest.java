@@ -6,12 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.dockslip.api.Application;
 import dev.dockslip.api.Codec;
 import dev.dockslip.api.KeyType;
+import dev.dockslip.api.MapState;
 import dev.dockslip.api.ValueState;
+import dev.dockslip.engine.replay.Aspect;
 import dev.dockslip.engine.replay.KeyReplay;
+import dev.dockslip.engine.replay.ReplayResult;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Operator commands that meet two versions of an application. */
@@ -93,26 +99,63 @@ class MixedDeploymentTest extends SimulatedScenario {
   @Test
   @ExpectedFailure(bugs = "K18", message = "difference after a correct migration")
   void replayAcceptsACorrectStateMigration() {
-    eventHandler = (context, _) -> context.state(COUNT).set(1);
+    ReplayResult result = replayWithMigration(count -> "count " + count);
+
+    assertThat(result.difference()).as("difference after a correct migration").isNull();
+    assertThat(result.matchedCount()).isEqualTo(3);
+  }
+
+  @Test
+  void replayReportsAWrongStateMigration() {
+    assertThat(replayWithMigration(count -> "count " + count * 10).difference().aspect())
+        .isEqualTo(Aspect.STATE);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CallQueues", message = "age of the oldest call")
+  void callAgeIncludesAServiceThatTheLeaderLacks() {
+    eventHandler = (context, event) -> context.call("charge", PAYMENTS, event);
+    services.responder = _ -> RecordingServices.UNAVAILABLE;
     startCluster();
-    processEvent("key", "event");
-    ValueState<String> migrated = COUNT.migrateTo(String.class, String::valueOf);
+    var _ = submitEvent("key", "event");
+    runFor(Duration.ofSeconds(1));
+
+    deployExceptOn(null);
+
+    assertThat(readPartitionStatus().callAgeMillis())
+        .as("age of the oldest call")
+        .isGreaterThan(60_000);
+  }
+
+  /** Records three events, of which the last stores the value that the key already has. */
+  private ReplayResult replayWithMigration(Function<Integer, String> migration) {
+    MapState<Integer> entries = MapState.of("entries", Integer.class);
+    eventHandler =
+        (context, event) -> {
+          context.state(COUNT).set(Integer.parseInt(event));
+          context.state(entries).put(event, Integer.parseInt(event));
+        };
+    startCluster();
+    List.of("1", "2", "2").forEach(event -> processEvent("key", event));
+    ValueState<String> migrated = COUNT.migrateTo(String.class, migration);
+    MapState<String> migratedEntries = entries.migrateTo(String.class, migration);
     Application version =
         Application.builder()
-            .addKeyType(ITEMS, (context, _) -> context.state(migrated).set("1"))
+            .addKeyType(
+                ITEMS,
+                (context, event) -> {
+                  context.state(migrated).set("count " + event);
+                  context.state(migratedEntries).put(event, "count " + event);
+                })
             .build();
     Response.ReplayPage page =
         awaitResult(client.getJournalReader().readReplayPage("item", "key", new byte[0], 10));
-
-    var result =
-        KeyReplay.replayRecords(
-            client.getPlacement().clusterId(),
-            page.firstInvocationTime(),
-            version,
-            new Response.KeyName("item", "key"),
-            page.records());
-
-    assertThat(result.difference()).as("difference after a correct migration").isNull();
+    return KeyReplay.replayRecords(
+        client.getPlacement().clusterId(),
+        page.firstInvocationTime(),
+        version,
+        new Response.KeyName("item", "key"),
+        page.records());
   }
 
   private void assertPurgeIsRefused() {
@@ -129,7 +172,7 @@ class MixedDeploymentTest extends SimulatedScenario {
     return follower;
   }
 
-  private void deployExceptOn(SimulatedNode unchanged) {
+  private void deployExceptOn(@Nullable SimulatedNode unchanged) {
     Application version =
         Application.builder()
             .addKeyType(ITEMS, SimulatedScenario::countAndEmit)
