@@ -12,6 +12,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 
 /**
  * An operator's commands and reports. Thread-safe.
@@ -104,22 +105,39 @@ public final class Admin {
 
   /** Lists up to {@code limit} paused keys, partition by partition. */
   public CompletableFuture<List<Response.FailedInvocation>> listPausedKeys(int limit) {
-    return listFailures(Request.FailureKind.PAUSED_KEY, limit);
+    return listFailures(Request.FailureKind.PAUSED_KEY, limit, failure -> true);
   }
 
   /** Like {@link #listPausedKeys}, without the keys that {@link #pauseKey} has paused. */
   public CompletableFuture<List<Response.FailedInvocation>> listFailedKeys(int limit) {
-    return listFailures(Request.FailureKind.FAILED_KEY, limit);
+    return listFailures(Request.FailureKind.FAILED_KEY, limit, failure -> true);
   }
 
   /** Lists up to {@code limit} dead letters, partition by partition. */
   public CompletableFuture<List<Response.FailedInvocation>> listDeadLetters(int limit) {
-    return listFailures(Request.FailureKind.DEAD_LETTER, limit);
+    return listFailures(Request.FailureKind.DEAD_LETTER, limit, failure -> true);
   }
 
   /** Lists up to {@code limit} keys whose due timers wait, each partition's oldest first. */
   public CompletableFuture<List<Response.FailedInvocation>> listBlockedTimers(int limit) {
-    return listFailures(Request.FailureKind.BLOCKED_TIMER, limit);
+    return listFailures(Request.FailureKind.BLOCKED_TIMER, limit, failure -> true);
+  }
+
+  /**
+   * Lists up to {@code limit} entries of {@code kind}, and ends before the first that fails {@code
+   * condition}, which can thereby bound the list's memory. It must not block.
+   */
+  public CompletableFuture<List<Response.FailedInvocation>> listFailures(
+      Request.FailureKind kind, int limit, Predicate<? super Response.FailedInvocation> condition) {
+    return PartitionListing.listEntries(
+        router.getPlacement(),
+        limit,
+        condition,
+        (partition, pageToken) ->
+            router
+                .call(new Request.ListFailures(partition, kind, pageToken), Response.Failures.class)
+                .thenApply(
+                    page -> new PartitionListing.Page<>(page.failures(), page.nextPageToken())));
   }
 
   /**
@@ -127,10 +145,20 @@ public final class Admin {
    * partition by partition.
    */
   public CompletableFuture<List<Response.OpenCall>> listOpenCalls(Duration minAge, int limit) {
+    return listOpenCalls(minAge, limit, call -> true);
+  }
+
+  /**
+   * Like {@link #listOpenCalls(Duration, int)}, but ends before the first call that fails {@code
+   * condition}, which can thereby bound the list's memory. It must not block.
+   */
+  public CompletableFuture<List<Response.OpenCall>> listOpenCalls(
+      Duration minAge, int limit, Predicate<? super Response.OpenCall> condition) {
     Ranges.checkRange("minAge", minAge, Duration.ZERO, Duration.ofMillis(Long.MAX_VALUE));
     return PartitionListing.listEntries(
         router.getPlacement(),
         limit,
+        condition,
         (partition, pageToken) ->
             router
                 .call(
@@ -350,17 +378,5 @@ public final class Admin {
 
   private static boolean hasReason(Throwable failure, DockslipException.Reason reason) {
     return failure instanceof DockslipException refusal && refusal.getReason() == reason;
-  }
-
-  private CompletableFuture<List<Response.FailedInvocation>> listFailures(
-      Request.FailureKind kind, int limit) {
-    return PartitionListing.listEntries(
-        router.getPlacement(),
-        limit,
-        (partition, pageToken) ->
-            router
-                .call(new Request.ListFailures(partition, kind, pageToken), Response.Failures.class)
-                .thenApply(
-                    page -> new PartitionListing.Page<>(page.failures(), page.nextPageToken())));
   }
 }

@@ -51,6 +51,13 @@ public final class VersionedCodec<T> implements Codec<T> {
         : new VersionEnvelope(packed.version(), packed.toJson()).toBytes();
   }
 
+  /** Returns whether the value {@code stored} has an earlier version than this codec. */
+  public boolean needsMigration(byte[] stored) {
+    PackedValue packed = PackedValue.parseBytes(stored);
+    return (packed != null ? packed.version() : VersionEnvelope.parseBytes(stored).version())
+        < version;
+  }
+
   /** Returns the codec of the next version. */
   public <N> VersionedCodec<N> addVersion(Codec<N> next, Function<? super T, ? extends N> step) {
     return new VersionedCodec<>(next, new Migration<T, N>(this, step));

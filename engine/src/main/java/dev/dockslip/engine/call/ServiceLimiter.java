@@ -14,9 +14,13 @@ import java.util.concurrent.TimeUnit;
 final class ServiceLimiter {
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /** After this long, a failure says nothing about the service any more. */
+  private static final long MAX_FAILURE_AGE_NANOS = TimeUnit.MINUTES.toNanos(1);
+
   private final Limit overallLimit;
   private final Limit failingLimit;
   private long consecutiveFailureCount;
+  private long lastFailureNanos;
 
   ServiceLimiter(ServicePolicy policy) {
     overallLimit = new Limit(policy.maxConcurrency());
@@ -45,6 +49,10 @@ final class ServiceLimiter {
     return consecutiveFailureCount >= overallLimit.maxSlotCount;
   }
 
+  boolean hasRecentFailure(long nowNanos) {
+    return consecutiveFailureCount > 0 && nowNanos - lastFailureNanos < MAX_FAILURE_AGE_NANOS;
+  }
+
   /** Returns whether new calls, too, are limited to probes. */
   boolean isProbing() {
     return overallLimit.isProbing;
@@ -58,6 +66,7 @@ final class ServiceLimiter {
 
   void onFailure(Priority priority, long nowNanos) {
     consecutiveFailureCount++;
+    lastFailureNanos = nowNanos;
     (priority == Priority.FAILING && !isProbing() ? failingLimit : overallLimit)
         .removeSlot(nowNanos);
   }

@@ -180,7 +180,9 @@ final class ServiceQueue {
         ambiguousCount,
         sentAttempts.size(),
         countWaitingCalls(),
-        limiter.isCircuitOpen());
+        limiter.isCircuitOpen()
+            && (sentAttempts.size() + countWaitingCalls() > 0
+                || limiter.hasRecentFailure(eventLoop.getNanoTime())));
   }
 
   /** An at-most-once attempt cannot be repeated, so a stall postpones its timeout once. */

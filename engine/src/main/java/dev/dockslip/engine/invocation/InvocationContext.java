@@ -52,6 +52,12 @@ public final class InvocationContext implements Context {
   private long effectBytes;
   private int newIdCount;
   private @Nullable RandomGenerator random;
+  private StateListener stateListener = (_, _, _) -> {};
+
+  /** Learns the codec of each state that a handler opens. */
+  public interface StateListener {
+    void onState(String name, boolean isMap, Codec<?> codec);
+  }
 
   public InvocationContext(
       InvocationEnvironment environment, KeyId keyId, Invocation invocation, KeyData data) {
@@ -65,6 +71,10 @@ public final class InvocationContext implements Context {
         new StableIds(
             environment.clusterId(), environment.firstInvocationTime(), keyId, invocation.id());
     calls = new CallReplay(invocation, application.version(), ids, guard);
+  }
+
+  public void setStateListener(StateListener listener) {
+    stateListener = listener;
   }
 
   /**
@@ -145,11 +155,13 @@ public final class InvocationContext implements Context {
 
   @Override
   public <T> StoredValue<T> state(ValueState<T> state) {
+    stateListener.onState(state.name(), /* isMap= */ false, state.codec());
     return new StateViews.ValueView<>(state, data, guard);
   }
 
   @Override
   public <V> StoredMap<V> state(MapState<V> state) {
+    stateListener.onState(state.name(), /* isMap= */ true, state.valueCodec());
     return new StateViews.MapView<>(state, data, guard, this::checkEffectSize);
   }
 

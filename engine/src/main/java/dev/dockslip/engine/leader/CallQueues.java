@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,13 +35,20 @@ import org.slf4j.LoggerFactory;
 final class CallQueues {
   private static final Logger LOGGER = LoggerFactory.getLogger(CallQueues.class);
 
-  private record QueueId(String service, boolean isBacklog) {}
+  private record QueueId(String service, boolean isBacklog) {
+    byte[] createPrefix() {
+      return Table.CALL.startKey().writeString(service).writeBoolean(isBacklog).toByteArray();
+    }
+  }
 
   private final LeaderContext context;
   private final Journal journal;
   private final CallTable table;
   private final CallResults results;
   private final Map<QueueId, CallQueue> queues = new LinkedHashMap<>();
+
+  /** The services that had open calls at the election, and that the application lacks. */
+  private final List<String> unknownServices = new ArrayList<>();
 
   /** The calls in the windows, by sequence. */
   private final Map<Long, ActiveCall> activeCalls = new HashMap<>();
@@ -81,6 +89,7 @@ final class CallQueues {
     for (int index = 0; index < services.size(); index++) {
       String service = services.get(index);
       if (!context.application().services().containsKey(service)) {
+        unknownServices.add(service);
         LOGGER.warn(
             "Open calls to service '{}' wait, because application version {} lacks it; add the jar that has it to application.other-jars",
             service,
@@ -159,12 +168,37 @@ final class CallQueues {
     return activeCall == null ? call : call.withAttempts(activeCall.getAttempts());
   }
 
-  /** Returns the age of the oldest call that is still being sent, or 0. */
+  /** Returns the age of the oldest call that is still being sent or waits for its service, or 0. */
   long getMaxCallAgeMillis() {
-    return activeCalls.values().stream()
-        .mapToLong(call -> context.clock().getTime() - call.startTime)
-        .max()
-        .orElse(0);
+    LongStream.Builder startTimes = LongStream.builder();
+    activeCalls.values().forEach(call -> startTimes.add(call.startTime));
+    for (String service : unknownServices) {
+      for (boolean isBacklog : new boolean[] {false, true}) {
+        byte[] prefix = new QueueId(service, isBacklog).createPrefix();
+        journal.scan(
+            prefix,
+            prefix,
+            (_, value) -> {
+              StoredCall call = StoredCall.readFrom(new ByteReader(value));
+              if (!call.isStopped()) {
+                startTimes.add(findStartTime(call, ServicePolicy.DEFAULT));
+              }
+              return call.isStopped();
+            });
+      }
+    }
+    return startTimes.build().map(time -> context.clock().getTime() - time).max().orElse(0);
+  }
+
+  /**
+   * A row of format 1 has only its deadline, which {@link #computeDeadline} derived from its start.
+   */
+  private long findStartTime(StoredCall call, ServicePolicy policy) {
+    if (call.startTime() != StoredCall.UNKNOWN_START_TIME) {
+      return call.startTime();
+    }
+    long now = context.clock().getTime();
+    return Math.clamp(now - (computeDeadline(policy) - call.deadline()), 1, now);
   }
 
   /**
@@ -220,8 +254,7 @@ final class CallQueues {
 
     CallQueue(QueueId id) {
       isBacklog = id.isBacklog();
-      prefix =
-          Table.CALL.startKey().writeString(id.service()).writeBoolean(isBacklog).toByteArray();
+      prefix = id.createPrefix();
     }
 
     byte[] createKey(long sequence) {
@@ -307,7 +340,7 @@ final class CallQueues {
       service =
           requireNonNull(context.services().selectBinding(call.request().service(), call.origin()));
       isRowComplete = call.startTime() != StoredCall.UNKNOWN_START_TIME;
-      startTime = isRowComplete ? call.startTime() : context.clock().getTime();
+      startTime = findStartTime(call, service.policy());
       requestBytes = call.request().body().length;
       inheritedAttempts = call.attempts();
       storedAttemptCount = inheritedAttempts.count();

@@ -1,12 +1,14 @@
 package dev.dockslip.engine.leader;
 
 import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.engine.journal.RowChange;
 import dev.dockslip.protocol.message.JournalRecord;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.raft.Entry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -152,7 +154,8 @@ final class JournalScan implements LogScan {
       if (!records.isEmpty() || position.equals(pageStart)) {
         records.add(record);
         encodedRecords.add(record.encode());
-        pageBytes += encodedRecords.getLast().length;
+        pageBytes +=
+            Math.max(encodedRecords.getLast().length, isForReplay ? 0 : measureValues(record));
       }
     }
     estimatedIndex = found.getFirst().previousIndex();
@@ -163,6 +166,16 @@ final class JournalScan implements LogScan {
     }
     entryCount++;
     return estimatedIndex == 0 ? createPage(null, /* isTruncated= */ false) : null;
+  }
+
+  /** Returns the unpacked size of the values after {@code record}, and of the known ones before. */
+  private long measureValues(StoredRecord record) {
+    return Stream.concat(
+            record.describe(keyId, null).stateChanges().stream()
+                .map(JournalRecord.StateChange::value),
+            record.previousValues().stream().map(RowChange::value))
+        .mapToLong(UnpackedSize::measureValue)
+        .sum();
   }
 
   /** The first record of the next page has the state that this page starts from. */

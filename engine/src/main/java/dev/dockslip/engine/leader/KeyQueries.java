@@ -6,6 +6,7 @@ import dev.dockslip.engine.invocation.KeyData;
 import dev.dockslip.engine.invocation.Trigger;
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
@@ -15,7 +16,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Answers reads from the leader's rows. The caller holds each answer back until a commit. */
 final class KeyQueries {
@@ -23,6 +24,7 @@ final class KeyQueries {
   private static final int MAX_MAP_ENTRY_COUNT = 10_000;
   private static final int MAX_MAP_BYTES = 4 << 20;
   private static final int FAILURE_PAGE_SIZE = 500;
+  private static final int MAX_PAGE_ERROR_LENGTH = 1 << 20;
 
   private final Journal journal;
   private final KeyStore keys;
@@ -70,7 +72,12 @@ final class KeyQueries {
             request.firstEntryKey(),
             Math.clamp(request.limit(), 1, MAX_MAP_ENTRY_COUNT),
             MAX_MAP_BYTES);
-    return new Response.MapEntries(entries, data.hasMapEntriesAfter(request.mapName(), entries));
+    int count = 0;
+    for (long byteCount = 0; count < entries.size() && byteCount < MAX_MAP_BYTES; count++) {
+      byteCount += UnpackedSize.measureValue(entries.get(count).value());
+    }
+    List<Response.NamedValue> page = entries.subList(0, count);
+    return new Response.MapEntries(page, data.hasMapEntriesAfter(request.mapName(), page));
   }
 
   LogScan createJournalScan(KeyId keyId, Request.ReadJournal request) {
@@ -96,26 +103,36 @@ final class KeyQueries {
         prefix,
         new ByteWriter().writeRaw(prefix).writeRaw(request.pageToken()).toByteArray(),
         (key, _) -> rowKeys.add(key) && rowKeys.size() <= FAILURE_PAGE_SIZE);
-    byte[] nextKey = rowKeys.size() > FAILURE_PAGE_SIZE ? rowKeys.removeLast() : prefix;
-    Stream<Response.FailedInvocation> failures =
-        switch (request.kind()) {
-          case PAUSED_KEY, FAILED_KEY ->
-              rowKeys.stream()
-                  .map(key -> keys.load(KeyId.readFrom(Table.readFields(key))))
-                  .filter(
-                      row ->
-                          request.kind() == Request.FailureKind.PAUSED_KEY
-                              || !row.isPausedByOperator)
-                  .map(this::describePausedKey);
-          case DEAD_LETTER ->
-              rowKeys.stream().map(key -> DeadLetters.describeRow(key, journal.getExisting(key)));
-          case BLOCKED_TIMER ->
-              rowKeys.stream()
-                  .map(key -> keys.load(KeyId.readFrom(new ByteReader(TimeIndex.getSuffix(key)))))
-                  .map(this::describeBlockedTimer);
-        };
-    return new Response.Failures(
-        failures.toList(), Arrays.copyOfRange(nextKey, prefix.length, nextKey.length));
+    List<Response.FailedInvocation> failures = new ArrayList<>();
+    long errorLength = 0;
+    for (int index = 0; index < rowKeys.size(); index++) {
+      byte[] key = rowKeys.get(index);
+      if (index == FAILURE_PAGE_SIZE || errorLength >= MAX_PAGE_ERROR_LENGTH) {
+        return new Response.Failures(failures, Arrays.copyOfRange(key, prefix.length, key.length));
+      }
+      Response.FailedInvocation failure = describeFailure(request.kind(), key);
+      if (failure != null) {
+        failures.add(failure);
+        errorLength += failure.error().length();
+      }
+    }
+    return new Response.Failures(failures, RowWriter.EMPTY_VALUE);
+  }
+
+  /** Returns null if the row at {@code key} is not of {@code kind}. */
+  private Response.@Nullable FailedInvocation describeFailure(
+      Request.FailureKind kind, byte[] key) {
+    return switch (kind) {
+      case PAUSED_KEY, FAILED_KEY -> {
+        KeyRow row = keys.load(KeyId.readFrom(Table.readFields(key)));
+        yield kind == Request.FailureKind.FAILED_KEY && row.isPausedByOperator
+            ? null
+            : describePausedKey(row);
+      }
+      case DEAD_LETTER -> DeadLetters.describeRow(key, journal.getExisting(key));
+      case BLOCKED_TIMER ->
+          describeBlockedTimer(keys.load(KeyId.readFrom(new ByteReader(TimeIndex.getSuffix(key)))));
+    };
   }
 
   private Response.FailedInvocation describePausedKey(KeyRow row) {

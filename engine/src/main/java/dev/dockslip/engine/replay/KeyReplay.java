@@ -18,6 +18,8 @@ import dev.dockslip.protocol.message.JournalRecord;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.message.StateValues;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
@@ -44,6 +46,7 @@ public final class KeyReplay {
   private final InvocationEnvironment environment;
   private final KeyId keyId;
   private final KnownRows rows = new KnownRows();
+  private final StateMigrations migrations = new StateMigrations();
   private @Nullable StoredRecord previous;
   private int matchedCount;
   private int unknownStateCount;
@@ -95,7 +98,9 @@ public final class KeyReplay {
     // A record does not say which calls its redrive has added, so all count as the dead letter's.
     Invocation invocation =
         record.invocation().redriven() ? record.invocation().toRedriven() : record.invocation();
-    RunResult result = new InvocationContext(environment, keyId, invocation, data).runHandler(null);
+    InvocationContext context = new InvocationContext(environment, keyId, invocation, data);
+    context.setStateListener(migrations);
+    RunResult result = context.runHandler(null);
     if (rows.getUnknownReadCount() > unknownReadCount) {
       unknownStateCount++;
       return null;
@@ -143,10 +148,38 @@ public final class KeyReplay {
   }
 
   private JournalRecord describeRecord(StoredRecord record) {
-    return StateValues.convertValues(
+    JournalRecord described =
         NetTimerChanges.removeRedundantChanges(
-            record.describe(keyId, previous), loadPreviousData()),
+            removeRedundantDeletions(record).describe(keyId, previous), loadPreviousData());
+    return StateValues.convertValues(
+        described.withChanges(
+            described.stateChanges().stream().map(migrations::migrateChange).toList(),
+            described.timerChanges()),
         VersionedCodec::unpackValue);
+  }
+
+  /**
+   * Omits the deletions of rows that the key cannot have had. A run makes them once it has written
+   * a row of its own, and which values and timers get one depends on the release.
+   */
+  private StoredRecord removeRedundantDeletions(StoredRecord record) {
+    byte[] prefix = Table.KEY_DATA.startKey(keyId).toByteArray();
+    boolean hasOwnRows = loadPreviousData().hasOwnRows();
+    List<RowChange> changes = new ArrayList<>();
+    for (RowChange change : record.rowChanges()) {
+      if (hasOwnRows || change.value() != null || KeyId.isPointRowKey(change.key())) {
+        changes.add(change);
+      }
+      hasOwnRows &= !Arrays.equals(change.key(), prefix);
+    }
+    return new StoredRecord(
+        record.previousIndex(),
+        record.invocation(),
+        record.error(),
+        record.inlineData(),
+        record.previousValues(),
+        changes,
+        record.effects());
   }
 
   private static StoredRecord createRecord(StoredRecord original, KeyData data, Effects effects) {

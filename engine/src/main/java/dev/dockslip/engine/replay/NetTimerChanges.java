@@ -16,22 +16,11 @@ final class NetTimerChanges {
 
   /** Returns {@code record} without the timer changes that {@code previousData} already has. */
   static JournalRecord removeRedundantChanges(JournalRecord record, KeyData previousData) {
-    return new JournalRecord(
-        record.invocationId(),
-        record.timeMillis(),
-        record.trigger(),
-        record.failedRunCount(),
-        record.redriven(),
-        record.error(),
-        record.previousStateKnown(),
+    return record.withChanges(
         record.stateChanges(),
         record.timerChanges().stream()
             .filter(change -> !isRedundant(change, record, previousData))
-            .toList(),
-        record.emits(),
-        record.messages(),
-        record.calls(),
-        record.reply());
+            .toList());
   }
 
   private static boolean isRedundant(

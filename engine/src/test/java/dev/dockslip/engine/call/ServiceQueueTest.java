@@ -13,7 +13,6 @@ import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.protocol.message.PermitMessage;
 import dev.dockslip.protocol.transport.EventLoop;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -119,7 +118,6 @@ class ServiceQueueTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "ServiceLimiter", message = "circuit without calls")
   void circuitIsNotReportedAsOpenLongAfterItsLastCall() {
     queue = createQueue(POLICY.withMaxConcurrency(2));
     automaticAnswer = FAILURE;

@@ -12,7 +12,6 @@ import dev.dockslip.engine.replay.ReplayResult;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.raft.Entry;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,7 +60,6 @@ class TimerReplayTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "UPGRADE-F9", message = "expected: 2.*but was: 1")
   void replayIgnoresTheClearingOfAnEmptyMap() {
     replayComparesNetChanges("cancel", "large cancel clear", "small cancel clear", true);
   }

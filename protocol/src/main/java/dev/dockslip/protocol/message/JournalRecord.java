@@ -32,6 +32,25 @@ public record JournalRecord(
     List<Call> calls,
     byte @Nullable [] reply) {
 
+  /** Returns this record with other changes of state and timers. */
+  public JournalRecord withChanges(
+      List<StateChange> newStateChanges, List<TimerChange> newTimerChanges) {
+    return new JournalRecord(
+        invocationId,
+        timeMillis,
+        trigger,
+        failedRunCount,
+        redriven,
+        error,
+        previousStateKnown,
+        newStateChanges,
+        newTimerChanges,
+        emits,
+        messages,
+        calls,
+        reply);
+  }
+
   /** The input of an invocation. */
   public sealed interface Trigger {
     byte[] payload();

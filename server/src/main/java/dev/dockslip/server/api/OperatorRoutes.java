@@ -2,15 +2,19 @@ package dev.dockslip.server.api;
 
 import dev.dockslip.client.Admin;
 import dev.dockslip.protocol.Limits;
+import dev.dockslip.protocol.message.Request;
 import dev.dockslip.server.http.ApiRequest;
 import dev.dockslip.server.http.ApiResponse;
 import dev.dockslip.server.http.Json;
+import dev.dockslip.server.http.Problem;
+import dev.dockslip.server.http.ProblemType;
 import dev.dockslip.server.http.Role;
 import dev.dockslip.server.http.Route;
 import dev.dockslip.server.journal.OpenCallJson;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -24,7 +28,7 @@ final class OperatorRoutes {
   private record EntryList(List<?> entries, boolean hasMore) {}
 
   private interface Listing {
-    CompletableFuture<? extends List<?>> listEntries(Admin admin, int limit);
+    CompletableFuture<? extends List<?>> listEntries(Admin admin, int limit, ListingMemory memory);
   }
 
   private interface KeyCommand {
@@ -36,6 +40,7 @@ final class OperatorRoutes {
   }
 
   private final ApiContext context;
+  private final Semaphore listingBudget = ListingMemory.createBudget();
 
   OperatorRoutes(ApiContext context) {
     this.context = context;
@@ -43,9 +48,9 @@ final class OperatorRoutes {
 
   List<Route> createRoutes() {
     return List.of(
-        createListRoute("/v1/paused-keys", Admin::listPausedKeys),
-        createListRoute("/v1/dead-letters", Admin::listDeadLetters),
-        createListRoute("/v1/blocked-timers", Admin::listBlockedTimers),
+        createListRoute("/v1/paused-keys", Request.FailureKind.PAUSED_KEY),
+        createListRoute("/v1/dead-letters", Request.FailureKind.DEAD_LETTER),
+        createListRoute("/v1/blocked-timers", Request.FailureKind.BLOCKED_TIMER),
         Route.get("/v1/open-calls", Role.CONSUME)
             .acceptQuery("limit", "min_age_ms")
             .handleRequest(this::listOpenCalls),
@@ -66,7 +71,9 @@ final class OperatorRoutes {
             .handleBody(this::resolveCall));
   }
 
-  private Route createListRoute(String path, Listing listing) {
+  private Route createListRoute(String path, Request.FailureKind kind) {
+    Listing listing =
+        (admin, limit, memory) -> admin.listFailures(kind, limit, memory::reserveFailure);
     return Route.get(path, Role.CONSUME)
         .acceptQuery("limit")
         .handleRequest(request -> listEntries(request, listing));
@@ -78,17 +85,29 @@ final class OperatorRoutes {
         Duration.ofMillis(request.getNumber("min_age_ms", 0, Long.MAX_VALUE, defaultMillis));
     return listEntries(
         request,
-        (admin, limit) -> admin.listOpenCalls(minAge, limit).thenApply(OpenCallJson::convertCalls));
+        (admin, limit, memory) ->
+            admin
+                .listOpenCalls(minAge, limit, memory::reserveCall)
+                .thenApply(OpenCallJson::convertCalls));
   }
 
   private CompletableFuture<ApiResponse> listEntries(ApiRequest request, Listing listing) {
     int limit = (int) request.getNumber("limit", 1, MAX_LIMIT, DEFAULT_LIMIT);
+    ListingMemory memory = new ListingMemory(listingBudget);
     return listing
-        .listEntries(context.getClient().getAdmin(), limit + 1)
+        .listEntries(context.getClient().getAdmin(), limit + 1, memory)
         .thenApply(
-            entries ->
-                ApiResponse.ofJson(
-                    new EntryList(entries.stream().limit(limit).toList(), entries.size() > limit)));
+            entries -> {
+              if (entries.isEmpty() && memory.isExhausted()) {
+                throw new Problem(
+                    ProblemType.OVERLOADED, "other listings use the node's memory for listings");
+              }
+              return ApiResponse.ofJson(
+                  new EntryList(
+                      entries.stream().limit(limit).toList(),
+                      entries.size() > limit || memory.isExhausted()));
+            })
+        .whenComplete((_, _) -> memory.releaseBytes());
   }
 
   private Route createKeyRoute(String action, KeyCommand command) {

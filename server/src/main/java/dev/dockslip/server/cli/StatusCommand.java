@@ -64,7 +64,12 @@ final class StatusCommand extends AdminCommand {
                 result.controllerId() == 0 ? "none" : result.controllerId(),
                 result.placementVersion(),
                 result.formatVersion()));
-    lines.add("Under-replicated partitions: " + result.underReplicatedPartitions());
+    List<Integer> underReplicatedIds = new ArrayList<>(result.underReplicatedPartitions());
+    boolean hasControlGroup = underReplicatedIds.removeIf(id -> id == Placement.CONTROL_GROUP_ID);
+    lines.add(
+        "Under-replicated partitions: "
+            + underReplicatedIds
+            + (hasControlGroup ? " and the control group" : ""));
     lines.add("Moving partitions: " + result.movingPartitions());
     if (!result.partitionsWithCallsSuspended().isEmpty()) {
       lines.add(

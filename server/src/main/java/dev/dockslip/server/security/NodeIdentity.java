@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.bouncycastle.asn1.x509.GeneralName;
 
 /** What a node's certificate attests, as the subject alternative name {@link #toUri}. */
 public record NodeIdentity(UUID clusterId, int nodeId) {
@@ -27,6 +28,7 @@ public record NodeIdentity(UUID clusterId, int nodeId) {
       throw new IllegalArgumentException("the certificate is malformed: " + exception, exception);
     }
     return names.stream()
+        .filter(name -> name.getFirst().equals(GeneralName.uniformResourceIdentifier))
         .map(name -> URI_FORMAT.matcher(String.valueOf(name.get(1))))
         .filter(Matcher::matches)
         .map(uri -> new NodeIdentity(UUID.fromString(uri.group(1)), Integer.parseInt(uri.group(2))))

@@ -15,7 +15,11 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The state of every node and partition, including those that do not answer. */
+/**
+ * The state of every node and partition, including those that do not answer.
+ *
+ * @param underReplicatedPartitions can include {@link Placement#CONTROL_GROUP_ID}
+ */
 public record ClusterReport(
     UUID clusterId,
     boolean serving,
@@ -77,7 +81,10 @@ public record ClusterReport(
         controlGroup.assignment().replicas(),
         cluster.nodes(),
         partitions,
-        listIds(cluster, ClusterStatus.GroupState::underReplicated),
+        cluster.groups().stream()
+            .filter(ClusterStatus.GroupState::underReplicated)
+            .map(group -> group.assignment().id())
+            .toList(),
         listIds(cluster, group -> group.assignment().isMoving()),
         listIds(cluster, group -> group.status() != null && group.status().callsSuspended()),
         cluster.hotKeys(),

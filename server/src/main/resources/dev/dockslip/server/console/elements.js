@@ -2,6 +2,9 @@
 
 const POLL_INTERVAL_MILLIS = 1000;
 
+/** A node waits 2 s for the status of an unreachable one. */
+const OVERDUE_MILLIS = 3000;
+
 /** Children may be nodes, strings, numbers or arrays of them. False and undefined are omitted. */
 export function createElement(tag, properties, ...children) {
   const element = Object.assign(document.createElement(tag), properties);
@@ -63,18 +66,30 @@ function updateNode(node, newNode) {
 }
 
 /**
- * Calls `refresh` once a second until `signal` aborts. While it fails, the returned element shows
- * the error, and the `containers` that it fills are marked as stale.
+ * Calls `refresh` once a second until `signal` aborts. While it fails or is overdue, the returned
+ * element shows why, the `containers` that it fills are marked as stale, and `onStale` has run.
  */
-export function startPolling(signal, containers, refresh) {
+export function startPolling(signal, containers, refresh, onStale) {
   const errorText = createErrorText();
+  const showError = (message) => {
+    errorText.textContent = message;
+    containers.forEach((container) => container.classList.toggle("stale", message !== ""));
+    if (message !== "") {
+      onStale?.();
+    }
+  };
   const runPoll = async () => {
     if (signal.aborted) {
       return;
     }
     if (!document.hidden) {
-      errorText.textContent = await refresh().then(() => "", (error) => error.message);
-      containers.forEach((container) => container.classList.toggle("stale", errorText.textContent !== ""));
+      // An earlier error is more specific than the delay.
+      const overdueTimer = setTimeout(
+        () => showError(errorText.textContent || `${location.host} has not answered for ${OVERDUE_MILLIS / 1000} s`),
+        OVERDUE_MILLIS,
+      );
+      showError(await refresh().then(() => "", (error) => error.message));
+      clearTimeout(overdueTimer);
     }
     setTimeout(runPoll, POLL_INTERVAL_MILLIS);
   };

@@ -13,6 +13,8 @@ const SERVICE_WINDOW_MILLIS = 10_000;
 /** The threshold of the example alert DockslipTimersLate. */
 const MAX_TIMER_LAG_MILLIS = 5000;
 
+const CONTROL_GROUP_ID = 65_535;
+
 // The charts outlive the page, so that they keep their samples during a visit to another one.
 const runChart = new LiveChart("Handler runs per second", formatCount);
 const timerChart = new LiveChart("Timer backlog (oldest due)", formatMillis);
@@ -42,7 +44,7 @@ export function createOverviewPage(signal) {
     setContent(hotKeys, createHotKeyTable(cluster.hot_keys));
     setContent(subscriptions, cluster.serving ? createSubscriptionTable(lags) : createNote("Not all partitions answered."));
     setContent(partitions, createPartitionTable(cluster.partitions));
-  });
+  }, () => setContent(health, createBox("row", createBadge("Health unknown", "muted"))));
   const serviceError = startPolling(signal, [services], async () => {
     const metrics = await fetchServiceMetrics();
     const now = performance.now();
@@ -78,7 +80,8 @@ function createHealthBadges(cluster) {
     ["Partitions with late timers", countPartitions((status) => status.timer_lag_millis > MAX_TIMER_LAG_MILLIS), "bad"],
     ["Unreachable nodes", cluster.nodes.filter((node) => !node.reachable).length, "warning"],
     ["Control groups without a leader", Number(cluster.controller_id === 0), "warning"],
-    ["Under-replicated partitions", cluster.under_replicated_partitions.length, "warning"],
+    ["Under-replicated partitions", cluster.under_replicated_partitions.filter((id) => id !== CONTROL_GROUP_ID).length, "warning"],
+    ["Under-replicated control groups", Number(cluster.under_replicated_partitions.includes(CONTROL_GROUP_ID)), "warning"],
     ["Partitions with suspended calls", cluster.partitions_with_calls_suspended.length, "warning"],
     ["Moving partitions", cluster.moving_partitions.length, "accent"],
   ];

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.server.Conditions;
 import dev.dockslip.server.ScriptedCluster;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,7 +33,6 @@ class OperatorListingTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "UPGRADE-F11", message = "entries of 200 KB|expected: 200")
   void listingOfLargeCallsEndsAtItsSizeLimit() {
     cluster.service.makeUnavailable("large");
     for (int index = 0; index < 50; index++) {
@@ -51,7 +49,6 @@ class OperatorListingTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "ClusterReport", message = "under-replicated groups")
   void controlGroupIsListedAsUnderReplicated() {
     cluster.nodes.getNode(3).stop();
     try {

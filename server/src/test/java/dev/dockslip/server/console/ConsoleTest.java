@@ -13,7 +13,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.server.Conditions;
 import dev.dockslip.server.ScriptedCluster;
 import dev.dockslip.server.cluster.LocalNode;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -98,7 +97,6 @@ class ConsoleTest {
   /** Runs late, because leaders move for some time after the pause. */
   @Test
   @Order(Integer.MAX_VALUE - 1)
-  @ExpectedFailure(bugs = "K18", type = Throwable.class, message = "Health unknown")
   void overviewIsNotHealthyWhileItsNodeHangs() {
     openPage(cluster.nodes.getNode(1), "");
     browser.waitForText("#health", "Healthy");

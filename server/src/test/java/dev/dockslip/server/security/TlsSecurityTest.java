@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dockslip.server.config.ConfigurationException;
 import dev.dockslip.server.security.CertificateAuthority.CertifiedKey;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -48,7 +47,6 @@ class TlsSecurityTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "NodeIdentity", message = "Expecting code to raise a throwable")
   void identityInADnsNameIsIgnored() throws Exception {
     CertifiedKey root = CertificateAuthority.create(IDENTITY.clusterId()).getRoot();
     X509Certificate issuer = root.certificate();

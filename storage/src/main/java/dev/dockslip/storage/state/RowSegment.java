@@ -39,6 +39,9 @@ final class RowSegment {
   /** The least that a {@link Cursor} reads at once. */
   private static final int READ_AHEAD_BYTES = 128 << 10;
 
+  /** Bytes that cannot be read so many times are lost, and need the same repair as damaged ones. */
+  private static final int MAX_READ_ATTEMPT_COUNT = 3;
+
   /** A segment that has just been opened, and the key hashes of its rows. */
   record Opened(RowSegment segment, int[] hashes) {}
 
@@ -153,13 +156,15 @@ final class RowSegment {
   private ByteBuffer readBytes(long offset, int length) {
     checkIntact(offset >= 0, "is truncated");
     ByteBuffer buffer = ByteBuffer.allocate(length);
+    int failureCount = 0;
     while (buffer.hasRemaining()) {
       Future<Integer> read = channel.read(buffer, offset + buffer.position());
-      if (read.state() == Future.State.FAILED) {
-        throw new UncheckedIOException(
-            new IOException("cannot read " + directory.getPath(number), read.exceptionNow()));
+      if (read.state() != Future.State.FAILED) {
+        checkIntact(read.resultNow() >= 0, "is truncated");
+      } else if (++failureCount == MAX_READ_ATTEMPT_COUNT) {
+        throw new CorruptSegmentException(
+            directory.getPath(number), "cannot be read: " + read.exceptionNow());
       }
-      checkIntact(read.resultNow() >= 0, "is truncated");
     }
     return buffer.flip();
   }

@@ -172,7 +172,6 @@ final class RocksDbStateStoreTest extends StateStoreContractTest {
 
   /** A closed channel fails the read at the same call as an unreadable sector. */
   @Test
-  @ExpectedFailure(bugs = "CORE-F11", message = "CorruptStateStoreException.*failed to read a row")
   void unreadableRowIsCorruption() throws IOException {
     writeRows(store.openPartition(0), 1, Map.of(POINT + "a", "value"));
     store.close();

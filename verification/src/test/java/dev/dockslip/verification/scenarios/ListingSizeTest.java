@@ -7,7 +7,6 @@ import dev.dockslip.api.ValueState;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -30,7 +29,6 @@ class ListingSizeTest extends SimulatedScenario {
       boolean requiresHazardousMaterialDeclaration) {}
 
   @Test
-  @ExpectedFailure(bugs = "UPGRADE-F14", message = "bytes of the page")
   void journalPageIsBoundedByItsUnpackedValues() {
     ValueState<Manifest> state = ValueState.of("manifest", Manifest.class);
     eventHandler =
@@ -57,7 +55,6 @@ class ListingSizeTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "UPGRADE-F14", message = "entries of 190 KB")
   void mapPageIsBoundedByItsUnpackedValues() {
     MapState<Manifest> state = MapState.of("manifests", Manifest.class);
     eventHandler = (context, event) -> context.state(state).put(event, Manifest.create(0));
@@ -75,7 +72,6 @@ class ListingSizeTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CALLS-F11", message = "characters of the page's errors")
   void pageOfPausedKeysIsBoundedByItsErrors() {
     eventHandler = (context, event) -> context.call("charge", PAYMENTS, event);
     paymentPolicy = paymentPolicy.withIdempotencyWindow(Duration.ofSeconds(100));

@@ -12,7 +12,6 @@ import dev.dockslip.engine.replay.Aspect;
 import dev.dockslip.engine.replay.KeyReplay;
 import dev.dockslip.engine.replay.ReplayResult;
 import dev.dockslip.protocol.message.Response;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -97,7 +96,6 @@ class MixedDeploymentTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "K18", message = "difference after a correct migration")
   void replayAcceptsACorrectStateMigration() {
     ReplayResult result = replayWithMigration(count -> "count " + count);
 
@@ -112,7 +110,6 @@ class MixedDeploymentTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CallQueues", message = "age of the oldest call")
   void callAgeIncludesAServiceThatTheLeaderLacks() {
     eventHandler = (context, event) -> context.call("charge", PAYMENTS, event);
     services.responder = _ -> RecordingServices.UNAVAILABLE;
