@@ -14,5 +14,6 @@ ends.
 
 **Cost and limits.** While unindexed calls exist, each lookup by key scans its partition's old calls.
 
-The fix is partial: the default listing still had only 5,865 to 5,868 of the 6,000 calls. The likely cause is
-that a call which enters a window gets a recent start time, so the default minimum age hides it.
+**Second cause.** After that fix, the default listing still had only 5,865 to 5,868 of the 6,000 calls. A call
+that entered a window got the current time as its start, so the default minimum age hid it. Its start now
+derives from its stored deadline and its service's idempotency window, and is never in the future.
