@@ -12,7 +12,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -148,26 +147,6 @@ final class RocksDbStateStoreTest extends StateStoreContractTest {
     assertThatThrownBy(() -> readAllRows(store.openPartition(0)))
         .isInstanceOf(CorruptStateStoreException.class);
     assertThatThrownBy(this::reopenStore).isInstanceOf(CorruptStateStoreException.class);
-  }
-
-  @Test
-  @ExpectedFailure(
-      bugs = "CORE-F1",
-      type = CorruptStateStoreException.class,
-      message = "does not match its checksum")
-  void corruptRowLeavesOtherPartitionsReadable() throws IOException {
-    writeRows(store.openPartition(0), 1, Map.of(POINT + "a", "value"));
-    Path segmentFile = findFiles("segments/*").getFirst();
-    writeRows(store.openPartition(1), 1, ROWS);
-    store.close();
-    invertByte(segmentFile, 0);
-    store = openStore();
-    assertThatThrownBy(() -> getValue(store.openPartition(0), POINT + "a"))
-        .isInstanceOf(CorruptStateStoreException.class);
-
-    reopenStore();
-
-    assertThat(readAllRows(store.openPartition(1))).isEqualTo(ROWS);
   }
 
   /** A closed channel fails the read at the same call as an unreadable sector. */

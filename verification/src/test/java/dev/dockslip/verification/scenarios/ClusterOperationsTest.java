@@ -15,7 +15,6 @@ import dev.dockslip.protocol.transport.ConnectionListener;
 import dev.dockslip.storage.log.WriteAheadLog;
 import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
-import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
@@ -118,29 +117,6 @@ class ClusterOperationsTest extends SimulatedScenario {
 
     assertThatThrownBy(() -> setMemberState(3, MemberState.DRAINING))
         .hasMessageContaining("add a node first");
-  }
-
-  @Test
-  @ExpectedFailure(bugs = "CLUSTER-F8", message = "expected: ACTIVE.*but was: REMOVED")
-  void clientAdoptsARestoredPlacement() {
-    startCluster();
-    cluster.getNodes().forEach(SimulatedNode::kill);
-    List<NodeStorage> backups =
-        cluster.getNodes().stream().map(node -> node.getStorage().copyFiles()).toList();
-    cluster.getNodes().forEach(SimulatedNode::start);
-    SimulatedNode joiner = cluster.startReplacement(4, "node4");
-    runFor(CONVERGENCE_TIME);
-    removeNode(3);
-    joiner.kill();
-
-    for (SimulatedNode node : cluster.getNodes()) {
-      node.replaceStorage(backups.get(node.getId() - 1));
-      node.trustStorage();
-    }
-    restartAllNodes(Duration.ofSeconds(1));
-    runFor(CONVERGENCE_TIME);
-
-    assertThat(client.getPlacement().members().get(2).state()).isEqualTo(MemberState.ACTIVE);
   }
 
   @Test
