@@ -12,6 +12,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 
 /**
  * An operator's commands and reports. Thread-safe.
@@ -104,22 +105,39 @@ public final class Admin {
 
   /** Lists up to {@code limit} paused keys, partition by partition. */
   public CompletableFuture<List<Response.FailedInvocation>> listPausedKeys(int limit) {
-    return listFailures(Request.FailureKind.PAUSED_KEY, limit);
+    return listFailures(Request.FailureKind.PAUSED_KEY, limit, failure -> true);
   }
 
   /** Like {@link #listPausedKeys}, without the keys that {@link #pauseKey} has paused. */
   public CompletableFuture<List<Response.FailedInvocation>> listFailedKeys(int limit) {
-    return listFailures(Request.FailureKind.FAILED_KEY, limit);
+    return listFailures(Request.FailureKind.FAILED_KEY, limit, failure -> true);
   }
 
   /** Lists up to {@code limit} dead letters, partition by partition. */
   public CompletableFuture<List<Response.FailedInvocation>> listDeadLetters(int limit) {
-    return listFailures(Request.FailureKind.DEAD_LETTER, limit);
+    return listFailures(Request.FailureKind.DEAD_LETTER, limit, failure -> true);
   }
 
   /** Lists up to {@code limit} keys whose due timers wait, each partition's oldest first. */
   public CompletableFuture<List<Response.FailedInvocation>> listBlockedTimers(int limit) {
-    return listFailures(Request.FailureKind.BLOCKED_TIMER, limit);
+    return listFailures(Request.FailureKind.BLOCKED_TIMER, limit, failure -> true);
+  }
+
+  /**
+   * Lists up to {@code limit} entries of {@code kind}, and ends before the first that fails {@code
+   * condition}, which can thereby bound the list's memory. It must not block.
+   */
+  public CompletableFuture<List<Response.FailedInvocation>> listFailures(
+      Request.FailureKind kind, int limit, Predicate<? super Response.FailedInvocation> condition) {
+    return PartitionListing.listEntries(
+        router.getPlacement(),
+        limit,
+        condition,
+        (partition, pageToken) ->
+            router
+                .call(new Request.ListFailures(partition, kind, pageToken), Response.Failures.class)
+                .thenApply(
+                    page -> new PartitionListing.Page<>(page.failures(), page.nextPageToken())));
   }
 
   /**
@@ -127,10 +145,20 @@ public final class Admin {
    * partition by partition.
    */
   public CompletableFuture<List<Response.OpenCall>> listOpenCalls(Duration minAge, int limit) {
+    return listOpenCalls(minAge, limit, call -> true);
+  }
+
+  /**
+   * Like {@link #listOpenCalls(Duration, int)}, but ends before the first call that fails {@code
+   * condition}, which can thereby bound the list's memory. It must not block.
+   */
+  public CompletableFuture<List<Response.OpenCall>> listOpenCalls(
+      Duration minAge, int limit, Predicate<? super Response.OpenCall> condition) {
     Ranges.checkRange("minAge", minAge, Duration.ZERO, Duration.ofMillis(Long.MAX_VALUE));
     return PartitionListing.listEntries(
         router.getPlacement(),
         limit,
+        condition,
         (partition, pageToken) ->
             router
                 .call(
@@ -173,17 +201,20 @@ public final class Admin {
    */
   public CompletableFuture<Void> deleteSubscription(String output, String subscription) {
     Limits.checkKey("subscription name", subscription);
+    IntFunction<CompletableFuture<Void>> deletion =
+        partition ->
+            ConditionalCommand.start(
+                router,
+                (commandId, version) ->
+                    new Request.DeleteSubscription(partition, output, subscription, version));
     return findPartitionsWithOutput(output)
         .thenCompose(
             partitions ->
-                callPartitions(
-                    partitions,
-                    partition ->
-                        ConditionalCommand.start(
-                            router,
-                            (commandId, version) ->
-                                new Request.DeleteSubscription(
-                                    partition, output, subscription, version))));
+                partitions.size() == 1
+                    ? deletion.apply(partitions.get(0))
+                    : new DeletionCheck(router)
+                        .checkSubscription(partitions, output, subscription)
+                        .thenCompose(accepted -> callPartitions(partitions, deletion::apply)));
   }
 
   /**
@@ -237,15 +268,20 @@ public final class Admin {
   /**
    * Deletes the keys of a type that the application no longer has, and returns their count. Their
    * state, timers, inputs and dead letters go with them, and their calls are stopped and dropped.
-   * Fails with {@code CONFLICT} while a leader's application, or another version of it, has the
-   * type.
+   * Fails with {@code CONFLICT} while any version of a node's application has the type, or a member
+   * does not answer.
    */
   public CompletableFuture<Long> purgeKeyType(String keyType) {
     Limits.checkKey("keyType", keyType);
-    return PagedPurge.start(
-        router,
-        listPartitions(),
-        (partition, pageToken) -> new Request.PurgeKeyType(partition, keyType, pageToken));
+    return new DeletionCheck(router)
+        .checkKeyType(keyType)
+        .thenCompose(
+            accepted ->
+                PagedPurge.start(
+                    router,
+                    listPartitions(),
+                    (partition, pageToken) ->
+                        new Request.PurgeKeyType(partition, keyType, pageToken)));
   }
 
   /** Lets every partition make calls again after a forced recovery. */
@@ -296,7 +332,7 @@ public final class Admin {
     return callPartitions(listPartitions(), call);
   }
 
-  private static CompletableFuture<Void> callPartitions(
+  static CompletableFuture<Void> callPartitions(
       List<Integer> partitions, IntFunction<CompletableFuture<?>> call) {
     return CompletableFuture.allOf(
         partitions.stream().map(call::apply).toArray(CompletableFuture<?>[]::new));
@@ -342,17 +378,5 @@ public final class Admin {
 
   private static boolean hasReason(Throwable failure, DockslipException.Reason reason) {
     return failure instanceof DockslipException refusal && refusal.getReason() == reason;
-  }
-
-  private CompletableFuture<List<Response.FailedInvocation>> listFailures(
-      Request.FailureKind kind, int limit) {
-    return PartitionListing.listEntries(
-        router.getPlacement(),
-        limit,
-        (partition, pageToken) ->
-            router
-                .call(new Request.ListFailures(partition, kind, pageToken), Response.Failures.class)
-                .thenApply(
-                    page -> new PartitionListing.Page<>(page.failures(), page.nextPageToken())));
   }
 }

@@ -12,7 +12,6 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
@@ -39,6 +38,7 @@ final class HostContext {
   private final ArrayDeque<OutboundLink> changedLinks = new ArrayDeque<>();
   private final Placement configuredPlacement;
   private final Consumer<Placement> placementChangeHandler;
+  private final Runnable foundingHandler;
   private Set<Integer> replicationPeerIds = new TreeSet<>();
   private boolean isFlushScheduled;
 
@@ -51,18 +51,26 @@ final class HostContext {
   /** The groups of {@link #placement} that have a replica on this node. */
   List<Placement.Partition> localGroups = List.of();
 
+  /** Set while this founder waits for the others. Meanwhile {@link #placement} has version 0. */
+  @Nullable FoundingQuorum foundingQuorum;
+
   boolean isStarted;
   boolean isHandingOver;
   boolean isDiskSpaceLow;
 
-  /** Creates a context that passes the previous placement to {@code placementChangeHandler}. */
+  /**
+   * Creates a context that passes the previous placement to {@code placementChangeHandler}, and
+   * runs {@code foundingHandler} when a {@link FoundingQuorum} is reached.
+   */
   HostContext(
       int nodeId,
       Placement configuredPlacement,
       int maxFormatVersion,
       ReplicationHost.Environment environment,
       PeerConnections.Acceptor acceptor,
-      Consumer<Placement> placementChangeHandler) {
+      Consumer<Placement> placementChangeHandler,
+      Runnable foundingHandler) {
+    this.foundingHandler = foundingHandler;
     this.nodeId = nodeId;
     this.maxFormatVersion = maxFormatVersion;
     this.configuredPlacement = configuredPlacement;
@@ -75,10 +83,16 @@ final class HostContext {
     this.metadata = new NodeMetadata(logStore);
     long startPosition = logStore.getWrittenPosition();
     metadata.claimStore(configuredPlacement.clusterId(), nodeId);
+    Placement stored = metadata.getPlacement(maxFormatVersion);
+    if (stored != null
+        && logStore.getCondition() == LogStore.Condition.INTACT
+        && FoundingQuorum.isUnused(nodeId, stored, metadata)) {
+      foundingQuorum = new FoundingQuorum(nodeId, stored);
+    }
     this.placement =
-        Objects.requireNonNullElse(
-            metadata.getPlacement(maxFormatVersion),
-            Placement.createEmpty(configuredPlacement.clusterId(), List.of()));
+        stored == null || foundingQuorum != null
+            ? Placement.createEmpty(configuredPlacement.clusterId(), List.of())
+            : stored;
     this.bootHistory = new BootHistory(metadata, environment.random().nextLong(), startPosition);
   }
 
@@ -94,6 +108,10 @@ final class HostContext {
           "placement is of cluster %s, expected %s"
               .formatted(offered.clusterId(), placement.clusterId()));
     }
+    if (foundingQuorum != null && offered.version() > 0) {
+      FoundingQuorum.checkSettings(nodeId, foundingQuorum.proposal, offered);
+      adoptProposal(foundingQuorum);
+    }
     if (offered.version() > placement.version()) {
       NodeIdFence.checkPlacement(nodeId, configuredPlacement, placement, offered);
       Placement previous = placement;
@@ -102,6 +120,23 @@ final class HostContext {
       placementChangeHandler.accept(previous);
       scheduleFlush();
     }
+  }
+
+  /** Takes the founding placement of a node that does not use it yet either. */
+  void handleProposal(int senderId, PlacementUpdate update) {
+    if (foundingQuorum != null
+        && foundingQuorum.addProposal(
+            senderId,
+            PlacementFormat.decodePlacement(update.encodedPlacement(), maxFormatVersion))) {
+      adoptProposal(foundingQuorum);
+    }
+  }
+
+  private void adoptProposal(FoundingQuorum quorum) {
+    foundingQuorum = null;
+    placement = quorum.proposal;
+    foundingHandler.run();
+    scheduleFlush();
   }
 
   /** Derives the local groups and their peers from the placement, and returns the former peers. */
