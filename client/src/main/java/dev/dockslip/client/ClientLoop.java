@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class ClientLoop {
   static final Duration TICK_INTERVAL = Duration.ofMillis(50);
 
-  /** The limit on operations that users have started through {@link #startOperation}. */
+  /** The limit on operations that users have started, and a separate one on their long polls. */
   static final int MAX_OPERATION_COUNT = 65_536;
 
   /** Work in progress, which has deadlines and ends with the client. */
@@ -35,6 +35,7 @@ final class ClientLoop {
   private final RandomGenerator random;
   private final Set<Activity> activities = new LinkedHashSet<>();
   private final AtomicInteger operationCount = new AtomicInteger();
+  private final AtomicInteger longPollCount = new AtomicInteger();
   private volatile @Nullable Thread thread;
   private volatile boolean closed;
 
@@ -84,21 +85,29 @@ final class ClientLoop {
    * Runs {@code operation} on the loop, and returns the future that it is to complete. Thread-safe.
    * The operation either runs before the activities are closed, or fails without running.
    */
-  synchronized <T> CompletableFuture<T> startOperation(Consumer<CompletableFuture<T>> operation) {
+  <T> CompletableFuture<T> startOperation(Consumer<CompletableFuture<T>> operation) {
+    return startOperation(operation, /* maxWait= */ Duration.ZERO);
+  }
+
+  /** Starts an operation that a partition may hold for {@code maxWait}. Thread-safe. */
+  synchronized <T> CompletableFuture<T> startOperation(
+      Consumer<CompletableFuture<T>> operation, Duration maxWait) {
+    AtomicInteger count = maxWait.isZero() ? operationCount : longPollCount;
     if (closed) {
       return CompletableFuture.failedFuture(createClosedException());
     }
-    if (operationCount.get() >= MAX_OPERATION_COUNT) {
+    if (count.get() >= MAX_OPERATION_COUNT) {
       return CompletableFuture.failedFuture(
           new DockslipException(
               DockslipException.Reason.OVERLOADED,
               "the client has "
                   + MAX_OPERATION_COUNT
-                  + " unanswered requests, which is the limit"));
+                  + (maxWait.isZero() ? " unanswered requests" : " requests that wait for emits")
+                  + ", which is the limit"));
     }
-    operationCount.incrementAndGet();
+    count.incrementAndGet();
     CompletableFuture<T> result = new CompletableFuture<>();
-    var unused = result.whenComplete((value, failure) -> operationCount.decrementAndGet());
+    var unused = result.whenComplete((value, failure) -> count.decrementAndGet());
     eventLoop.execute(() -> operation.accept(result));
     return result;
   }

@@ -203,7 +203,7 @@ public final class DockslipClient implements AutoCloseable {
     Ranges.checkRange("afterSequence", afterSequence, 0L, Long.MAX_VALUE);
     Ranges.checkRange("maxWait", maxWait, Duration.ZERO, MAX_WAIT);
     return router
-        .call(
+        .pollEmits(
             new Request.PeekEmits(
                 partition,
                 output.name(),
@@ -211,7 +211,7 @@ public final class DockslipClient implements AutoCloseable {
                 previousPage.historyId(),
                 maxWait.toMillis()),
             Response.PeekedEmits.class,
-            router.getRequestTimeout().plus(maxWait))
+            maxWait)
         .thenApply(
             page ->
                 new EmitPage<>(

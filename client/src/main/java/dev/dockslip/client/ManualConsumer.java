@@ -56,7 +56,7 @@ public final class ManualConsumer<T> {
             maxBytes,
             maxWait.toMillis());
     return router
-        .call(request, Response.Emits.class, router.getRequestTimeout().plus(maxWait))
+        .pollEmits(request, Response.Emits.class, maxWait)
         .thenApply(
             emits ->
                 new EmitBatch<>(

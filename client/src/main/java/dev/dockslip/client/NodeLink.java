@@ -64,6 +64,7 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
   private final Map<Long, PendingRequest> pendingRequests = new HashMap<>();
   private @Nullable Connection connection;
   private boolean ready;
+  private boolean hasFailed;
   private boolean metadataRequested;
   private long lastRequestId;
   private long silentTicks;
@@ -117,6 +118,11 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
   /** Returns whether the handshake has succeeded on the current connection. */
   boolean isReady() {
     return ready;
+  }
+
+  /** Returns whether a connection has failed, and no handshake has succeeded since. */
+  boolean hasFailed() {
+    return hasFailed && !ready;
   }
 
   boolean isResponsive() {
@@ -209,6 +215,13 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
   }
 
   @Override
+  public void onPartialFrame(Connection source) {
+    if (source.equals(connection)) {
+      silentTicks = 0;
+    }
+  }
+
+  @Override
   public void onClose(Connection source) {
     if (source.equals(connection)) {
       String tlsFailure = source.getTlsFailure();
@@ -240,6 +253,7 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
   private void disconnect(String reason) {
     boolean wasReady = ready;
     problem = reason;
+    hasFailed = true;
     dropConnection();
     reconnectTimeNanos = loop.getNanoTime() + reconnectBackoff.nextDelayNanos();
     if (wasReady) {

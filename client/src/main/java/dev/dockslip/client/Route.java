@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class Route {
   private static final int NO_LEADER = 0;
 
+  /** After this many polls without a leader, the known term may belong to a replaced cluster. */
+  private static final int MAX_LEADERLESS_POLL_COUNT = 10;
+
   /** A sender on a route. */
   interface Observer {
     /** Unanswered requests were abandoned, and the route may have become connected. */
@@ -35,6 +38,7 @@ final class Route {
   private final Set<Observer> observers = new LinkedHashSet<>();
   private Placement.Partition partition;
   private long term;
+  private int leaderlessPollCount;
   private int leaderId = NO_LEADER;
   private @Nullable NodeLink leaderLink;
 
@@ -119,6 +123,11 @@ final class Route {
   void pollReplicas() {
     if (observers.isEmpty()) {
       return;
+    }
+    leaderlessPollCount = leaderLink == null ? leaderlessPollCount + 1 : 0;
+    if (leaderlessPollCount == MAX_LEADERLESS_POLL_COUNT) {
+      leaderlessPollCount = 0;
+      term = 0;
     }
     List<NodeLink> links = getReplicaLinks();
     links.forEach(NodeLink::markInUse);

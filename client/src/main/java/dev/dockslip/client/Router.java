@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Router implements NodeLink.Listener, ClientLoop.Activity {
   private static final int POLL_INTERVAL_TICKS = 2;
+  private static final int PLACEMENT_CHECK_INTERVAL_TICKS = 20;
 
   /** Receives what nodes send outside of any route. */
   interface NodeObserver {
@@ -53,6 +54,7 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
   /** Those of every node seen so far, because nodes differ during a deployment. Thread-safe. */
   private final Set<String> keyTypes = ConcurrentHashMap.newKeySet();
 
+  private final PlacementReports placementReports = new PlacementReports();
   private volatile Placement placement;
   private long tickCount;
 
@@ -158,12 +160,24 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
 
   <R extends Response> CompletableFuture<R> call(
       Request.ToPartition request, Class<R> responseType, Duration timeout) {
+    return startCall(request, responseType, timeout, /* maxWait= */ Duration.ZERO);
+  }
+
+  /** Like {@link #call}, for a request that waits up to {@code maxWait} for emits. */
+  <R extends Response> CompletableFuture<R> pollEmits(
+      Request.ToPartition request, Class<R> responseType, Duration maxWait) {
+    return startCall(request, responseType, settings.requestTimeout().plus(maxWait), maxWait);
+  }
+
+  private <R extends Response> CompletableFuture<R> startCall(
+      Request.ToPartition request, Class<R> responseType, Duration timeout, Duration maxWait) {
     Requests.checkEncodable(request);
     return loop.startOperation(
         result ->
             new PartitionCall<>(
                     this, request, responseType, result::complete, result::completeExceptionally)
-                .start(timeout));
+                .start(timeout),
+        maxWait);
   }
 
   @Override
@@ -171,6 +185,11 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
     UUID clusterId = metadata.placement().clusterId();
     if (!clusterId.equals(placement.clusterId())) {
       return "belongs to cluster " + clusterId + " instead of " + placement.clusterId();
+    }
+    int partitionCount = metadata.placement().partitions().size();
+    if (partitionCount != routesByPartition.size()) {
+      return "has %d partitions instead of %d, so the cluster was founded again; connect a new client"
+          .formatted(partitionCount, routesByPartition.size());
     }
     return link.equals(linksByNodeId.get(metadata.nodeId()))
         ? null
@@ -181,9 +200,12 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
   public void onMetadata(NodeLink link, Response.Metadata metadata, boolean handshake) {
     keyTypes.addAll(metadata.keyTypes());
     if (metadata.placement().version() > placement.version()) {
-      placement = metadata.placement();
-      updateLinks();
-      placement.partitions().forEach(partition -> getRoute(partition.id()).setPartition(partition));
+      adoptPlacement(metadata.placement());
+    } else if (metadata.placement().version() == placement.version()) {
+      metadata.placement().members().forEach(this::tryReportedAddress);
+    }
+    if (link.isReady()) {
+      placementReports.addReport(link, metadata, placement);
     }
     // updateLinks has stopped the link if its own metadata removes the node or changes its address.
     if (handshake && link.isReady()) {
@@ -211,6 +233,7 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
 
   @Override
   public void onDisconnect(NodeLink link) {
+    placementReports.removeLink(link);
     getRoutes().forEach(Route::updateLink);
   }
 
@@ -223,6 +246,9 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
         linksByNodeId.values().forEach(NodeLink::markInUse);
       }
     }
+    if (tickCount % PLACEMENT_CHECK_INTERVAL_TICKS == 0) {
+      replaceObsoletePlacement();
+    }
   }
 
   @Override
@@ -230,21 +256,55 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
     loop.removeActivity(this);
   }
 
+  private void adoptPlacement(Placement newPlacement) {
+    placement = newPlacement;
+    placementReports.clearReports();
+    updateLinks();
+    placement.partitions().forEach(partition -> getRoute(partition.id()).setPartition(partition));
+  }
+
+  private void replaceObsoletePlacement() {
+    Placement replacement = placementReports.findReplacement(getReadyLinks());
+    if (replacement != null) {
+      announcedVersion = 0;
+      adoptPlacement(replacement);
+      getRoutes().forEach(Route::updateLink);
+    }
+  }
+
+  /** Nodes report their own settings, which differ while a change of address is rolled out. */
+  private void tryReportedAddress(Placement.Member member) {
+    NodeLink link = linksByNodeId.get(member.id());
+    if (link != null && link.hasFailed() && !link.getAddress().equals(member.clientAddress())) {
+      link.stop();
+      startLink(member);
+    }
+  }
+
   /** Keeps one link to the current address of each member. */
   private void updateLinks() {
-    for (Placement.Member member : placement.members()) {
-      boolean isMember = member.state() != Placement.MemberState.REMOVED;
-      NodeLink link = linksByNodeId.get(member.id());
-      if (link != null && !(isMember && link.getAddress().equals(member.clientAddress()))) {
+    for (int nodeId : getLinkedNodeIds()) {
+      Placement.Member member = placement.findMember(nodeId);
+      NodeLink link = requireNonNull(linksByNodeId.get(nodeId));
+      if (member == null
+          || member.state() == Placement.MemberState.REMOVED
+          || !link.getAddress().equals(member.clientAddress())) {
         link.stop();
-        linksByNodeId.remove(member.id());
-      }
-      if (isMember && !linksByNodeId.containsKey(member.id())) {
-        NodeLink newLink = new NodeLink(loop, network, member.clientAddress(), settings, this);
-        linksByNodeId.put(member.id(), newLink);
-        newLink.start();
+        linksByNodeId.remove(nodeId);
       }
     }
+    for (Placement.Member member : placement.members()) {
+      if (member.state() != Placement.MemberState.REMOVED
+          && !linksByNodeId.containsKey(member.id())) {
+        startLink(member);
+      }
+    }
+  }
+
+  private void startLink(Placement.Member member) {
+    NodeLink link = new NodeLink(loop, network, member.clientAddress(), settings, this);
+    linksByNodeId.put(member.id(), link);
+    link.start();
   }
 
   /** Every node announces a new placement, but one of them is asked for it. */

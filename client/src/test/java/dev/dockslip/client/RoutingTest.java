@@ -3,6 +3,7 @@ package dev.dockslip.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.client.DockslipException.Reason;
+import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RoutingTest {
@@ -102,6 +104,102 @@ class RoutingTest {
   }
 
   @Test
+  void keepsAConnectionOnWhichAFrameArrivesSlowly() {
+    var status = requestStatus();
+    var attempt = takeStatusRequest(1);
+    cluster.getNode(1).paused = true;
+
+    for (int second = 0; second < 10; second++) {
+      cluster.advanceMillis(1000);
+      cluster.getNode(1).sendPartialFrame();
+    }
+    attempt.respond(STATUS);
+
+    assertThat(cluster.getResult(status)).isEqualTo(STATUS);
+  }
+
+  @Test
+  void findsTheLeaderOfAClusterThatWasFoundedAgain() {
+    cluster.getNode(3).sendNotification(cluster.electLeader(0, 3));
+    cluster.resetLeader(0, 2);
+    restartNodes();
+
+    var unused = requestStatus();
+    takeStatusRequest(3).refuse(ErrorCode.NOT_LEADER);
+    cluster.advanceMillis(2000);
+
+    takeStatusRequest(2);
+  }
+
+  @Test
+  void refusesAClusterThatWasFoundedAgainWithOtherPartitions() {
+    Placement old = client.getPlacement();
+    reportPlacement(Placement.createUniform(old.clusterId(), old.members(), 3, 3));
+    restartNodes();
+
+    var status = requestStatus();
+    cluster.advanceMillis(31_000);
+
+    assertThat(cluster.getFailure(status)).hasMessageContaining("connect a new client");
+  }
+
+  @Test
+  void followsAnAddressThatOnlySomeNodesReport() {
+    cluster.getNode(1).port = 11;
+    cluster.getNode(1).ownPlacement = movePlacementOfFirstNode();
+    cluster.getNode(2).ownPlacement = movePlacementOfFirstNode();
+    restartNodes();
+
+    var unused = requestStatus();
+    cluster.advanceMillis(1000);
+
+    takeStatusRequest(1);
+  }
+
+  @Test
+  void adoptsAddressesThatAllNodesReportUnderTheSameVersion() {
+    Placement moved = movePlacementOfFirstNode();
+    cluster.getNode(1).port = 11;
+    reportPlacement(moved);
+    restartNodes();
+
+    cluster.advanceMillis(5000);
+
+    assertThat(client.getPlacement()).isEqualTo(moved);
+  }
+
+  @Test
+  void adoptsALowerPlacementVersionOnlyOnceNoNodeHasTheHigherOne() {
+    Placement restored = client.getPlacement();
+    cluster.removeMember(3);
+    restartNodes();
+    cluster.getNode(1).ownPlacement = restored;
+    restartNodes();
+    cluster.advanceMillis(10_000);
+    assertThat(client.getPlacement().version()).isGreaterThan(restored.version());
+
+    reportPlacement(restored);
+    cluster.electLeader(0, 3);
+    restartNodes();
+    cluster.advanceMillis(5000);
+
+    assertThat(client.getPlacement()).isEqualTo(restored);
+    var unused = requestStatus();
+    takeStatusRequest(3);
+  }
+
+  @Test
+  void longPollsDoNotUseUpTheLimitOfOtherRequests() {
+    for (int count = 0; count < ClientLoop.MAX_OPERATION_COUNT; count++) {
+      var unused = client.peekEmits(ScriptedCluster.OUTPUT, 0, 0, Duration.ofMinutes(1));
+    }
+
+    assertThat(requestStatus()).isNotDone();
+    assertThat(client.peekEmits(ScriptedCluster.OUTPUT, 0, 0, Duration.ofMinutes(1)))
+        .isCompletedExceptionally();
+  }
+
+  @Test
   void reconnectsAfterAMalformedFrame() {
     cluster.getNode(1).sendBytes(new byte[] {99});
     cluster.advanceMillis(100);
@@ -174,6 +272,29 @@ class RoutingTest {
 
     assertThat(cluster.getFailure(pending).getReason()).isEqualTo(Reason.CLOSED);
     assertThat(cluster.getFailure(requestStatus()).getReason()).isEqualTo(Reason.CLOSED);
+  }
+
+  private Placement movePlacementOfFirstNode() {
+    Placement old = client.getPlacement();
+    return new Placement(
+        old.clusterId(),
+        old.version(),
+        old.formatVersion(),
+        List.of(
+            new Placement.Member(1, "peer:1", "node:11"),
+            old.members().get(1),
+            old.members().get(2)),
+        old.partitions(),
+        old.controlGroup());
+  }
+
+  private void reportPlacement(Placement placement) {
+    IntStream.rangeClosed(1, 3).forEach(nodeId -> cluster.getNode(nodeId).ownPlacement = placement);
+  }
+
+  private void restartNodes() {
+    IntStream.rangeClosed(1, 3).forEach(nodeId -> cluster.getNode(nodeId).closeConnections());
+    cluster.advanceMillis(200);
   }
 
   private CompletableFuture<Response.PartitionStatus> requestStatus() {

@@ -22,6 +22,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Three nodes and two partitions, without sockets. Nodes answer pings and metadata requests, and
@@ -89,6 +90,11 @@ final class ScriptedCluster implements Network {
     return leaders.get(partition);
   }
 
+  /** Starts the terms of {@code partition} again, as a new founding does. */
+  void resetLeader(int partition, int nodeId) {
+    leaders.set(partition, new Response.Leader(partition, 1, nodeId));
+  }
+
   /** Marks {@code nodeId} as removed in every node's metadata, without a notification. */
   void removeMember(int nodeId) {
     placement =
@@ -130,11 +136,12 @@ final class ScriptedCluster implements Network {
 
   @Override
   public Connection connect(String address, ConnectionListener listener) {
-    Node node = getNode(Integer.parseInt(address.substring("node:".length())));
+    int port = Integer.parseInt(address.substring("node:".length()));
+    Node node = getNode(port % 10);
     FakeConnection connection = new FakeConnection(node, listener);
     node.connections.add(connection);
     node.connectionCount++;
-    if (node.killed) {
+    if (node.killed || node.port != port) {
       connection.close();
     }
     return connection;
@@ -159,8 +166,15 @@ final class ScriptedCluster implements Network {
     boolean killed;
     int connectionCount;
 
+    /** Its last digit is the node's id. */
+    int port;
+
+    /** Replaces the cluster's placement in this node's metadata. */
+    @Nullable Placement ownPlacement;
+
     private Node(int id) {
       this.id = id;
+      port = id;
     }
 
     void closeConnections() {
@@ -183,7 +197,12 @@ final class ScriptedCluster implements Network {
       loop.runDueTasks();
     }
 
+    void sendPartialFrame() {
+      connections.forEach(connection -> connection.listener.onPartialFrame(connection));
+    }
+
     private Response.Metadata getMetadata() {
+      Placement placement = ownPlacement == null ? ScriptedCluster.this.placement : ownPlacement;
       return new Response.Metadata(
           id,
           new Placement(

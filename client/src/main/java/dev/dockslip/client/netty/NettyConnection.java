@@ -44,6 +44,7 @@ final class NettyConnection implements Connection {
 
   private static final int MAX_UNAUTHENTICATED_FRAME_BYTES = 512;
   private static final int FIRST_FRAME_TIMEOUT_SECONDS = 10;
+  private static final long PARTIAL_FRAME_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final NettyEventLoop eventLoop;
   private final ConnectionListener listener;
@@ -216,6 +217,11 @@ final class NettyConnection implements Connection {
   }
 
   private final class FrameDecoder extends LengthFieldBasedFrameDecoder {
+    private boolean hasPartialFrame;
+
+    /** When the incomplete frame began to arrive, or was last reported. */
+    private long reportTimeNanos;
+
     FrameDecoder() {
       super(LENGTH_BYTES + MAX_FRAME_BYTES, 0, LENGTH_BYTES, 0, LENGTH_BYTES);
     }
@@ -226,6 +232,21 @@ final class NettyConnection implements Connection {
       super.channelRead(context, message);
       if (clientBuffers != null) {
         clientBuffers.recordInput(receivedBytes, internalBuffer().capacity());
+      }
+      reportPartialFrame();
+    }
+
+    private void reportPartialFrame() {
+      if (closed || actualReadableBytes() == 0) {
+        return;
+      }
+      long nowNanos = System.nanoTime();
+      if (!hasPartialFrame) {
+        hasPartialFrame = true;
+        reportTimeNanos = nowNanos;
+      } else if (nowNanos - reportTimeNanos >= PARTIAL_FRAME_INTERVAL_NANOS) {
+        reportTimeNanos = nowNanos;
+        eventLoop.runTask(() -> listener.onPartialFrame(NettyConnection.this));
       }
     }
 
@@ -242,6 +263,7 @@ final class NettyConnection implements Connection {
       Object frame = super.decode(context, input);
       if (frame != null) {
         startingSession = null;
+        hasPartialFrame = false;
       }
       return frame;
     }

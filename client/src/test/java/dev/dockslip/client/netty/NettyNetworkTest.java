@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -50,6 +51,20 @@ class NettyNetworkTest {
 
     for (byte[] frame : frames) {
       assertThat(Arrays.mismatch(accepting.frames.take(), frame)).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void reportsAFrameThatArrivesSlowly() throws Exception {
+    int port = network.listen("127.0.0.1:0", accepting).getPort();
+    try (Socket socket = new Socket(InetAddress.getByName("127.0.0.1"), port)) {
+      socket.getOutputStream().write(ByteBuffer.allocate(4).putInt(1000).array());
+      for (int count = 0; count < 500 && accepting.partialFrames.isEmpty(); count++) {
+        socket.getOutputStream().write(0);
+        Thread.sleep(20);
+      }
+
+      assertThat(accepting.partialFrames).isNotEmpty();
     }
   }
 
@@ -196,6 +211,12 @@ class NettyNetworkTest {
   private static final class RecordingListener implements ConnectionListener {
     final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
     final BlockingQueue<Connection> closures = new LinkedBlockingQueue<>();
+    final BlockingQueue<Connection> partialFrames = new LinkedBlockingQueue<>();
+
+    @Override
+    public void onPartialFrame(Connection connection) {
+      partialFrames.add(connection);
+    }
 
     @Override
     public void onFrame(Connection connection, byte[] frame) {
