@@ -17,6 +17,9 @@ final class ConsumerGroups {
   private static final int MAX_MEMBER_COUNT = 16_384;
   private static final long MAX_TIMEOUT_MILLIS = 600_000;
 
+  /** A running instance announces itself every 400 ms, however long its session timeout is. */
+  private static final long MAX_REJOIN_NANOS = TimeUnit.MILLISECONDS.toNanos(2500);
+
   private record Member(String output, String subscription, String name) {}
 
   private final LeaderClock clock;
@@ -56,6 +59,7 @@ final class ConsumerGroups {
             .map(Member::name)
             .sorted()
             .toList();
-    return new Response.Members(names, nowNanos - startNanos >= timeoutNanos / 2);
+    return new Response.Members(
+        names, nowNanos - startNanos >= Math.min(timeoutNanos / 2, MAX_REJOIN_NANOS));
   }
 }
