@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Date;
+import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -107,6 +108,7 @@ public final class CertificateAuthority {
         Stream.concat(
                 Stream.of(new GeneralName(GeneralName.uniformResourceIdentifier, identity.toUri())),
                 hosts.stream().map(CertificateAuthority::toGeneralName))
+            .distinct()
             .toArray(GeneralName[]::new);
     try {
       KeyPair keys = generateKeys();
@@ -135,6 +137,25 @@ public final class CertificateAuthority {
     } catch (GeneralSecurityException | OperatorCreationException exception) {
       throw new IllegalStateException("cannot certify " + identity + ": " + exception, exception);
     }
+  }
+
+  /** Returns the names and IP addresses for which {@code certificate} is valid. */
+  public static List<String> listHosts(X509Certificate certificate) {
+    Collection<List<?>> names;
+    try {
+      names = certificate.getSubjectAlternativeNames();
+    } catch (CertificateException exception) {
+      throw new IllegalArgumentException(
+          "cannot read the host names of " + certificate.getSubjectX500Principal(), exception);
+    }
+    return Stream.ofNullable(names)
+        .flatMap(Collection::stream)
+        .filter(
+            name ->
+                List.of(GeneralName.dNSName, GeneralName.iPAddress)
+                    .contains((Integer) name.getFirst()))
+        .map(name -> (String) name.get(1))
+        .toList();
   }
 
   private static GeneralName toGeneralName(String host) {

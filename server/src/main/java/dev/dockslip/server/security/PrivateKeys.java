@@ -13,6 +13,7 @@ import org.bouncycastle.asn1.x9.X9ObjectIdentifiers;
 import org.bouncycastle.openssl.PEMKeyPair;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.jspecify.annotations.Nullable;
 
 /** Reads EC and RSA private keys. */
 final class PrivateKeys {
@@ -26,7 +27,7 @@ final class PrivateKeys {
   static PrivateKey readKey(Path file, X509Certificate certificate) throws IOException {
     try (PEMParser parser = new PEMParser(Files.newBufferedReader(file))) {
       PrivateKeyInfo encodedKey =
-          switch (parser.readObject()) {
+          switch (readKeyObject(parser)) {
             case PrivateKeyInfo pkcs8Key -> pkcs8Key;
             case PEMKeyPair pair -> pair.getPrivateKeyInfo();
             case null, default ->
@@ -44,6 +45,15 @@ final class PrivateKeys {
       throw new IllegalArgumentException(
           file + " is not an EC or RSA key of the certificate: " + exception, exception);
     }
+  }
+
+  /** Skips what may precede a key, such as the parameters that {@code openssl ecparam} writes. */
+  private static @Nullable Object readKeyObject(PEMParser parser) throws IOException {
+    Object object;
+    do {
+      object = parser.readObject();
+    } while (object != null && !(object instanceof PrivateKeyInfo || object instanceof PEMKeyPair));
+    return object;
   }
 
   private static boolean isPair(PrivateKey privateKey, PublicKey publicKey)

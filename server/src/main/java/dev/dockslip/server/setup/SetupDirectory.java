@@ -3,6 +3,7 @@ package dev.dockslip.server.setup;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.client.netty.NettyNetwork;
+import dev.dockslip.client.netty.TlsContexts;
 import dev.dockslip.server.config.ServerConfiguration;
 import dev.dockslip.server.config.SettingsFile;
 import dev.dockslip.server.http.Role;
@@ -148,16 +149,28 @@ public final class SetupDirectory {
     return settings;
   }
 
-  /** Writes a new key and certificate of every node to {@code outputDirectory/node-ID}. */
+  /**
+   * Writes a new key and certificate of every node to {@code outputDirectory/node-ID}. Each keeps
+   * the host names of the node's certificate in this directory.
+   */
   public void renewCertificates(Path outputDirectory, List<String> extraHostNames)
       throws IOException {
     CertificateAuthority authority = loadAuthority();
     PendingFiles files = new PendingFiles();
     for (int nodeId : readAddresses().keySet()) {
       Path nodeDirectory = outputDirectory.toAbsolutePath().resolve("node-" + nodeId);
-      addCertificate(files, authority, readNode(nodeId), nodeDirectory, extraHostNames);
+      List<String> hostNames = new ArrayList<>(readCertifiedHosts(nodeId));
+      hostNames.addAll(extraHostNames);
+      addCertificate(files, authority, readNode(nodeId), nodeDirectory, hostNames);
     }
     files.writeAll();
+  }
+
+  private List<String> readCertifiedHosts(int nodeId) throws IOException {
+    Path file = getNodeFile(nodeId).resolveSibling(NODE_CERTIFICATE);
+    return Files.exists(file)
+        ? CertificateAuthority.listHosts(TlsContexts.readCertificates(file).getFirst())
+        : List.of();
   }
 
   private static Map<String, String> createNodeSettings(

@@ -37,14 +37,22 @@ export function parseJson(text) {
   );
 }
 
+/** Prometheus escapes only backslashes, quotes and line feeds in a label's value. */
+function parseLabels(text) {
+  return Object.fromEntries(
+    [...text.matchAll(/(\w+)="((?:\\.|[^"\\])*)"/g)].map(([, label, value]) => [
+      label,
+      value.replace(/\\(.)/g, (_, escaped) => (escaped === "n" ? "\n" : escaped)),
+    ]),
+  );
+}
+
 /** Returns the samples of the node's metrics that have a service label, by service and name. */
 export async function fetchServiceMetrics() {
   const text = await sendRequest("GET", "/metrics");
   const services = new Map();
-  for (const [, name, labels, value] of text.matchAll(/^dockslip_(\w+)\{(.*)\} (\S+)$/gm)) {
-    const { service, result } = Object.fromEntries(
-      [...labels.matchAll(/(\w+)=("(?:\\.|[^"\\])*")/g)].map(([, label, quoted]) => [label, JSON.parse(quoted)]),
-    );
+  for (const [, name, labels, value] of text.matchAll(/(?<=^|\n)dockslip_(\w+)\{([^\n]*)\} (\S+)(?=\n|$)/g)) {
+    const { service, result } = parseLabels(labels);
     if (service !== undefined) {
       services.set(service, { ...services.get(service), [result ?? name]: Number(value) });
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dockslip.client.ClientConfiguration;
+import dev.dockslip.client.netty.TlsContexts;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.server.config.ConfigurationException;
 import dev.dockslip.server.config.ServerConfiguration;
@@ -145,6 +146,39 @@ class SetupCommandsTest {
     assertRefused("security.key", "not the key of the certificate");
     replaceFile("node-1/node.key", "new/node-1/node.key");
     assertThat(NodeSecurity.load(loadNode(1))).isNotNull();
+  }
+
+  @Test
+  void renewedCertificateKeepsExtraHostNames() throws Exception {
+    runCommand(
+            "init",
+            "--directory",
+            directory,
+            "--extra-host-name",
+            "balancer.invalid",
+            "--extra-host-name",
+            "::1",
+            "127.0.0.1")
+        .expectSuccess();
+
+    runCommand(
+            "renew-certificates",
+            "--directory",
+            directory,
+            "--output-directory",
+            directory.resolve("new"))
+        .expectSuccess();
+
+    assertThat(readAlternativeNames("new/node-1/node.crt"))
+        .hasSize(4)
+        .containsExactlyInAnyOrderElementsOf(readAlternativeNames("node-1/node.crt"));
+  }
+
+  private List<List<?>> readAlternativeNames(String file) throws Exception {
+    return List.copyOf(
+        TlsContexts.readCertificates(directory.resolve(file))
+            .getFirst()
+            .getSubjectAlternativeNames());
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.dockslip.server.console;
 
+import static dev.dockslip.server.Conditions.awaitResult;
 import static dev.dockslip.server.Conditions.waitUntil;
 import static dev.dockslip.server.Step.Action.CALL;
 import static dev.dockslip.server.Step.Action.EMIT;
@@ -11,7 +12,9 @@ import static dev.dockslip.server.Step.Action.SET_TIMER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.server.Conditions;
+import dev.dockslip.server.ScriptedApplication;
 import dev.dockslip.server.ScriptedCluster;
+import dev.dockslip.server.api.ApiClient;
 import dev.dockslip.server.cluster.LocalNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -107,6 +110,29 @@ class ConsoleTest {
     browser.waitForText("#services", "remote retrying");
     cluster.service.makeAvailable("outage");
     assertThat(ScriptedCluster.awaitReply(call)).containsExactly("re: outage");
+  }
+
+  @Test
+  void servicesAreListedWhileASubscriptionHasATabInItsName() {
+    String name = "tab\tname";
+    awaitResult(
+        cluster.client.getManualConsumer(ScriptedApplication.NOTES, name).claimPartition(0));
+    try {
+      LocalNode leader = cluster.nodes.getNode(awaitResult(cluster.admin.findLeaderId(0)));
+      waitUntil(
+          "a node's metrics have the subscription",
+          () ->
+              cluster.nodes.getNodes().stream()
+                  .anyMatch(
+                      node ->
+                          new ApiClient(node.getHttpUrl()).get("/metrics").text().contains(name)));
+
+      openPage(leader, "");
+
+      browser.waitForText("#services", "remote", "short-window");
+    } finally {
+      awaitResult(cluster.admin.deleteSubscription(ScriptedApplication.NOTES.name(), name));
+    }
   }
 
   @Test

@@ -35,6 +35,17 @@ class TlsSecurityTest {
   }
 
   @Test
+  void keyMayFollowTheParametersOfItsCurve() throws Exception {
+    SecuritySettings settings = writeFiles(Instant.now().plus(Duration.ofHours(1)));
+    Files.writeString(
+        settings.keyFile(),
+        "-----BEGIN EC PARAMETERS-----\nBggqhkjOPQMBBw==\n-----END EC PARAMETERS-----\n"
+            + Files.readString(settings.keyFile()));
+
+    assertThatNoException().isThrownBy(() -> new TlsSecurity(settings, IDENTITY));
+  }
+
+  @Test
   void expiredCertificateIsRefused() throws Exception {
     SecuritySettings settings = writeFiles(Instant.now().minus(Duration.ofHours(1)));
 
