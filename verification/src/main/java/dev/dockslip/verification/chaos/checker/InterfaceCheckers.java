@@ -42,6 +42,13 @@ final class InterfaceCheckers {
     }
   }
 
+  /** Only a fault keeps a node from finishing an HTTP response that it has begun. */
+  static void checkResponses(HistoryIndex index, Reporter reporter) {
+    index.getHistory().interfaces().stalledResponses().stream()
+        .filter(index.getHistory()::isHealthyDuring)
+        .forEach(request -> reporter.report("a response body stalled without a fault", request));
+  }
+
   private static void checkSubscription(
       HistoryIndex index, String name, List<Receipt> receipts, Reporter reporter) {
     Map<Integer, Integer> countsByKey = new HashMap<>();

@@ -25,6 +25,7 @@ public enum Promise {
   TIMER_DEADLINE(TimerCheckers::checkDeadlines),
   SAME_EMITS(InterfaceCheckers::checkSubscriptions),
   COMMITTED_JOURNAL(InterfaceCheckers::checkJournals),
+  COMPLETE_RESPONSE(InterfaceCheckers::checkResponses),
   PAUSED_KEY(RepairIndex.checkEachKey(RepairOrderCheckers::checkPauses)),
   REPAIR_ORDER(RepairIndex.checkEachKey(RepairOrderCheckers::checkOrder)),
   DEAD_LETTER_OUTCOME(RepairIndex.checkEachKey(DeadLetterChecker::checkInputs)),

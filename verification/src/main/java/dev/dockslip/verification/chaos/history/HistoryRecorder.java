@@ -130,6 +130,10 @@ public final class HistoryRecorder {
     history.interfaces().journalPages().add(page);
   }
 
+  public synchronized void recordStalledResponse(Interval request) {
+    history.interfaces().stalledResponses().add(request);
+  }
+
   /** Returns the history of a repaired {@code key}, to which its observers append. */
   public synchronized RepairHistory getRepairHistory(String key) {
     return history.repairs().computeIfAbsent(key, _ -> RepairHistory.createEmpty());
@@ -238,7 +242,8 @@ public final class HistoryRecorder {
             publishedInputs.createSnapshot(),
             List.copyOf(history.interfaces().forbiddenInputs()),
             subscriptionSnapshots,
-            List.copyOf(history.interfaces().journalPages())),
+            List.copyOf(history.interfaces().journalPages()),
+            List.copyOf(history.interfaces().stalledResponses())),
         Map.copyOf(history.repairs()),
         history.clockToleranceUs());
   }

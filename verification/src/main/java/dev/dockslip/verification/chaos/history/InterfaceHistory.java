@@ -14,12 +14,14 @@ import java.util.TreeMap;
  * @param forbiddenInputs the inputs that must never be applied: they reused an idempotency key or a
  *     position, or their Kafka transaction was aborted
  * @param subscriptions the receipts of each further subscription, in the order of delivery
+ * @param stalledResponses the requests whose response began, and did not finish
  */
 public record InterfaceHistory(
     List<Integer> publishedInputs,
     List<Integer> forbiddenInputs,
     Map<String, List<Receipt>> subscriptions,
-    List<JournalPage> journalPages) {
+    List<JournalPage> journalPages,
+    List<Interval> stalledResponses) {
 
   /**
    * The first page of a key's journal.
@@ -31,6 +33,10 @@ public record InterfaceHistory(
 
   static InterfaceHistory createEmpty() {
     return new InterfaceHistory(
-        new ArrayList<>(), new ArrayList<>(), new TreeMap<>(), new ArrayList<>());
+        new ArrayList<>(),
+        new ArrayList<>(),
+        new TreeMap<>(),
+        new ArrayList<>(),
+        new ArrayList<>());
   }
 }

@@ -69,7 +69,7 @@ public final class InterfaceClients implements AutoCloseable {
     this.recorder = recorder;
     this.random = random;
     this.failureReporter = failureReporter;
-    http = new HttpCluster(settings.httpUrls());
+    http = new HttpCluster(settings.httpUrls(), recorder);
     for (String name : List.of(HttpSubscriber.SUBSCRIPTION, KafkaProcesses.SUBSCRIPTION)) {
       HttpSubscriber.createSubscription(http, name, random);
       recorder.recordSubscribedReceipts(name, List.of());

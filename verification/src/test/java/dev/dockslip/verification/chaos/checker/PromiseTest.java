@@ -318,6 +318,14 @@ class PromiseTest {
   }
 
   @Test
+  void detectsResponseThatStallsWithoutAFault() {
+    history.interfaces().stalledResponses().add(new Interval(1_000_000, 13_000_000));
+    assertViolated(Promise.COMPLETE_RESPONSE);
+    history.faults().add(new Interval(1_100_000, 2_000_000));
+    assertViolated();
+  }
+
+  @Test
   void detectsForbiddenInputThatWasApplied() {
     history.interfaces().forbiddenInputs().add(sample.processCount().inputId());
     assertViolated(Promise.INPUT_AT_MOST_ONCE);

@@ -1,6 +1,9 @@
 package dev.dockslip.verification.chaos.load.http;
 
 import dev.dockslip.verification.chaos.application.ChaosApplication;
+import dev.dockslip.verification.chaos.history.HistoryRecorder;
+import dev.dockslip.verification.chaos.history.Interval;
+import dev.dockslip.verification.chaos.history.RunClock;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -9,8 +12,8 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.random.RandomGenerator;
@@ -30,14 +33,23 @@ public final class HttpCluster implements AutoCloseable {
   private static final double LONG_TIMEOUT_PROBABILITY = 0.25;
 
   private final List<URI> urls;
+  private final HistoryRecorder recorder;
+  private final Duration bodyTimeout;
   private final HttpClient client =
       HttpClient.newBuilder()
           .version(HttpClient.Version.HTTP_1_1)
           .proxy(HttpClient.Builder.NO_PROXY)
           .build();
 
-  public HttpCluster(List<URI> urls) {
+  public HttpCluster(List<URI> urls, HistoryRecorder recorder) {
+    this(urls, recorder, /* bodyTimeout= */ LONG_TIMEOUT);
+  }
+
+  /** A response whose body takes longer than {@code bodyTimeout} is recorded as stalled. */
+  HttpCluster(List<URI> urls, HistoryRecorder recorder, Duration bodyTimeout) {
     this.urls = List.copyOf(urls);
+    this.recorder = recorder;
+    this.bodyTimeout = bodyTimeout;
   }
 
   static String getKeyPath(int key) {
@@ -55,12 +67,28 @@ public final class HttpCluster implements AutoCloseable {
         HttpRequest.newBuilder(chooseUrl(random).resolve(call.path()))
             .method(call.method(), BodyPublishers.ofString(call.body()));
     call.headers().forEach(request::header);
-    Future<HttpResponse<byte[]>> exchange =
-        client.sendAsync(request.build(), BodyHandlers.ofByteArray());
+    long startUs = RunClock.getTimeUs();
+    CompletableFuture<Boolean> head = new CompletableFuture<>();
+    CompletableFuture<HttpResponse<byte[]>> exchange =
+        client.sendAsync(
+            request.build(),
+            info -> {
+              head.complete(true);
+              return BodyHandlers.ofByteArray().apply(info);
+            });
+    boolean awaitsBody = false;
     try {
-      // HttpRequest.timeout does not cover the response body.
-      return exchange.get(chooseTimeout(random).toMillis(), TimeUnit.MILLISECONDS);
-    } catch (ExecutionException | TimeoutException _) {
+      // HttpRequest.timeout does not cover the body, which a node that lost power never ends.
+      CompletableFuture.anyOf(head, exchange)
+          .get(chooseTimeout(random).toMillis(), TimeUnit.MILLISECONDS);
+      awaitsBody = true;
+      return exchange.get(bodyTimeout.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (TimeoutException _) {
+      if (awaitsBody) {
+        recorder.recordStalledResponse(new Interval(startUs, RunClock.getTimeUs()));
+      }
+      return null;
+    } catch (ExecutionException _) {
       return null;
     } finally {
       exchange.cancel(/* mayInterruptIfRunning= */ true);

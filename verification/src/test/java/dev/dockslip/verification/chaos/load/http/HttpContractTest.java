@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,11 +33,10 @@ class HttpContractTest {
 
   private final HttpServer server =
       HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral(LoopbackPorts.HOST), 0), 0);
-  private final HttpCluster http =
-      new HttpCluster(
-          List.of(
-              URI.create("http://" + LoopbackPorts.HOST + ":" + server.getAddress().getPort())));
   private final HistoryRecorder recorder = new HistoryRecorder(0);
+  private final URI url =
+      URI.create("http://" + LoopbackPorts.HOST + ":" + server.getAddress().getPort());
+  private final HttpCluster http = new HttpCluster(List.of(url), recorder);
   private final SplittableRandom random = new SplittableRandom(1);
   private final EventSequence sequence =
       new EventSequence(
@@ -109,7 +109,7 @@ class HttpContractTest {
 
   @Test
   @Timeout(30)
-  void incompleteResponseBodyTimesOut() throws InterruptedException {
+  void recordsIncompleteResponseBody() throws InterruptedException {
     server.createContext(
         "/",
         exchange -> {
@@ -119,7 +119,12 @@ class HttpContractTest {
         });
     server.start();
 
-    assertThat(http.sendCall(HttpCall.createGet("/"), random)).isSameAs(HttpAnswer.NONE);
+    try (HttpCluster target = new HttpCluster(List.of(url), recorder, Duration.ofMillis(100))) {
+      // An attempt may time out before the head arrives.
+      while (recorder.copyHistory().interfaces().stalledResponses().isEmpty()) {
+        assertThat(target.sendCall(HttpCall.createGet("/"), random)).isSameAs(HttpAnswer.NONE);
+      }
+    }
   }
 
   @Test
