@@ -37,8 +37,8 @@ final class TailCommand extends AdminCommand {
       long invocationId,
       JsonNode value) {}
 
-  private record Read(
-      int partition, long afterSequence, CompletableFuture<EmitPage<byte[]>> page) {}
+  /** {@code lastSequence} ends the previous page, or is {@link #END_OF_OUTPUT} if there is none. */
+  private record Read(int partition, long lastSequence, CompletableFuture<EmitPage<byte[]>> page) {}
 
   @Parameters(paramLabel = "OUTPUT", description = "The output's name, or dead-letters.")
   String outputName = "";
@@ -71,7 +71,7 @@ final class TailCommand extends AdminCommand {
       enqueueWhenDone(
           new Read(
               partition.id(),
-              afterSequence,
+              /* lastSequence= */ END_OF_OUTPUT,
               client.peekEmits(source, partition.id(), afterSequence, Duration.ZERO)));
     }
     // System.out hides a closed pipe until it is asked.
@@ -83,10 +83,10 @@ final class TailCommand extends AdminCommand {
               read.partition(),
               page.getLastSequence(),
               client.peekNextEmits(source, read.partition(), page, MAX_WAIT)));
-      if (read.afterSequence() > 0 && page.previousSequence() > read.afterSequence()) {
+      if (page.previousSequence() > read.lastSequence()) {
         output.printProgress(
             "warning: emits %d to %d of partition %d were acknowledged and deleted before they could be printed"
-                .formatted(read.afterSequence() + 1, page.previousSequence(), read.partition()));
+                .formatted(read.lastSequence() + 1, page.previousSequence(), read.partition()));
       }
       page.emits().stream()
           .filter(emit -> key == null || key.equals(emit.key()))
