@@ -59,10 +59,18 @@ public final class DockslipException extends RuntimeException {
 
   /**
    * Returns whether this refusal followed an attempt of the same request that was not answered, and
-   * may have taken effect.
+   * may have taken effect, or a part of the same command that did.
    */
   public boolean hasUnansweredAttempt() {
     return hasUnansweredAttempt;
+  }
+
+  /** Returns this failure for a command that has already taken effect in part. */
+  DockslipException markPartlyApplied() {
+    return new DockslipException(
+        reason,
+        getMessage() + " (a part of the command may have taken effect)",
+        /* hasUnansweredAttempt= */ true);
   }
 
   /** Describes a {@code response} that ends {@code request} without success. */

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
@@ -63,7 +64,13 @@ final class PagedPurge {
         answer.whenComplete(
             (page, failure) -> {
               if (failure != null) {
-                completion.completeExceptionally(failure);
+                Throwable cause =
+                    failure instanceof CompletionException ? failure.getCause() : failure;
+                // Other partitions, or earlier pages, may have deleted their rows.
+                completion.completeExceptionally(
+                    cause instanceof DockslipException refusal
+                        ? refusal.markPartlyApplied()
+                        : failure);
                 return;
               }
 

@@ -1,12 +1,16 @@
 package dev.dockslip.client;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.api.Output;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,11 +21,24 @@ final class PreviewWatches implements Router.NodeObserver {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(PreviewWatches.class);
 
-  private record Filter(String output, String key) {}
+  /** A node allows a connection 1,024 watches. The rest are left for those of whole outputs. */
+  private static final int MAX_KEY_WATCH_COUNT = 768;
+
+  private record Filter(String output, String key) {
+    Filter withAllKeys() {
+      return new Filter(output, ALL_KEYS);
+    }
+  }
 
   private final Router router;
   private final Map<Filter, List<Consumer<Response.Preview>>> listenersByFilter =
       new LinkedHashMap<>();
+
+  /**
+   * The filters that each watch at the nodes serves. Beyond {@link #MAX_KEY_WATCH_COUNT} watches, a
+   * key is selected from the previews of its whole output.
+   */
+  private final Map<Filter, Set<Filter>> filtersByWatch = new LinkedHashMap<>();
 
   PreviewWatches(Router router) {
     this.router = router;
@@ -46,7 +63,7 @@ final class PreviewWatches implements Router.NodeObserver {
 
   @Override
   public void onLinkReady(NodeLink link) {
-    listenersByFilter.keySet().forEach(filter -> sendWatch(link, filter, /* enabled= */ true));
+    filtersByWatch.keySet().forEach(watch -> sendWatch(link, watch, /* enabled= */ true));
   }
 
   @Override
@@ -62,7 +79,26 @@ final class PreviewWatches implements Router.NodeObserver {
         listenersByFilter.computeIfAbsent(filter, unused -> new ArrayList<>());
     listeners.add(listener);
     if (listeners.size() == 1) {
-      router.getReadyLinks().forEach(link -> sendWatch(link, filter, /* enabled= */ true));
+      addFilter(filter);
+    }
+  }
+
+  private void addFilter(Filter filter) {
+    Filter watch = filtersByWatch.size() < MAX_KEY_WATCH_COUNT ? filter : filter.withAllKeys();
+    Set<Filter> filters = filtersByWatch.computeIfAbsent(watch, unused -> new HashSet<>());
+    filters.add(filter);
+    if (filters.size() == 1) {
+      router.getReadyLinks().forEach(link -> sendWatch(link, watch, /* enabled= */ true));
+    }
+  }
+
+  private void removeFilter(Filter filter) {
+    Filter watch = filtersByWatch.containsKey(filter) ? filter : filter.withAllKeys();
+    Set<Filter> filters = requireNonNull(filtersByWatch.get(watch));
+    filters.remove(filter);
+    if (filters.isEmpty()) {
+      filtersByWatch.remove(watch);
+      router.getReadyLinks().forEach(link -> sendWatch(link, watch, /* enabled= */ false));
     }
   }
 
@@ -70,7 +106,7 @@ final class PreviewWatches implements Router.NodeObserver {
     List<Consumer<Response.Preview>> listeners = listenersByFilter.get(filter);
     if (listeners != null && listeners.remove(listener) && listeners.isEmpty()) {
       listenersByFilter.remove(filter);
-      router.getReadyLinks().forEach(link -> sendWatch(link, filter, /* enabled= */ false));
+      removeFilter(filter);
     }
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.dockslip.api.KeyType;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,26 @@ public final class Producer implements AutoCloseable {
    */
   public long getHighestPosition() {
     return session.getIdentity().getHighestPosition();
+  }
+
+  /**
+   * Passes each input from {@code firstPosition} up to the resume position that is now a dead
+   * letter to {@code listener}, with its position, in no order and on the event loop. An earlier
+   * instance may have ended before it could report them. This reads all of the cluster's dead
+   * letters, and finds none until every node has been upgraded to cluster format 3.
+   */
+  public CompletableFuture<Void> readEarlierFailures(
+      long firstPosition, ObjLongConsumer<Outcome> listener) {
+    Ranges.checkRange("firstPosition", firstPosition, 1L, Long.MAX_VALUE);
+    if (firstPosition > getResumePosition()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return router
+        .getLoop()
+        .startOperation(
+            result ->
+                new FailedInputScan(router, listener, result)
+                    .start(session.getIdentity().name(), firstPosition, getResumePosition()));
   }
 
   /**

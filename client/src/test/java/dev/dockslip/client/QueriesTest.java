@@ -97,6 +97,49 @@ class QueriesTest {
   }
 
   @Test
+  void warnsThatAnInterruptedPurgeHasTakenEffectInPart() {
+    var purge = client.getAdmin().purgeInbox("shipment", cluster.findKey(0));
+    for (int deletedCount : new int[] {0, 7}) {
+      cluster
+          .takeRequest(Request.PurgeInbox.class)
+          .respond(new Response.Purged(deletedCount, new byte[] {1}, /* waiting= */ false));
+    }
+    cluster.takeRequest(Request.PurgeInbox.class).refuse(ErrorCode.CONFLICT);
+
+    assertThat(cluster.getFailure(purge).hasUnansweredAttempt()).isTrue();
+  }
+
+  @Test
+  void watchesTheWholeOutputWhileThereAreMoreKeysThanANodeAllows() {
+    List<String> values = new ArrayList<>();
+    List<PreviewStream> streams = new ArrayList<>();
+    for (int index = 0; index < 1100; index++) {
+      streams.add(
+          client.watchPreviews(
+              ScriptedCluster.OUTPUT, "key-" + index, preview -> values.add(preview.key())));
+    }
+    List<String> watchedKeys = takeWatchedKeys();
+    assertThat(watchedKeys).hasSizeLessThanOrEqualTo(1024).contains(PreviewWatches.ALL_KEYS);
+    for (String key : List.of("key-0", "key-1099", "other")) {
+      cluster
+          .getNode(1)
+          .sendNotification(new Response.Preview("milestones", "shipment", key, new byte[0]));
+    }
+    assertThat(values).containsExactly("key-0", "key-1099");
+
+    streams.forEach(PreviewStream::close);
+
+    assertThat(takeWatchedKeys()).isEqualTo(watchedKeys);
+  }
+
+  private List<String> takeWatchedKeys() {
+    return cluster.takeRequests(Request.WatchPreviews.class).stream()
+        .filter(watch -> watch.nodeId() == 1)
+        .map(watch -> watch.request().key())
+        .toList();
+  }
+
+  @Test
   void findsTheLeaderThatAnswers() {
     var leaderId = client.getAdmin().findLeaderId(0);
     cluster

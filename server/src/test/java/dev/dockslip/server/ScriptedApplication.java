@@ -71,6 +71,11 @@ public final class ScriptedApplication implements ApplicationProvider, KeyedHand
       runStep(context, step, results);
     }
     results.forEach(result -> appendHistory(context, result));
+    for (Step step : steps) {
+      if (step.action() == Step.Action.PAD_REPLY) {
+        results.add("x".repeat(Integer.parseInt(step.value())));
+      }
+    }
     context.reply(results);
   }
 
@@ -104,6 +109,7 @@ public final class ScriptedApplication implements ApplicationProvider, KeyedHand
       case REMOVE_ENTRY -> context.state(ENTRIES).remove(value);
       case CLEAR_ENTRIES -> context.state(ENTRIES).clear();
       case LIST_ENTRIES -> results.add(context.state(ENTRIES).getEntries(value, 10).toString());
+      case PAD_REPLY -> {}
       case SET_TIMER -> context.timers().set(name, Duration.parse(value), Codec.utf8(), value);
       case CANCEL_TIMER -> context.timers().cancel(value);
       case EMIT -> context.emit(NOTES, value);

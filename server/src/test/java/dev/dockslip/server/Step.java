@@ -11,6 +11,7 @@ public record Step(Action action, String name, String value) {
     REMOVE_ENTRY,
     CLEAR_ENTRIES,
     LIST_ENTRIES,
+    PAD_REPLY,
     SET_TIMER,
     CANCEL_TIMER,
     EMIT,

@@ -62,6 +62,11 @@ public final class BufferBudget {
     return usedBytes + addedBytes <= maxBytes + reserveBytes;
   }
 
+  /** Returns whether any memory waits for a client, and so is freed if that client stalls. */
+  public boolean hasTransfers() {
+    return !transfers.isEmpty();
+  }
+
   /** Counts memory that waits for the node, so that closing a connection would not free it. */
   public void addBytes(long byteCount) {
     usedBytes += byteCount;

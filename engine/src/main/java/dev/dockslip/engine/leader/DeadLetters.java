@@ -11,7 +11,10 @@ import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.message.Emit;
 import dev.dockslip.protocol.message.ErrorCode;
+import dev.dockslip.protocol.message.InputResult;
+import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +84,26 @@ final class DeadLetters {
       }
     }
     return slice.nextPosition() == null ? null : cursor.withPosition(slice.nextPosition());
+  }
+
+  /** Selects the inputs of {@code request} from one page of the letters. */
+  static Response.FailedInputs listFailedInputs(
+      Request.ListFailedInputs request, Session session, PurgePage page) {
+    String producerId = Producer.createId(request.producer(), session);
+    PurgePage.Slice slice = page.readRows(Table.DEAD_LETTER, request.pageToken());
+    List<InputResult> results = new ArrayList<>();
+    for (PurgePage.Row row : slice.rows()) {
+      ByteReader reader = new ByteReader(row.value());
+      byte[] error = reader.readBytes();
+      if (Invocation.readRowFrom(reader).trigger() instanceof Trigger.Event event
+          && event.producerId().equals(producerId)
+          && event.position() >= request.firstPosition()
+          && event.position() <= request.lastPosition()) {
+        results.add(new InputResult(event.position(), InputResult.Status.FAILED, error));
+      }
+    }
+    return new Response.FailedInputs(
+        results, slice.nextPosition() == null ? new byte[0] : slice.nextPosition());
   }
 
   /** Summarizes a {@link Table#DEAD_LETTER} row. */

@@ -74,6 +74,10 @@ final class RequestRouter {
                 () -> new RecentKeyScan(list.limit(), context.journal().estimateOpenIndex()));
         case Request.ListFailures list ->
             context.respondAfterCommit(caller, queries.listFailures(list));
+        case Request.ListFailedInputs list ->
+            context.respondAfterCommit(
+                caller,
+                DeadLetters.listFailedInputs(list, caller.session(), new PurgePage(context)));
         case Request.ControlKey control ->
             context.respondAfterCommit(caller, commands.controlKey(getKeyId(control), control));
         case Request.ResolveCall resolve ->
@@ -98,6 +102,7 @@ final class RequestRouter {
         || request instanceof Request.PeekEmits
         || request instanceof Request.ReadKey
         || request instanceof Request.ReadMapEntries
+        || request instanceof Request.ListFailedInputs
         || request instanceof Request.ListFailures
         || request instanceof Request.ListOpenCalls;
   }

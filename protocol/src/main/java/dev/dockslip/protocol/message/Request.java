@@ -277,6 +277,19 @@ public sealed interface Request extends Message {
    */
   record ListFailures(int partition, FailureKind kind, byte[] pageToken) implements ToPartition {}
 
+  /**
+   * Lists the inputs of a named producer that are dead letters, from {@code firstPosition} to
+   * {@code lastPosition}. Answered by {@link Response.FailedInputs}, from cluster format 3 on.
+   *
+   * @param pageToken empty, or the previous page's {@code nextPageToken}
+   */
+  record ListFailedInputs(
+      int partition, String producer, long firstPosition, long lastPosition, byte[] pageToken)
+      implements ToPartition {
+    /** The first cluster format whose nodes decode this request. */
+    public static final int MIN_FORMAT_VERSION = 3;
+  }
+
   /** What {@link ListFailures} lists. */
   enum FailureKind {
     PAUSED_KEY,

@@ -157,6 +157,23 @@ final class RequestFormats {
                       reader.readEnum(Request.FailureKind.values()),
                       reader.readBytes())),
           new MessageFormat<>(
+              61,
+              Request.ListFailedInputs.class,
+              (request, writer) ->
+                  writer
+                      .writeVarint(request.partition())
+                      .writeString(request.producer())
+                      .writeVarint(request.firstPosition())
+                      .writeVarint(request.lastPosition())
+                      .writeBytes(request.pageToken()),
+              reader ->
+                  new Request.ListFailedInputs(
+                      reader.readVarintAsInt(),
+                      reader.readString(),
+                      reader.readVarint(),
+                      reader.readVarint(),
+                      reader.readBytes())),
+          new MessageFormat<>(
               11,
               Request.GetPartitionStatus.class,
               (request, writer) -> writer.writeVarint(request.partition()),

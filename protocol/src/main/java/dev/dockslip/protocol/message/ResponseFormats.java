@@ -124,6 +124,16 @@ final class ResponseFormats {
                   new Response.Failures(
                       reader.readList(ResponseFormats::readFailure), reader.readBytes())),
           new MessageFormat<>(
+              151,
+              Response.FailedInputs.class,
+              (response, writer) ->
+                  writer
+                      .writeList(response.results(), ResponseFormats::writeResult)
+                      .writeBytes(response.nextPageToken()),
+              reader ->
+                  new Response.FailedInputs(
+                      reader.readList(ResponseFormats::readResult), reader.readBytes())),
+          new MessageFormat<>(
               138,
               Response.PartitionStatus.class,
               (response, writer) ->

@@ -2,6 +2,7 @@ package dev.dockslip.server.api;
 
 import dev.dockslip.api.Application;
 import dev.dockslip.client.DockslipClient;
+import dev.dockslip.client.Outcome;
 import dev.dockslip.server.http.ApiRequest;
 import dev.dockslip.server.http.ApiResponse;
 import dev.dockslip.server.http.Problem;
@@ -53,6 +54,23 @@ record ApiContext(Application application, CompletableFuture<DockslipClient> con
   /** Answers with the count of {@code deletion} once it has succeeded. */
   static CompletableFuture<ApiResponse> confirmDeletion(CompletableFuture<Long> deletion) {
     return deletion.thenApply(count -> ApiResponse.ofJson(Map.of("discarded_count", count)));
+  }
+
+  /** Awaits the parts of a command. One part's refusal says nothing about a part that succeeded. */
+  static CompletableFuture<Void> joinCommands(List<CompletableFuture<Void>> parts) {
+    return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
+        .exceptionally(
+            failure -> {
+              Problem problem = Problem.fromFailure(failure);
+              throw parts.stream().allMatch(ApiContext::isNotApplied)
+                  ? problem
+                  : problem.addMember("outcome", Outcome.Status.UNKNOWN);
+            });
+  }
+
+  private static boolean isNotApplied(CompletableFuture<Void> part) {
+    return part.state() == Future.State.FAILED
+        && Problem.fromFailure(part.exceptionNow()).getOutcome() == Outcome.Status.NOT_APPLIED;
   }
 
   /** Returns the results of {@code futures} in order, or fails if one of them does. */

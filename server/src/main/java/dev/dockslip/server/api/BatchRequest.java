@@ -10,9 +10,9 @@ import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.server.http.ApiRequest;
 import dev.dockslip.server.http.ApiResponse;
 import dev.dockslip.server.http.BodyHandler;
+import dev.dockslip.server.http.MemoryReservation;
 import dev.dockslip.server.http.Problem;
 import dev.dockslip.server.http.ProblemType;
-import dev.dockslip.server.journal.PayloadJson;
 import dev.dockslip.server.ndjson.EventLineParser.Line;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
@@ -29,21 +29,8 @@ final class BatchRequest implements BodyHandler {
   private static final Duration DELIVERY_TIMEOUT = Duration.ofSeconds(10);
   private static final long DENSE_POSITIONS = -1;
 
-  /** {@code results} omits duplicates, and events that reached the requested outcome silently. */
-  private record BatchResult(
-      Outcome.Status outcome,
-      int eventCount,
-      int duplicateCount,
-      int failedCount,
-      long resumePosition,
-      List<LineResult> results) {}
-
-  private record LineResult(
-      int line,
-      long position,
-      Outcome.Status outcome,
-      @Nullable Object reply,
-      @Nullable String error) {}
+  /** The approximate heap size of a named producer's sender, and of its opening request. */
+  private static final int PRODUCER_BYTES_PER_PARTITION = 1 << 10;
 
   private final DockslipClient client;
   private final OpenProducers producers;
@@ -76,9 +63,9 @@ final class BatchRequest implements BodyHandler {
   }
 
   @Override
-  public CompletableFuture<ApiResponse> finishRequest() {
+  public CompletableFuture<ApiResponse> finishRequest(MemoryReservation memory) {
     List<Line> lines = parser.finishBatch();
-    return submitBatch(lines, /* mayRetry= */ true)
+    return submitBatch(lines, memory, /* mayRetry= */ true)
         .exceptionally(
             failure -> {
               Problem problem = Problem.fromFailure(failure);
@@ -86,16 +73,16 @@ final class BatchRequest implements BodyHandler {
             });
   }
 
-  private CompletableFuture<ApiResponse> submitBatch(List<Line> lines, boolean mayRetry) {
+  private CompletableFuture<ApiResponse> submitBatch(
+      List<Line> lines, MemoryReservation memory, boolean mayRetry) {
     long requiredPosition = getRequiredPosition(lines);
     OpenProducers.Instance joined =
         !lines.isEmpty() && lines.getFirst().submission().position() > requiredPosition
             ? producers.findInstance(settings, requiredPosition)
             : null;
-    OpenProducers.Instance instance =
-        joined != null ? joined : producers.openInstance(client, settings);
+    OpenProducers.Instance instance = joined != null ? joined : openInstance(memory);
     long joinedPosition = joined != null ? requiredPosition : 0;
-    List<CompletableFuture<Outcome>> outcomes = new ArrayList<>(lines.size());
+    List<CompletableFuture<Outcome.Status>> outcomes = new ArrayList<>(lines.size());
     return instance
         .submitInOrder(
             getLastPosition(lines),
@@ -104,6 +91,7 @@ final class BatchRequest implements BodyHandler {
                     producer,
                     Math.max(producer.getResumePosition(), joinedPosition),
                     lines,
+                    memory,
                     outcomes))
         .exceptionallyCompose(
             failure -> {
@@ -113,10 +101,10 @@ final class BatchRequest implements BodyHandler {
                       .anyMatch(
                           outcome ->
                               !outcome.isDone()
-                                  || outcome.resultNow().status() != Outcome.Status.NOT_APPLIED);
+                                  || outcome.resultNow() != Outcome.Status.NOT_APPLIED);
               // A joined instance may have been fenced long before this request.
               return mayRetry && joined != null && isFenced(failure)
-                  ? submitBatch(lines, /* mayRetry= */ false)
+                  ? submitBatch(lines, memory, /* mayRetry= */ false)
                   : CompletableFuture.failedFuture(failure);
             });
   }
@@ -128,20 +116,50 @@ final class BatchRequest implements BodyHandler {
       Producer producer,
       long resumePosition,
       List<Line> lines,
-      List<CompletableFuture<Outcome>> outcomes) {
+      MemoryReservation memory,
+      List<CompletableFuture<Outcome.Status>> outcomes) {
     checkNoGap(getRequiredPosition(lines), resumePosition);
-    lines.forEach(
-        line -> outcomes.add(producer.submit(line.submission().withTraceContext(traceContext))));
+    boolean awaitsProcessing =
+        settings.acknowledgement() == ProducerSettings.Acknowledgement.PROCESSED;
+    BatchResults results = new BatchResults(lines, resumePosition, awaitsProcessing, memory);
+    for (Line line : lines) {
+      // These futures outlive the replies, which only results may keep.
+      outcomes.add(
+          producer
+              .submit(line.submission().withTraceContext(traceContext))
+              .thenApply(
+                  outcome -> {
+                    results.addOutcome(line, outcome);
+                    return outcome.status();
+                  }));
+    }
     CompletableFuture<Void> stored =
         getLastPosition(lines) > resumePosition
             ? producer.advancePosition(getLastPosition(lines))
             : CompletableFuture.completedFuture(null);
-    return stored.thenApply(
-        _ ->
-            describeSuccess(
-                lines,
-                outcomes.stream().map(CompletableFuture::resultNow).toList(),
-                resumePosition));
+    return stored
+        .thenCompose(
+            _ ->
+                lines.isEmpty()
+                    ? CompletableFuture.completedFuture(null)
+                    : producer.readEarlierFailures(
+                        lines.getFirst().submission().position(), results::addEarlierFailure))
+        .thenApply(
+            _ -> {
+              outcomes.forEach(CompletableFuture::resultNow);
+              return results.createResponse();
+            });
+  }
+
+  private OpenProducers.Instance openInstance(MemoryReservation memory) {
+    int byteCount = client.getPlacement().partitions().size() * PRODUCER_BYTES_PER_PARTITION;
+    if (!memory.tryReserveBytes(byteCount)) {
+      throw new Problem(
+          ProblemType.OVERLOADED,
+          "the node's memory for HTTP requests has no capacity for the %d bytes of producer '%s'"
+              .formatted(byteCount, settings.name()));
+    }
+    return producers.openInstance(client, settings);
   }
 
   private static long getLastPosition(List<Line> lines) {
@@ -171,48 +189,6 @@ final class BatchRequest implements BodyHandler {
                   .formatted(requiredPosition, settings.name(), resumePosition, resumePosition))
           .addMember("resume_position", resumePosition);
     }
-  }
-
-  private ApiResponse describeSuccess(
-      List<Line> lines, List<Outcome> outcomes, long resumePosition) {
-    boolean awaitsProcessing =
-        settings.acknowledgement() == ProducerSettings.Acknowledgement.PROCESSED;
-    List<LineResult> results = new ArrayList<>();
-    int duplicateCount = 0;
-    int failedCount = 0;
-    boolean isProcessed = true;
-    long lastPosition = resumePosition;
-    for (int index = 0; index < lines.size(); index++) {
-      Line line = lines.get(index);
-      Outcome outcome = outcomes.get(index);
-      long position = line.submission().position();
-      boolean isWaiting = outcome.status() == Outcome.Status.ACCEPTED;
-      isProcessed &= !isWaiting && outcome.isDurable();
-      if (position <= resumePosition) {
-        duplicateCount++;
-        continue;
-      }
-      lastPosition = position;
-      failedCount += outcome.status() == Outcome.Status.FAILED ? 1 : 0;
-      byte[] reply = outcome.reply();
-      if (reply != null || outcome.error() != null || (isWaiting && awaitsProcessing)) {
-        results.add(
-            new LineResult(
-                line.number(),
-                position,
-                outcome.status(),
-                reply == null ? null : PayloadJson.convertToJson(reply),
-                outcome.error()));
-      }
-    }
-    return ApiResponse.ofJson(
-        new BatchResult(
-            isProcessed ? Outcome.Status.PROCESSED : Outcome.Status.ACCEPTED,
-            lines.size(),
-            duplicateCount,
-            failedCount,
-            lastPosition,
-            results));
   }
 
   /** Status 503 promises that nothing was applied. */

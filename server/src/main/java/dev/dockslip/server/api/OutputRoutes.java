@@ -73,6 +73,7 @@ final class OutputRoutes {
               Problem problem = Problem.fromFailure(failure);
               throw problem.getType() == ProblemType.INVALID_REQUEST
                   ? new Problem(ProblemType.NOT_FOUND, String.valueOf(problem.getMessage()))
+                      .addMember("outcome", problem.getOutcome())
                   : problem;
             });
   }

@@ -1,5 +1,8 @@
 package dev.dockslip.server.api;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.api.Codec;
 import dev.dockslip.api.Output;
 import dev.dockslip.client.Cursor;
 import dev.dockslip.client.EmitBatch;
@@ -20,12 +23,19 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** One step of a consumer. The cursor in the request is all of the consumer's state. */
 final class SubscriptionRequest {
   private static final int DEFAULT_FETCH_BYTES = 1 << 20;
   private static final int MAX_FETCH_BYTES = 4 << 20;
+
+  /** A partition returns at least one block, so this bounds what a fetch reads and then drops. */
+  private static final int MAX_CONCURRENT_READ_COUNT = 16;
+
+  /** The approximate size of an emit in a response, apart from its key and value. */
+  private static final int EMIT_OVERHEAD_BYTES = 100;
 
   private record ClaimBody(@Nullable String cursor, @Nullable List<@Nullable Integer> partitions) {}
 
@@ -35,12 +45,12 @@ final class SubscriptionRequest {
 
   private final ApiRequest request;
   private final Placement placement;
-  private final ManualConsumer<Object> consumer;
+  private final ManualConsumer<byte[]> consumer;
   private final CursorToken token;
 
   SubscriptionRequest(ApiContext context, ApiRequest request) {
     this.request = request;
-    Output<Object> output = new Output<>(context.getOutputName(request), PayloadCodecs.VERBATIM);
+    Output<byte[]> output = new Output<>(context.getOutputName(request), Codec.bytes());
     String subscription = request.getParameter("subscription");
     placement = context.getClient().getPlacement();
     consumer = context.getClient().getManualConsumer(output, subscription);
@@ -67,29 +77,34 @@ final class SubscriptionRequest {
                         new Cursor(claimed.epoch(), start.sequence(), start.historyId()));
                   }));
     }
-    return ApiContext.collectResults(claims)
+    return ApiContext.joinCommands(claims)
         .thenApply(_ -> ApiResponse.ofJson(new CursorBody(token.encodeCursors(cursors))));
   }
 
-  /** Reads every partition once. Only if none has an emit does it wait for the first that does. */
+  /**
+   * Reads partitions until the page is full, from a random one on, so that none starves. Only if
+   * none has an emit does it wait for the first that does.
+   */
   CompletableFuture<ApiResponse> fetchEmits(byte[] body) {
     SortedMap<Integer, Cursor> cursors = readCursors(body);
     Duration wait = ApiContext.getWait(request, Duration.ZERO);
-    return ApiContext.collectResults(startFetches(cursors, Duration.ZERO))
+    List<Integer> partitions = new ArrayList<>(cursors.keySet());
+    Collections.rotate(partitions, ThreadLocalRandom.current().nextInt());
+    return fillPage(cursors, partitions, getMaxBytes(), new ArrayList<>())
         .thenCompose(
             batches ->
-                wait.isPositive() && batches.stream().allMatch(batch -> batch.emits().isEmpty())
-                    ? selectFirstEmits(startFetches(cursors, wait))
+                wait.isPositive() && batches.isEmpty()
+                    ? selectFirstEmits(startFetches(cursors, partitions, wait))
                     : CompletableFuture.completedFuture(batches))
         .thenApply(batches -> ApiResponse.ofJson(createPage(cursors, batches)));
   }
 
   CompletableFuture<ApiResponse> acknowledgeEmits(byte[] body) {
     return ApiContext.confirmCommand(
-        CompletableFuture.allOf(
+        ApiContext.joinCommands(
             readCursors(body).entrySet().stream()
                 .map(entry -> consumer.acknowledgeEmits(entry.getKey(), entry.getValue()))
-                .toArray(CompletableFuture<?>[]::new)));
+                .toList()));
   }
 
   private Collection<Integer> selectPartitions(ClaimBody claim, SortedMap<Integer, Cursor> stored) {
@@ -113,19 +128,57 @@ final class SubscriptionRequest {
     return token.decodeCursors(cursor);
   }
 
-  private List<CompletableFuture<EmitBatch<Object>>> startFetches(
-      SortedMap<Integer, Cursor> cursors, Duration wait) {
-    int maxBytes = (int) request.getNumber("max_bytes", 1, MAX_FETCH_BYTES, DEFAULT_FETCH_BYTES);
-    int partitionBytes = Math.ceilDiv(maxBytes, cursors.size());
-    return cursors.entrySet().stream()
-        .map(entry -> consumer.fetchEmits(entry.getKey(), entry.getValue(), partitionBytes, wait))
+  /** Adds the batches of {@code partitions} to {@code page}, until they reach {@code freeBytes}. */
+  private CompletableFuture<List<EmitBatch<byte[]>>> fillPage(
+      SortedMap<Integer, Cursor> cursors,
+      List<Integer> partitions,
+      long freeBytes,
+      List<EmitBatch<byte[]>> page) {
+    if (partitions.isEmpty() || freeBytes <= 0) {
+      return CompletableFuture.completedFuture(page);
+    }
+    int readCount = Math.min(partitions.size(), MAX_CONCURRENT_READ_COUNT);
+    return ApiContext.collectResults(
+            startFetches(cursors, partitions.subList(0, readCount), Duration.ZERO))
+        .thenCompose(
+            batches -> {
+              long remainingBytes = freeBytes;
+              for (EmitBatch<byte[]> batch : batches) {
+                if (remainingBytes > 0 && !batch.emits().isEmpty()) {
+                  page.add(batch);
+                  remainingBytes -= estimateBytes(batch);
+                }
+              }
+              return fillPage(
+                  cursors, partitions.subList(readCount, partitions.size()), remainingBytes, page);
+            });
+  }
+
+  private static long estimateBytes(EmitBatch<byte[]> batch) {
+    return batch.emits().stream()
+        .mapToLong(emit -> (long) emit.value().length + emit.key().length() + EMIT_OVERHEAD_BYTES)
+        .sum();
+  }
+
+  private int getMaxBytes() {
+    return (int) request.getNumber("max_bytes", 1, MAX_FETCH_BYTES, DEFAULT_FETCH_BYTES);
+  }
+
+  private List<CompletableFuture<EmitBatch<byte[]>>> startFetches(
+      SortedMap<Integer, Cursor> cursors, List<Integer> partitions, Duration wait) {
+    int partitionBytes = Math.ceilDiv(getMaxBytes(), cursors.size());
+    return partitions.stream()
+        .map(
+            partition ->
+                consumer.fetchEmits(
+                    partition, requireNonNull(cursors.get(partition)), partitionBytes, wait))
         .toList();
   }
 
   /** Dropping the other answers loses nothing, because their cursors do not advance. */
-  private static CompletableFuture<List<EmitBatch<Object>>> selectFirstEmits(
-      List<CompletableFuture<EmitBatch<Object>>> fetches) {
-    CompletableFuture<List<EmitBatch<Object>>> first = new CompletableFuture<>();
+  private static CompletableFuture<List<EmitBatch<byte[]>>> selectFirstEmits(
+      List<CompletableFuture<EmitBatch<byte[]>>> fetches) {
+    CompletableFuture<List<EmitBatch<byte[]>>> first = new CompletableFuture<>();
     List<CompletableFuture<Boolean>> attempts =
         fetches.stream()
             .map(
@@ -140,12 +193,22 @@ final class SubscriptionRequest {
     return first;
   }
 
-  private EmitPage createPage(SortedMap<Integer, Cursor> cursors, List<EmitBatch<Object>> batches) {
+  private EmitPage createPage(SortedMap<Integer, Cursor> cursors, List<EmitBatch<byte[]>> batches) {
     SortedMap<Integer, Cursor> next = new TreeMap<>(cursors);
     List<Emitted<Object>> emits = new ArrayList<>();
-    for (EmitBatch<Object> batch : batches) {
+    for (EmitBatch<byte[]> batch : batches) {
       next.put(batch.partition(), batch.getNextCursor());
-      emits.addAll(batch.emits());
+      for (Emitted<byte[]> emit : batch.emits()) {
+        emits.add(
+            new Emitted<>(
+                emit.partition(),
+                emit.sequence(),
+                emit.keyType(),
+                emit.key(),
+                emit.invocationId(),
+                PayloadCodecs.VERBATIM.decode(emit.value()),
+                emit.traceContext()));
+      }
     }
     return new EmitPage(emits, token.encodeCursors(next));
   }

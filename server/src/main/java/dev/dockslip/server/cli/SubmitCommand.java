@@ -1,5 +1,7 @@
 package dev.dockslip.server.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.DockslipException;
 import dev.dockslip.client.Producer;
@@ -15,6 +17,7 @@ import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -115,10 +118,14 @@ final class SubmitCommand extends AdminCommand {
     String error = null;
     try (var _ = new ProgressReporter(() -> tally.getResult().formatCounts());
         producer) {
+      producer.readEarlierFailures(/* firstPosition= */ 1, tally::addEarlierFailure).join();
       spool.readLines(spool.getEventCount(), line -> submitLine(producer, line, tally));
-    } catch (DockslipException | IOException exception) {
+    } catch (DockslipException | CompletionException | IOException exception) {
       error =
-          exception.getMessage()
+          (exception instanceof CompletionException
+                      ? requireNonNull(exception.getCause())
+                      : exception)
+                  .getMessage()
               + "; the input is partly applied, and the same command resumes it without duplicates";
     }
     printTally(tally.getResult(), error);
@@ -126,7 +133,7 @@ final class SubmitCommand extends AdminCommand {
 
   private static void submitLine(Producer producer, Line line, SubmitTally tally) {
     if (line.submission().position() <= producer.getResumePosition()) {
-      tally.addDuplicate();
+      tally.addDuplicate(line.number(), line.submission().position());
     } else {
       var _ =
           producer

@@ -1,8 +1,10 @@
 package dev.dockslip.server.cli;
 
 import dev.dockslip.client.Outcome;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +15,8 @@ final class SubmitTally {
   /**
    * The counts add up to {@code eventCount}.
    *
-   * @param duplicateCount the events that an earlier run is known to have submitted
+   * @param duplicateCount the events that an earlier run is known to have submitted, except dead
+   *     letters
    * @param acceptedCount durable, but still waiting for a call or for their key at the timeout
    * @param unconfirmedCount not sent, or not answered
    * @param failures the first of the events that became dead letters
@@ -45,6 +48,8 @@ final class SubmitTally {
   private final int eventCount;
   private final TreeSet<FailedLine> failures =
       new TreeSet<>(Comparator.comparingInt(FailedLine::line));
+  private final BitSet earlierFailedEvents = new BitSet();
+  private final TreeMap<Long, @Nullable String> earlierErrorsByPosition = new TreeMap<>();
   private int duplicateCount;
   private int processedCount;
   private int acceptedCount;
@@ -55,21 +60,37 @@ final class SubmitTally {
     this.eventCount = eventCount;
   }
 
-  synchronized void addDuplicate() {
-    duplicateCount++;
+  /** Takes in a dead letter of an earlier run. All of them precede the first duplicate. */
+  synchronized void addEarlierFailure(Outcome outcome, long position) {
+    earlierFailedEvents.set(EventSpool.getEventNumber(position));
+    earlierErrorsByPosition.put(position, outcome.error());
+    if (earlierErrorsByPosition.size() > MAX_LISTED_FAILURE_COUNT) {
+      earlierErrorsByPosition.pollLastEntry();
+    }
+  }
+
+  /** Counts an event that an earlier run has submitted, as failed if it is a dead letter. */
+  synchronized void addDuplicate(int lineNumber, long position) {
+    if (earlierFailedEvents.get(EventSpool.getEventNumber(position))) {
+      addFailure(lineNumber, earlierErrorsByPosition.get(position));
+    } else {
+      duplicateCount++;
+    }
+  }
+
+  private void addFailure(int lineNumber, @Nullable String error) {
+    failedCount++;
+    failures.add(new FailedLine(lineNumber, error));
+    if (failures.size() > MAX_LISTED_FAILURE_COUNT) {
+      failures.removeLast();
+    }
   }
 
   synchronized void addOutcome(int lineNumber, Outcome outcome) {
     switch (outcome.status()) {
       case PROCESSED -> processedCount++;
       case ACCEPTED -> acceptedCount++;
-      case FAILED -> {
-        failedCount++;
-        failures.add(new FailedLine(lineNumber, outcome.error()));
-        if (failures.size() > MAX_LISTED_FAILURE_COUNT) {
-          failures.removeLast();
-        }
-      }
+      case FAILED -> addFailure(lineNumber, outcome.error());
       case UNKNOWN, NOT_APPLIED -> {}
     }
   }

@@ -8,6 +8,6 @@ public interface BodyHandler {
   /** Takes the next part of the body. {@code chunk} is valid during the call only. */
   void addChunk(ByteBuf chunk);
 
-  /** Runs the request, after the last chunk. */
-  CompletableFuture<ApiResponse> finishRequest();
+  /** Runs the request, after the last chunk. What it accumulates is charged to {@code memory}. */
+  CompletableFuture<ApiResponse> finishRequest(MemoryReservation memory);
 }

@@ -3,13 +3,15 @@ package dev.dockslip.server.http;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.client.Outcome;
+import dev.dockslip.client.netty.BufferBudget;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +20,13 @@ final class Exchange {
   /** The memory that a request is charged in addition to its body. */
   private static final int OVERHEAD_BYTES = 2 << 10;
 
+  /**
+   * How often a read runs, if its response finds the memory held by clients that may be stalled.
+   */
+  private static final int MAX_READ_ATTEMPT_COUNT = 3;
+
   private final RequestMemory memory;
-  private final Executor loop;
+  private final ScheduledExecutorService loop;
   private final RequestSequencer sequencer;
 
   /** Tells whether the response of an earlier request has yet to be written. */
@@ -39,7 +46,7 @@ final class Exchange {
 
   Exchange(
       RequestMemory memory,
-      Executor loop,
+      ScheduledExecutorService loop,
       RequestSequencer sequencer,
       Predicate<Exchange> isQueued,
       Runnable responseListener) {
@@ -96,8 +103,27 @@ final class Exchange {
   void runRequest() {
     BodyHandler handler = requireNonNull(bodyHandler);
     bodyHandler = null;
+    startAttempt(handler, MAX_READ_ATTEMPT_COUNT);
+  }
+
+  private void startAttempt(BodyHandler handler, int remainingAttemptCount) {
     try {
-      var _ = handler.finishRequest().whenCompleteAsync(this::completeStartedRequest, loop);
+      var _ =
+          handler
+              .finishRequest(byteCount -> response == null && memory.tryReserveBytes(byteCount))
+              .whenCompleteAsync(
+                  (result, failure) -> {
+                    if (remainingAttemptCount > 1 && mustRepeatRead(result)) {
+                      var _ =
+                          loop.schedule(
+                              () -> startAttempt(handler, remainingAttemptCount - 1),
+                              BufferBudget.STALL_TIMEOUT.toNanos(),
+                              TimeUnit.NANOSECONDS);
+                    } else {
+                      completeStartedRequest(result, failure);
+                    }
+                  },
+                  loop);
     } catch (RuntimeException exception) {
       failRequest(exception);
     }
@@ -154,6 +180,18 @@ final class Exchange {
 
   private void failRequest(RuntimeException cause) {
     completeRequest(null, cause);
+  }
+
+  /**
+   * Returns whether {@code result} is to be dropped and read again once stalled clients can be
+   * closed. A client that pipelines is refused instead, since it may be one of them.
+   */
+  private boolean mustRepeatRead(@Nullable ApiResponse result) {
+    return concurrency instanceof Concurrency.Read
+        && result instanceof ApiResponse.Content content
+        && !sequencer.hasWaitingRequests()
+        && !isQueued.test(this)
+        && memory.isHeldByTransfers(content.body().length);
   }
 
   /** Only the route's own problem, or a partition's refusal, shows that a write had no effect. */

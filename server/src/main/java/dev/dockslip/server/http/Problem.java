@@ -56,6 +56,11 @@ public final class Problem extends RuntimeException {
     return type;
   }
 
+  /** Returns what is known of the request's effect. */
+  public Outcome.Status getOutcome() {
+    return (Outcome.Status) requireNonNull(members.get("outcome"));
+  }
+
   /** Adds an extension member to the document. */
   public Problem addMember(String name, Object value) {
     members.put(name, value);

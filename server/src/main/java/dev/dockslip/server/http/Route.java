@@ -105,7 +105,7 @@ public record Route(
     }
 
     @Override
-    public CompletableFuture<ApiResponse> finishRequest() {
+    public CompletableFuture<ApiResponse> finishRequest(MemoryReservation memory) {
       return handler.apply(body.toByteArray());
     }
   }

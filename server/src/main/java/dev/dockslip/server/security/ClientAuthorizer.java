@@ -33,6 +33,7 @@ final class ClientAuthorizer implements ConnectionListener {
           entry(Request.OpenProducer.class, Role.PRODUCE),
           entry(Request.OpenNamedProducer.class, Role.PRODUCE),
           entry(Request.Produce.class, Role.PRODUCE),
+          entry(Request.ListFailedInputs.class, Role.PRODUCE),
           entry(Request.SubmitEvent.class, Role.PRODUCE),
           entry(Request.WatchPreviews.class, Role.CONSUME),
           entry(Request.ReadKey.class, Role.CONSUME),
@@ -80,6 +81,11 @@ final class ClientAuthorizer implements ConnectionListener {
     } else {
       authorizeRequest(connection, token, frame);
     }
+  }
+
+  @Override
+  public void onPartialFrame(Connection connection) {
+    node.onPartialFrame(connection);
   }
 
   @Override

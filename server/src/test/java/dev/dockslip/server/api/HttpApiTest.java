@@ -467,15 +467,37 @@ class HttpApiTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "HTTP-F7", message = "failed_count of the retry")
   void retriedBatchReportsItsFailedEvent() {
     String line =
         "{\"position\":1,\"key_type\":\"script\",\"key\":\"retried-failure\",\"event\":7}";
     selectNode().submitBatch("producer=retried-failure", line).expectStatus(200);
 
-    JsonNode result = selectNode().submitBatch("producer=retried-failure", line).expectStatus(200);
+    ApiClient node = selectNode();
+    waitUntil(
+        "the node knows that the new cluster has reached format 3, and the retry reports a failure",
+        () -> node.submitBatch("producer=retried-failure", line).text().contains("failed\""));
+
+    JsonNode result = node.submitBatch("producer=retried-failure", line).expectStatus(200);
 
     assertThat(result.get("failed_count").asInt()).as("failed_count of the retry").isEqualTo(1);
+    assertThat(result.at("/results/0/outcome").asString()).isEqualTo("failed");
+    assertThat(
+            selectNode()
+                .submitBatch("producer=retried-failure", line.replace(":1,", ":2,"))
+                .expectStatus(200)
+                .get("results"))
+        .hasSize(1);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "HTTP-F7", message = "replies of the retry")
+  void retriedBatchReturnsItsReply() {
+    String line = createLine(1, "retried-reply", RECORD.with("x"));
+    selectNode().submitBatch("producer=retried-reply", line).expectStatus(200);
+
+    JsonNode result = selectNode().submitBatch("producer=retried-reply", line).expectStatus(200);
+
+    assertThat(result.findValues("reply")).as("replies of the retry").hasSize(1);
   }
 
   @Test

@@ -160,6 +160,12 @@ class StreamCommandsTest {
     submission.expectError("20 events became dead letters");
     assertThat(OutputFormat.JSON.readTree(submission.output()).at("/failures/1/line").asInt())
         .isEqualTo(2);
+    waitUntil(
+        "the new cluster has reached format 3, and a repeated run fails too",
+        () -> runCommand("submit", file).exitStatus() == 1);
+    assertThat(runCommand("submit", file).output())
+        .contains("line 2 failed: ", "scripted terminal failure", "20 failed, 0 submitted earlier");
+
     cluster.createSignalFile("redrive");
     assertThat(
             runCommand("dead-letter", "redrive-all", "--dry-run", "--json")
@@ -171,6 +177,8 @@ class StreamCommandsTest {
     assertThat(runCommand("dead-letter", "redrive-all").expectSuccess()).contains("20 of 20");
     waitUntil("the dead letters have run", () -> cluster.readHistory("redriven").size() == 20);
     assertThat(cluster.readHistory("redriven")).isEqualTo(entries);
+    assertThat(runCommand("submit", file).expectSuccess())
+        .contains("0 failed, 20 submitted earlier");
   }
 
   @Test

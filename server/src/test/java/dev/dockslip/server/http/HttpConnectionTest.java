@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -216,6 +217,25 @@ class HttpConnectionTest {
   }
 
   @Test
+  void readWaitsUntilAStalledClientCanBeClosed() {
+    ApiResponse large = ApiResponse.ofBytes("text/plain", new byte[30 << 20]);
+    uploadPartially(channel);
+    EmbeddedChannel reader = openChannel();
+    reader.freezeTime();
+    sendText(reader, createHead("HEAD /deferred", ""));
+    pendingResponses.getLast().complete(large);
+    assertThat(sendText(reader, "")).isEmpty();
+
+    nanoTime.addAndGet(BufferBudget.STALL_TIMEOUT.toNanos());
+    reader.advanceTimeBy(BufferBudget.STALL_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+    reader.runPendingTasks();
+    pendingResponses.getLast().complete(large);
+
+    assertThat(sendText(reader, "")).startsWith("HTTP/1.1 200");
+    assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
   void requestThatWaitsForTheNodeIsNotClosed() {
     uploadPartially(channel);
     channel.writeInbound(Unpooled.wrappedBuffer(new byte[1 << 20]));
@@ -381,7 +401,7 @@ class HttpConnectionTest {
     public void addChunk(ByteBuf chunk) {}
 
     @Override
-    public CompletableFuture<ApiResponse> finishRequest() {
+    public CompletableFuture<ApiResponse> finishRequest(MemoryReservation memory) {
       pendingResponses.add(new CompletableFuture<>());
       return pendingResponses.getLast();
     }

@@ -8,9 +8,12 @@ import dev.dockslip.client.Outcome;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
+import dev.dockslip.protocol.FormatVersions;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -120,6 +123,29 @@ class RepeatedInputTest extends SimulatedScenario {
 
     assertThat(submitFirstPosition().status()).isEqualTo(Outcome.Status.PROCESSED);
     assertEmits("key", "event");
+  }
+
+  @Test
+  void nextInstanceReadsTheFailuresOfSettledPositions() {
+    startCluster();
+    waitUntil(
+        "the format is raised", () -> client.getPlacement().formatVersion() == FormatVersions.MAX);
+    rejectsEvents = true;
+    processEvent("key", "of another producer");
+    Producer source = openProducer(ProducerSettings.named("source"));
+    int eventCount = nodeSettings.limits().pageRowCount() + 10;
+    for (int position = 1; position <= eventCount; position++) {
+      var _ = source.trySubmit(EVENT.withPosition(position)).orElseThrow();
+    }
+    awaitResult(source.closeAsync());
+
+    List<Long> positions = new ArrayList<>();
+    awaitResult(
+        openProducer(ProducerSettings.named("source"))
+            .readEarlierFailures(/* firstPosition= */ 2, (_, position) -> positions.add(position)));
+
+    assertThat(positions)
+        .containsExactlyElementsOf(LongStream.rangeClosed(2, eventCount).boxed().toList());
   }
 
   @Test

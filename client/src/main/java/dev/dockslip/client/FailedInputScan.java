@@ -1,0 +1,67 @@
+package dev.dockslip.client;
+
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjLongConsumer;
+
+/** Finds a producer's inputs among the dead letters, with one request per partition in flight. */
+final class FailedInputScan {
+  private final Router router;
+  private final ObjLongConsumer<Outcome> listener;
+  private final CompletableFuture<Void> result;
+  private int remainingPartitionCount;
+
+  FailedInputScan(
+      Router router, ObjLongConsumer<Outcome> listener, CompletableFuture<Void> result) {
+    this.router = router;
+    this.listener = listener;
+    this.result = result;
+  }
+
+  void start(String producer, long firstPosition, long lastPosition) {
+    if (router.getPlacement().formatVersion() < Request.ListFailedInputs.MIN_FORMAT_VERSION) {
+      result.complete(null);
+      return;
+    }
+    remainingPartitionCount = router.getRoutes().size();
+    for (Route route : router.getRoutes()) {
+      requestPage(
+          new Request.ListFailedInputs(
+              route.getPartition(), producer, firstPosition, lastPosition, new byte[0]));
+    }
+  }
+
+  private void requestPage(Request.ListFailedInputs request) {
+    new PartitionCall<>(
+            router,
+            request,
+            Response.FailedInputs.class,
+            page -> handlePage(request, page),
+            result::completeExceptionally)
+        .start(router.getRequestTimeout());
+  }
+
+  private void handlePage(Request.ListFailedInputs request, Response.FailedInputs page) {
+    if (result.isDone()) {
+      return;
+    }
+    try {
+      page.results().forEach(input -> listener.accept(Outcome.fromResult(input), input.position()));
+    } catch (RuntimeException exception) {
+      result.completeExceptionally(exception);
+      return;
+    }
+    if (page.nextPageToken().length > 0) {
+      requestPage(
+          new Request.ListFailedInputs(
+              request.partition(),
+              request.producer(),
+              request.firstPosition(),
+              request.lastPosition(),
+              page.nextPageToken()));
+    } else if (--remainingPartitionCount == 0) {
+      result.complete(null);
+    }
+  }
+}

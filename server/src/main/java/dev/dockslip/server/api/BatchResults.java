@@ -1,0 +1,133 @@
+package dev.dockslip.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.dockslip.client.Outcome;
+import dev.dockslip.server.http.ApiResponse;
+import dev.dockslip.server.http.Json;
+import dev.dockslip.server.http.MemoryReservation;
+import dev.dockslip.server.journal.PayloadJson;
+import dev.dockslip.server.ndjson.EventLineParser.Line;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.util.RawValue;
+
+/**
+ * Turns the outcomes of a batch into its response. Each reply and error is charged as it arrives,
+ * and omitted if it does not fit. Used on the HTTP loop only.
+ */
+final class BatchResults {
+  /** The most by which a result without its detail is longer than its line in the request. */
+  private static final int EXCESS_BYTES_PER_LINE = 32;
+
+  /** {@code results} omits events that reached the requested outcome silently. */
+  private record BatchResult(
+      Outcome.Status outcome,
+      int eventCount,
+      int duplicateCount,
+      int failedCount,
+      long resumePosition,
+      List<RawValue> results) {}
+
+  private record LineResult(
+      int line,
+      long position,
+      Outcome.Status outcome,
+      @Nullable Object reply,
+      @Nullable String error,
+      @Nullable Boolean detailOmitted) {}
+
+  private final List<Line> lines;
+  private final long resumePosition;
+  private final boolean awaitsProcessing;
+  private final MemoryReservation memory;
+  private final SortedMap<Integer, RawValue> resultsByLine = new TreeMap<>();
+  private boolean hasReservedBytes;
+  private int duplicateCount;
+  private int failedCount;
+  private boolean isProcessed = true;
+
+  BatchResults(
+      List<Line> lines, long resumePosition, boolean awaitsProcessing, MemoryReservation memory) {
+    this.lines = lines;
+    this.resumePosition = resumePosition;
+    this.awaitsProcessing = awaitsProcessing;
+    this.memory = memory;
+  }
+
+  /** Takes in what the producer reports for {@code line}. */
+  void addOutcome(Line line, Outcome outcome) {
+    isProcessed &= outcome.status() != Outcome.Status.ACCEPTED && outcome.isDurable();
+    if (line.submission().position() <= resumePosition) {
+      duplicateCount++;
+    } else {
+      addResult(line, outcome);
+    }
+  }
+
+  /** Takes in the failure of a duplicate, unless no line has {@code position}. */
+  void addEarlierFailure(Outcome outcome, long position) {
+    int index =
+        Collections.binarySearch(
+            lines,
+            new Line(0, lines.getFirst().submission().withPosition(position)),
+            Comparator.comparingLong(line -> line.submission().position()));
+    if (index >= 0) {
+      addResult(lines.get(index), outcome);
+    }
+  }
+
+  ApiResponse createResponse() {
+    return ApiResponse.ofJson(
+        new BatchResult(
+            isProcessed ? Outcome.Status.PROCESSED : Outcome.Status.ACCEPTED,
+            lines.size(),
+            duplicateCount,
+            failedCount,
+            Math.max(resumePosition, lines.isEmpty() ? 0 : lines.getLast().submission().position()),
+            List.copyOf(resultsByLine.values())));
+  }
+
+  private void addResult(Line line, Outcome outcome) {
+    failedCount += outcome.status() == Outcome.Status.FAILED ? 1 : 0;
+    if (outcome.reply() != null || outcome.error() != null) {
+      byte[] result = encodeResult(line, outcome, /* omitsDetail= */ false);
+      putResult(
+          line,
+          tryReserveBytes(result.length)
+              ? result
+              : encodeResult(line, outcome, /* omitsDetail= */ true));
+    } else if (outcome.status() == Outcome.Status.ACCEPTED && awaitsProcessing) {
+      putResult(line, encodeResult(line, outcome, /* omitsDetail= */ false));
+    }
+  }
+
+  private void putResult(Line line, byte[] result) {
+    resultsByLine.put(line.number(), new RawValue(new String(result, UTF_8)));
+  }
+
+  /** The first reservation also covers the results without a detail, so the response fits. */
+  private boolean tryReserveBytes(int byteCount) {
+    boolean fits =
+        memory.tryReserveBytes(
+            byteCount + (hasReservedBytes ? 0 : (lines.size() + 1) * EXCESS_BYTES_PER_LINE));
+    hasReservedBytes |= fits;
+    return fits;
+  }
+
+  private static byte[] encodeResult(Line line, Outcome outcome, boolean omitsDetail) {
+    byte[] reply = omitsDetail ? null : outcome.reply();
+    return Json.encode(
+        new LineResult(
+            line.number(),
+            line.submission().position(),
+            outcome.status(),
+            reply == null ? null : PayloadJson.convertToJson(reply),
+            omitsDetail ? null : outcome.error(),
+            omitsDetail ? Boolean.TRUE : null));
+  }
+}
