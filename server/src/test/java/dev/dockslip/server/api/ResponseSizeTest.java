@@ -1,25 +1,34 @@
 package dev.dockslip.server.api;
 
+import static dev.dockslip.server.Conditions.awaitResult;
 import static dev.dockslip.server.Step.Action.EMIT;
+import static dev.dockslip.server.Step.Action.PAD_REPLY;
 import static dev.dockslip.server.api.ApiClient.createLine;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dockslip.api.Application;
+import dev.dockslip.client.ClientSettings;
+import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.netty.NettyEventLoop;
+import dev.dockslip.client.netty.NettyNetwork;
 import dev.dockslip.server.ScriptedApplication;
 import dev.dockslip.server.ScriptedCluster;
-import dev.dockslip.server.Step;
 import dev.dockslip.server.http.ApiRequest;
-import dev.dockslip.server.http.Problem;
+import dev.dockslip.server.http.ApiResponse;
+import dev.dockslip.server.http.MemoryReservation;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -27,7 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-/** A small request does not make a node build a response beyond its HTTP memory of 40 MiB. */
+/** A small request does not make a node build a response beyond its HTTP memory. */
 class ResponseSizeTest {
   @AutoClose private static ScriptedCluster cluster;
   private static ApiClient node;
@@ -40,38 +49,53 @@ class ResponseSizeTest {
 
   @Test
   void batchOmitsTheRepliesThatExceedItsMemory() {
-    String[] lines =
-        IntStream.rangeClosed(1, 100)
-            .mapToObj(
-                position ->
-                    createLine(position, "large-replies", Step.Action.PAD_REPLY.with("500000")))
-            .toArray(String[]::new);
+    String body =
+        IntStream.rangeClosed(1, 20)
+            .mapToObj(position -> createLine(position, "replies", PAD_REPLY.with("10000")))
+            .collect(Collectors.joining("\n"));
+    AtomicInteger freeBytes = new AtomicInteger(100_000);
 
-    JsonNode result = node.submitBatch("producer=large-replies", lines).expectStatus(200);
+    var response = (ApiResponse.Content) runBatch(body, bytes -> freeBytes.addAndGet(-bytes) >= 0);
 
-    assertThat(result.get("results")).hasSize(lines.length);
-    assertThat(result.findValues("reply")).hasSizeBetween(1, (40 << 20) / 500_000);
-    assertThat(result.get("results"))
-        .filteredOn(line -> line.get("outcome").asString().equals("processed"))
+    assertThat(response.body()).hasSizeLessThan(100_000);
+    JsonNode results = ApiClient.JSON.readTree(response.body()).get("results");
+    assertThat(results)
+        .hasSize(20)
         .allMatch(line -> line.has("reply") != line.has("detail_omitted"));
+    assertThat(results.findValues("reply")).isNotEmpty();
   }
 
   @Test
   void batchIsRefusedIfItsProducerExceedsTheMemory() {
+    assertThatThrownBy(() -> runBatch("", _ -> false)).hasMessageContaining("no capacity");
+  }
+
+  /** Runs a batch as a node does, whose routes share the loop of its client. */
+  private static ApiResponse runBatch(String body, MemoryReservation memory) {
     Application application =
         new ScriptedApplication()
             .createApplication(
                 Map.of(ScriptedApplication.SERVICE_URL_PROPERTY, "http://127.0.0.1/unused"));
     try (NettyEventLoop loop = new NettyEventLoop("test")) {
-      BatchRequest batch =
-          new BatchRequest(
-              new ApiContext(application, CompletableFuture.completedFuture(cluster.client)),
-              new OpenProducers(loop),
-              new ApiRequest(Map.of("producer", "unopened"), EmptyHttpHeaders.INSTANCE, ""));
-
-      assertThatThrownBy(() -> batch.finishRequest(_ -> false))
-          .isInstanceOf(Problem.class)
-          .hasMessageContaining("no capacity");
+      var connection =
+          DockslipClient.connectAsync(
+              cluster.nodes.getClientAddresses(),
+              ClientSettings.DEFAULTS,
+              loop,
+              new NettyNetwork(loop),
+              new SecureRandom());
+      return awaitResult(
+          connection.thenComposeAsync(
+              _ -> {
+                BatchRequest batch =
+                    new BatchRequest(
+                        new ApiContext(application, connection),
+                        new OpenProducers(loop),
+                        new ApiRequest(Map.of("producer", "batch"), EmptyHttpHeaders.INSTANCE, ""));
+                batch.addChunk(Unpooled.copiedBuffer(body, UTF_8));
+                return batch.finishRequest(memory);
+              },
+              loop));
     }
   }
 

@@ -27,6 +27,7 @@ class HttpConnectionTest {
   private static final int MAX_BODY_BYTES = 100 << 20;
 
   private final List<CompletableFuture<ApiResponse>> pendingResponses = new ArrayList<>();
+  private final List<MemoryReservation> reservations = new ArrayList<>();
   private final List<Consumer<Object>> eventSinks = new ArrayList<>();
   private final AtomicLong nanoTime = new AtomicLong();
   private final BufferBudget budget = new BufferBudget(128 << 20, nanoTime::get);
@@ -236,6 +237,19 @@ class HttpConnectionTest {
   }
 
   @Test
+  void runningRequestReservesMemoryUntilItIsAnswered() {
+    sendText(channel, createHead("POST /deferred", ""));
+    MemoryReservation memory = reservations.getFirst();
+    assertThat(memory.tryReserveBytes(100 << 20)).isTrue();
+    assertThat(memory.tryReserveBytes(100 << 20)).isFalse();
+
+    completeResponses(ApiResponse.ofJson(List.of()));
+
+    assertThat(memory.tryReserveBytes(1)).isFalse();
+    assertThat(budget.ensureCapacity(128 << 20, 128 << 20)).as("all memory is released").isTrue();
+  }
+
+  @Test
   void requestThatWaitsForTheNodeIsNotClosed() {
     uploadPartially(channel);
     channel.writeInbound(Unpooled.wrappedBuffer(new byte[1 << 20]));
@@ -402,6 +416,7 @@ class HttpConnectionTest {
 
     @Override
     public CompletableFuture<ApiResponse> finishRequest(MemoryReservation memory) {
+      reservations.add(memory);
       pendingResponses.add(new CompletableFuture<>());
       return pendingResponses.getLast();
     }

@@ -1,0 +1,20 @@
+# HTTP-F7: a resumed `submit` or a retried batch hid its failures
+
+**Found.** By the independent HTTP tester. The second run printed `0 failed` and exited with 0, with 10 dead
+letters in the cluster.
+
+**Cause.** Outcomes up to the resume position are deleted, and those positions were counted as plain
+duplicates.
+
+**Fix.** A dead letter holds its producer and position. `ListFailedInputs` selects a producer's from them,
+`Producer.readEarlierFailures` pages through it, and both interfaces report the result.
+
+**Test.** `HttpApiTest.retriedBatchReportsItsFailedEvent`,
+`StreamCommandsTest.submitReportsDeadLettersAndRedriveAllKeepsTheirOrder`,
+`RepeatedInputTest.nextInstanceReadsTheFailuresOfSettledPositions`.
+
+**Attempts and cost.** Printing failures as they occur was rejected: the output of a killed process may be
+lost, and the second run would still exit with 0. Keeping `FAILED` outcome rows would need deletions in every
+command that removes a dead letter, and would miss older failures. The cost is a scan of all dead letters for
+each resumed run and each batch with duplicates. The request needs cluster format 3, so nothing is found
+during a rolling upgrade.
