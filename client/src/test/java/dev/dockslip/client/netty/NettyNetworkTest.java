@@ -57,7 +57,7 @@ class NettyNetworkTest {
   @Test
   void reportsAFrameThatArrivesSlowly() throws Exception {
     int port = network.listen("127.0.0.1:0", accepting).getPort();
-    try (Socket socket = new Socket(InetAddress.getByName("127.0.0.1"), port)) {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
       socket.getOutputStream().write(ByteBuffer.allocate(4).putInt(1000).array());
       for (int count = 0; count < 500 && accepting.partialFrames.isEmpty(); count++) {
         socket.getOutputStream().write(0);
