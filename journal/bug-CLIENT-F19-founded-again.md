@@ -1,8 +1,8 @@
 # CLIENT-F19: a client found no leader in a cluster that was founded again
 
 **Found.** By the independent client tester. All nodes were connected, and "no leader is known".
-`RefoundedClusterTest` once timed out at its first request to the new cluster, which this explains: the old
-leader has to lose that request's partition without naming a successor, and the new term has to be lower. That
+`RefoundedClusterTest` once timed out at its first request to the new cluster, which this
+explains if the old leader knew no successor yet, and the new term was lower. That
 run left no trace to confirm it.
 
 **Cause.** A route ignored every term below the highest one that it had seen. Only a redirect, which has no

@@ -16,5 +16,10 @@ duplicates.
 **Attempts and cost.** Printing failures as they occur was rejected: the output of a killed process may be
 lost, and the second run would still exit with 0. Keeping `FAILED` outcome rows would need deletions in every
 command that removes a dead letter, and would miss older failures. The cost is a scan of all dead letters for
-each resumed run and each batch with duplicates. The request needs cluster format 3, so nothing is found
-during a rolling upgrade.
+each resumed run and each batch with duplicates. Nothing is found while a node of the previous release runs. Requiring cluster format 3 failed the
+tester's script, because a new cluster takes seconds to reach it; the client now asks the nodes.
+
+**Still open.** A retried batch has outcome `accepted`, and lacks the replies of its duplicates
+(`HttpApiTest.retriedBatchReturnsItsReply`). Keeping them needs a position apart from the resume position, up
+to which outcomes are released. The next batch cannot supply it, since a pipelining client sends that before it
+has the response, and a name's last replies would stay for good. They are in each key's journal.

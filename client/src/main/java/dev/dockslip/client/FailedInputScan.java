@@ -20,10 +20,39 @@ final class FailedInputScan {
   }
 
   void start(String producer, long firstPosition, long lastPosition) {
-    if (router.getPlacement().formatVersion() < Request.ListFailedInputs.MIN_FORMAT_VERSION) {
-      result.complete(null);
-      return;
+    var unused =
+        checkNodeSupport()
+            .whenComplete(
+                (isSupported, failure) -> {
+                  if (failure != null) {
+                    result.completeExceptionally(failure);
+                  } else if (isSupported) {
+                    requestFirstPages(producer, firstPosition, lastPosition);
+                  } else {
+                    result.complete(null);
+                  }
+                });
+  }
+
+  /** The format of a new cluster, or of one with a dead member, lags behind what its nodes know. */
+  private CompletableFuture<Boolean> checkNodeSupport() {
+    int minVersion = Request.ListFailedInputs.MIN_FORMAT_VERSION;
+    if (router.getPlacement().formatVersion() >= minVersion) {
+      return CompletableFuture.completedFuture(true);
     }
+    return new ClusterAdmin(router)
+        .getStatus()
+        .thenApply(
+            status ->
+                status.nodes().stream()
+                        .filter(ClusterStatus.NodeState::reachable)
+                        .mapToInt(ClusterStatus.NodeState::maxFormatVersion)
+                        .min()
+                        .orElse(0)
+                    >= minVersion);
+  }
+
+  private void requestFirstPages(String producer, long firstPosition, long lastPosition) {
     remainingPartitionCount = router.getRoutes().size();
     for (Route route : router.getRoutes()) {
       requestPage(

@@ -55,7 +55,7 @@ public final class Producer implements AutoCloseable {
    * Passes each input from {@code firstPosition} up to the resume position that is now a dead
    * letter to {@code listener}, with its position, in no order and on the event loop. An earlier
    * instance may have ended before it could report them. This reads all of the cluster's dead
-   * letters, and finds none until every node has been upgraded to cluster format 3.
+   * letters, and finds none while a node runs a release without cluster format 3.
    */
   public CompletableFuture<Void> readEarlierFailures(
       long firstPosition, ObjLongConsumer<Outcome> listener) {

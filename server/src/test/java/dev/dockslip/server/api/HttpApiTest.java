@@ -472,12 +472,7 @@ class HttpApiTest {
         "{\"position\":1,\"key_type\":\"script\",\"key\":\"retried-failure\",\"event\":7}";
     selectNode().submitBatch("producer=retried-failure", line).expectStatus(200);
 
-    ApiClient node = selectNode();
-    waitUntil(
-        "the node knows that the new cluster has reached format 3, and the retry reports a failure",
-        () -> node.submitBatch("producer=retried-failure", line).text().contains("failed\""));
-
-    JsonNode result = node.submitBatch("producer=retried-failure", line).expectStatus(200);
+    JsonNode result = selectNode().submitBatch("producer=retried-failure", line).expectStatus(200);
 
     assertThat(result.get("failed_count").asInt()).as("failed_count of the retry").isEqualTo(1);
     assertThat(result.at("/results/0/outcome").asString()).isEqualTo("failed");

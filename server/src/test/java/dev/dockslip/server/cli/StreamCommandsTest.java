@@ -160,10 +160,9 @@ class StreamCommandsTest {
     submission.expectError("20 events became dead letters");
     assertThat(OutputFormat.JSON.readTree(submission.output()).at("/failures/1/line").asInt())
         .isEqualTo(2);
-    waitUntil(
-        "the new cluster has reached format 3, and a repeated run fails too",
-        () -> runCommand("submit", file).exitStatus() == 1);
-    assertThat(runCommand("submit", file).output())
+    CommandResult repeat = runCommand("submit", file);
+    repeat.expectError("20 events became dead letters");
+    assertThat(repeat.output())
         .contains("line 2 failed: ", "scripted terminal failure", "20 failed, 0 submitted earlier");
 
     cluster.createSignalFile("redrive");

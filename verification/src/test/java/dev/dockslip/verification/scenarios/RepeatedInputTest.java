@@ -8,7 +8,6 @@ import dev.dockslip.client.Outcome;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
-import dev.dockslip.protocol.FormatVersions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -128,8 +127,6 @@ class RepeatedInputTest extends SimulatedScenario {
   @Test
   void nextInstanceReadsTheFailuresOfSettledPositions() {
     startCluster();
-    waitUntil(
-        "the format is raised", () -> client.getPlacement().formatVersion() == FormatVersions.MAX);
     rejectsEvents = true;
     processEvent("key", "of another producer");
     Producer source = openProducer(ProducerSettings.named("source"));
