@@ -24,6 +24,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One step of a consumer. The cursor in the request is all of the consumer's state. */
@@ -99,12 +100,23 @@ final class SubscriptionRequest {
         .thenApply(batches -> ApiResponse.ofJson(createPage(cursors, batches)));
   }
 
+  /** A cursor at sequence 0 is only checked, so its success does not make a refusal partial. */
   CompletableFuture<ApiResponse> acknowledgeEmits(byte[] body) {
+    SortedMap<Integer, Cursor> cursors = readCursors(body);
     return ApiContext.confirmCommand(
-        ApiContext.joinCommands(
-            readCursors(body).entrySet().stream()
-                .map(entry -> consumer.acknowledgeEmits(entry.getKey(), entry.getValue()))
-                .toList()));
+        ApiContext.collectResults(startAcknowledgements(cursors, cursor -> cursor.sequence() == 0))
+            .thenCompose(
+                _ ->
+                    ApiContext.joinCommands(
+                        startAcknowledgements(cursors, cursor -> cursor.sequence() != 0))));
+  }
+
+  private List<CompletableFuture<Void>> startAcknowledgements(
+      SortedMap<Integer, Cursor> cursors, Predicate<Cursor> filter) {
+    return cursors.entrySet().stream()
+        .filter(entry -> filter.test(entry.getValue()))
+        .map(entry -> consumer.acknowledgeEmits(entry.getKey(), entry.getValue()))
+        .toList();
   }
 
   private Collection<Integer> selectPartitions(ClaimBody claim, SortedMap<Integer, Cursor> stored) {
