@@ -18,3 +18,6 @@ its own majority.
 
 **Cost and limits.** A new cluster first serves when a majority of all founders has started, not only of one
 copyset.
+
+**A wrong step.** A waiting founder first counted as recovering. In simulator seed 100, the fault injector took
+the end of that wait for the end of a rollback's repair, and emptied a second disk. It no longer counts.

@@ -211,7 +211,7 @@ public final class ReplicationHost {
    * votes: after the loss of its disk, or because it is new.
    */
   public boolean isRecovering() {
-    return host.placement.version() == 0
+    return (host.placement.version() == 0 && host.foundingQuorum == null)
         || !localReplicas.listRecoveringGroups(/* includesJoining= */ true).isEmpty();
   }
 
