@@ -24,7 +24,8 @@ final class FailuresHaveCause implements Checker {
         if (letter != null
             && !isInjected(letter.error())
             && run.getScript(invocation.command().id()).isDecodable()
-            && !run.hasCommand("SKIP", invocation)) {
+            && !run.hasCommand("SKIP", invocation)
+            && !isDivergentRedrive(run, invocation, letter.error())) {
           violations.accept(invocation + " failed with: " + letter.error());
         }
       }
@@ -39,6 +40,16 @@ final class FailuresHaveCause implements Checker {
 
   private static boolean isInjected(String error) {
     return error.contains(ScriptedApplication.INJECTED_FAILURE);
+  }
+
+  /** A redrive that diverges at a refused call returns to the dead letters instead of pausing. */
+  private static boolean isDivergentRedrive(
+      CompletedRun run, CommittedInvocation invocation, String error) {
+    return error.contains("nondeterministic")
+        && run.hasCommand("REDRIVE", invocation)
+        && run.getScript(invocation.command().id()).hasStep(Step.Kind.DIVERGENT_CALL)
+        && run.getHistory().callAttempts.stream()
+            .anyMatch(attempt -> error.contains(attempt.callId()) && attempt.isRefused());
   }
 
   private static boolean hasTimedOut(CompletedRun run, History.Pause pause) {

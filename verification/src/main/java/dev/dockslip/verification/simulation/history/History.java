@@ -29,6 +29,13 @@ public final class History {
 
   /** A request that a node sent to a service, whether or not it arrived. */
   public record CallAttempt(String service, String callId, String request, long timeNanos) {
+    private static final int REFUSAL_INTERVAL = 12;
+
+    /** Returns whether the service answers every attempt of this call with a refusal. */
+    public boolean isRefused() {
+      return getStepId().hashCode() % REFUSAL_INTERVAL == 0;
+    }
+
     /** Returns the id of the step that made the call. */
     public String getStepId() {
       return request.substring(0, request.indexOf(' '));

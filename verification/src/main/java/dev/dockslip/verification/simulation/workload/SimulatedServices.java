@@ -28,7 +28,6 @@ public final class SimulatedServices implements ServiceTransport {
   public static final Duration MAX_PROCESSING_TIME = Duration.ofSeconds(5);
 
   private static final int REFUSAL_STATUS = 422;
-  private static final int REFUSAL_INTERVAL = 12;
 
   private enum Misbehavior {
     SLOW,
@@ -129,8 +128,7 @@ public final class SimulatedServices implements ServiceTransport {
   private AttemptResult answerCall(History.CallAttempt attempt) {
     String body = "answer " + history.callAttempts.size();
     history.callAnswers.add(new History.CallAnswer(attempt.callId(), body));
-    boolean isRefused = attempt.getStepId().hashCode() % REFUSAL_INTERVAL == 0;
     return AttemptResult.classifyHttpResponse(
-        isRefused ? REFUSAL_STATUS : 200, body.getBytes(UTF_8), 0);
+        attempt.isRefused() ? REFUSAL_STATUS : 200, body.getBytes(UTF_8), 0);
   }
 }
