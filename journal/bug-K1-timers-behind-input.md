@@ -12,7 +12,7 @@ still for as long, and the timer fired once it moved.
 **Fix.** Order is a property of one key.
 
 - After 0.5 s, a timer waits only for queued inputs of its own key.
-- If such an input keeps it waiting for 1 s, the queue up to that input is *spilled* into the inboxes without running
+- If there is one, the queue up to that input is *spilled* into the inboxes without running
   (`InboxSpill`). A producer's positions stay in order that way. Spilled inputs count as queued until they have run, so
   `limits.queued-input` still refuses new ones.
 - Keys whose inputs keep a due timer waiting have a run queue of their own.
@@ -24,8 +24,12 @@ The simulator draws entries of 256 bytes again.
 
 **Test.** `TimerOrderTest`, from `keysWithManyDueTimersDoNotDelayAnIdleKey` to `timerStartsWhileInputsHoldAllDetachedRuns`.
 
+**A crash in the first version.** Slow handlers at four times the capacity stopped two of three nodes. The shares were chosen once to
+select a step and again to take it, and other partitions changed the memory budget in between. That race existed before,
+between the ordinary shares and housekeeping. `memoryThatRunsOutDuringTheChoiceOfAStepDoesNotChangeIt` shows it.
+
 **Rejected.** Refusing input once the queue is 2 s long also bounds the delay, but it refuses exactly the pings that would
 cancel timers, and does nothing about a first burst.
 
 **Cost.** Under overload, input waits for late timers, and a spilled input is written twice. While a timer waits for a queued
-input of its key, for up to 1.5 s, `dockslip_timer_lag_seconds` omits it.
+input of its key, `dockslip_timer_lag_seconds` omits it.

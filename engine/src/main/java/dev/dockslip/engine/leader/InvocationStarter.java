@@ -12,9 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides what each key runs next, which gives every key one serial order. */
 final class InvocationStarter {
-  /** A timer that queued input delays for this long has that input spilled into the inboxes. */
-  private static final long MAX_QUEUE_DELAY_MILLIS = 1000;
-
   /** When a timer behind a queued input is checked again, in case that input is refused or lost. */
   private static final long DEFERRED_HINT_DELAY_MILLIS = 500;
 
@@ -93,7 +90,7 @@ final class InvocationStarter {
       if (isDue && !isBehindQueuedInput && cursor.admitFiring(context.clock().getNanoTime())) {
         return startInvocation(row, row.data.getFirstTimer(), Execution.Source.TIMER);
       }
-      if (isBehindQueuedInput && arrivals.getHandledTime() - dueTime >= MAX_QUEUE_DELAY_MILLIS) {
+      if (isBehindQueuedInput) {
         arrivals.markUrgentBefore(dueTime);
       }
       timers.removeHint(row);

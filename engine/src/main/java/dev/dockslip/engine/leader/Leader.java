@@ -277,9 +277,9 @@ public final class Leader {
 
   /** Returns the round's next run, or null if the round is over. */
   public @Nullable Execution startNextRun() {
-    while (!isRoundFull() && hasWork()) {
+    for (WorkShares selected; !isRoundFull() && (selected = selectShare()) != null; ) {
       roundStepCount++;
-      Execution run = getActiveShares().runStep();
+      Execution run = selected.runStep();
       if (run != null) {
         quarantine.prepareRun(run);
         run.timerDelayMillis = run.row.data.getFirstDueTime() - clock.getTime();
@@ -318,7 +318,7 @@ public final class Leader {
 
   /** Returns whether another round could start a run at once. */
   public boolean hasWork() {
-    return !journal.isCongested() && getActiveShares().selectShare();
+    return selectShare() != null;
   }
 
   /** Returns whether the open entry is so large that it should be proposed before it grows. */
@@ -369,6 +369,15 @@ public final class Leader {
 
   private InputOutcomes getOutcomes(Trigger.Event event) {
     return IdempotencyTable.isIdempotent(event) ? idempotencyKeys : producers;
+  }
+
+  /**
+   * Returns the shares that have selected the next step, or null if there is none. Other threads
+   * change the memory budgets, so a second call may choose other shares.
+   */
+  private @Nullable WorkShares selectShare() {
+    WorkShares activeShares = getActiveShares();
+    return !journal.isCongested() && activeShares.selectShare() ? activeShares : null;
   }
 
   private WorkShares getActiveShares() {

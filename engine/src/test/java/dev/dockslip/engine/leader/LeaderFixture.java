@@ -23,7 +23,9 @@ import dev.dockslip.storage.state.InMemoryStateStore;
 import dev.dockslip.storage.state.RowCache;
 import dev.dockslip.storage.state.RowReader;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -36,6 +38,8 @@ final class LeaderFixture {
   final EngineMetrics metrics = new EngineMetrics();
   final List<Runnable> loadCompletions = new ArrayList<>();
   final List<Response> responses = new ArrayList<>();
+  final Map<MemoryUse, MemoryAccount> firstAccountsByUse = new EnumMap<>(MemoryUse.class);
+  Runnable loadListener = () -> {};
   boolean areRowsCold;
   long nowNanos;
   long leaderlessNanos;
@@ -179,7 +183,9 @@ final class LeaderFixture {
 
     @Override
     public MemoryAccount openAccount(MemoryUse use) {
-      return createAccount(use);
+      MemoryAccount account = createAccount(use);
+      firstAccountsByUse.putIfAbsent(use, account);
+      return account;
     }
 
     @Override
@@ -243,6 +249,7 @@ final class LeaderFixture {
 
     @Override
     public boolean loadRows(List<byte[]> keys, Runnable completion) {
+      loadListener.run();
       return !areRowsCold || !loadCompletions.add(completion);
     }
 

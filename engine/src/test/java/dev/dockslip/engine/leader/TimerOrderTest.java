@@ -9,6 +9,8 @@ import dev.dockslip.api.FiredTimer;
 import dev.dockslip.api.KeyedHandler;
 import dev.dockslip.engine.NodeSettings;
 import dev.dockslip.engine.limit.EngineLimits;
+import dev.dockslip.engine.limit.MemoryAccount;
+import dev.dockslip.engine.limit.MemoryUse;
 import dev.dockslip.protocol.message.Input;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
@@ -151,6 +153,28 @@ class TimerOrderTest {
     }
     runFor(TIMER_DELAY.multipliedBy(2));
 
+    assertTimerIsTimely("arm", "timer");
+  }
+
+  @Test
+  void memoryThatRunsOutDuringTheChoiceOfAStepDoesNotChangeIt() {
+    for (int index = 0; index <= EngineLimits.DEFAULT.pageRowCount(); index++) {
+      processEvent("fast" + index, "arm");
+    }
+    processEvent("driver", "arm");
+    fixture.nowNanos += TIMER_DELAY.toNanos();
+    leader.beginRound(fixture.nowNanos);
+
+    // Other partitions can exhaust the shared budget at any time: here, at the second page of
+    // hints.
+    MemoryAccount runMemory = fixture.firstAccountsByUse.get(MemoryUse.DETACHED_RUNS);
+    fixture.loadListener = () -> runMemory.setUsedBytes(NodeSettings.DEFAULT.maxBufferBytes());
+    for (Execution run; (run = leader.startNextRun()) != null; ) {
+      run.execute();
+      leader.completeRun(run);
+    }
+
+    assertThat(runMemory.isExhausted()).isTrue();
     assertTimerIsTimely("arm", "timer");
   }
 
