@@ -161,6 +161,7 @@ class TimerOrderTest {
     for (int index = 0; index <= EngineLimits.DEFAULT.pageRowCount(); index++) {
       processEvent("fast" + index, "arm");
     }
+    runFor(Duration.ofMillis(1));
     processEvent("driver", "arm");
     fixture.nowNanos += TIMER_DELAY.toNanos();
     leader.beginRound(fixture.nowNanos);
