@@ -1,0 +1,22 @@
+# What the correctness fixes cost
+
+`3f50a6f` and `e9403ee`, alternately and three times each, on an otherwise idle 32-vCPU AMD EPYC virtual machine with a shared
+host. Every run was verified. `e9403ee` has the [sealed log](bug-K4-damaged-last-write.md), the fixes of timer order, and the
+first version of the refusal of input that keeps timers on time. The fixes were not measured one by one.
+
+```sh
+bin/bench --workload fleet --keys 1000000 --server-cores 0-7 --client-cores 8-15 --json \
+  --read-back-interval 50 --rate 100000,max --nominal-rate 260000 --duration 20
+```
+
+| measure | `3f50a6f` | `e9403ee` |
+| --- | --- | --- |
+| At 100,000 events/s: commit p50, ms | 5.4; 7.8; 6.7 | 9.1; 13.9; 9.7 |
+| Commit p99, ms | 31; 46; 36 | 39; 59; 40 |
+| CPU per event, µs | 66; 64; 66 | 65; 64; 66 |
+| At saturation: events/s | 368,447; 270,507; 301,055 | 343,522; 205,992; 226,664 |
+| Commit p99, ms | 389; 828; 690 | 398; 3,265; 1,885 |
+| Latest timer, ms | 630; 1,053; 887 | 765; **5,321**; 1,542 |
+
+The median commit takes 3 ms longer, which fits the two further fsyncs. The median saturation rate is 25% lower. In the two slow
+runs the p50 halves while the p99 rises, so we suspect that input is refused too early and then waits for its retry.
