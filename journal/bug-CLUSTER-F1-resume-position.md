@@ -15,4 +15,4 @@ partition has settled is `ACCEPTED`, because its outcome may be deleted.
 
 **Attempts and cost.** The minimum over all partitions would be wrong, since idle ones lag. Even the cap needs
 them to advance, so a named producer sends its settled position to each lagging partition every 5 s and on
-closing: one small write each, not benchmarked. The cap needs cluster format 3 and a new client.
+closing: one small write each, not benchmarked. The cap needs a new client, and [older ones are refused](bug-MIXED-F11-old-client-after-restore.md).

@@ -74,7 +74,8 @@ public final class Producer implements AutoCloseable {
   /**
    * Declares that the source has no further event up to {@code position}, and stores it as the
    * resume position of this named producer once every submitted input has its outcome. Otherwise
-   * the resume position advances only with later inputs, and on closing.
+   * the resume position advances only with later inputs, and on closing. A name's first position is
+   * stored on every partition, so that no later backup lacks it.
    *
    * <p>The future fails if the producer does, if it is fenced, or after the delivery timeout.
    */

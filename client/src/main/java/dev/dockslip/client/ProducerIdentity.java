@@ -51,6 +51,10 @@ record ProducerIdentity(
     return findSettledPosition(partitionStates, /* minEpoch= */ 0);
   }
 
+  boolean hasRecoveredPartition() {
+    return partitionStates.values().stream().anyMatch(state -> state.firstEpoch() != 0);
+  }
+
   private static long getConsumedPosition(ProducerState state) {
     return Math.max(state.lastPosition(), state.settledPosition());
   }

@@ -42,9 +42,7 @@ final class ProducerOpening {
 
   private void openPartition(int partition, String name, long epoch) {
     if (router.getPlacement().formatVersion() >= Request.OpenNamedProducer.MIN_FORMAT_VERSION) {
-      openConditionally(
-          new Request.OpenNamedProducer(partition, name, epoch, /* previousEpoch= */ 0, instanceId),
-          router.getRequestTimeout());
+      openConditionally(partition, name, epoch);
       return;
     }
     startCall(
@@ -62,7 +60,20 @@ final class ProducerOpening {
                     opened.settledPosition(),
                     /* settledEpoch= */ 0,
                     /* firstEpoch= */ 0,
-                    /* lastRefusedPosition= */ 0)));
+                    /* lastRefusedPosition= */ 0)),
+        cause -> {
+          if (cause.getReason() == DockslipException.Reason.CONFLICT) {
+            openConditionally(partition, name, epoch);
+          } else {
+            fail(cause);
+          }
+        });
+  }
+
+  private void openConditionally(int partition, String name, long epoch) {
+    openConditionally(
+        new Request.OpenNamedProducer(partition, name, epoch, /* previousEpoch= */ 0, instanceId),
+        router.getRequestTimeout());
   }
 
   /**
@@ -87,12 +98,17 @@ final class ProducerOpening {
                     instanceId),
                 timeout.minusNanos(router.getLoop().getNanoTime() - startTimeNanos));
           }
-        });
+        },
+        this::fail);
   }
 
   private <R extends Response> void startCall(
-      Request.ToPartition request, Class<R> responseType, Duration timeout, Consumer<R> onSuccess) {
-    var call = new PartitionCall<>(router, request, responseType, onSuccess, this::fail);
+      Request.ToPartition request,
+      Class<R> responseType,
+      Duration timeout,
+      Consumer<R> onSuccess,
+      Consumer<DockslipException> onFailure) {
+    var call = new PartitionCall<>(router, request, responseType, onSuccess, onFailure);
     calls.add(call);
     call.start(timeout);
   }

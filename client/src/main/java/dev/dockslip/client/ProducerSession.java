@@ -125,8 +125,13 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
   }
 
   void storeSettledPosition(CompletableFuture<Void> result) {
+    // A source may start at any position, so a recovery must not lower its first one to 0.
+    boolean isFirstPosition = storedPosition == 0 && settledPosition > 0;
     sendSettledPosition(
-        settings.deliveryTimeout(), () -> result.complete(null), result::completeExceptionally);
+        isFirstPosition || needsAllPartitions(),
+        settings.deliveryTimeout(),
+        () -> result.complete(null),
+        result::completeExceptionally);
   }
 
   /** Ends the session once its inputs have settled. The buffer must refuse new ones already. */
@@ -256,15 +261,17 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
               cause.getMessage());
           terminate.run();
         };
-    sendSettledPosition(router.getRequestTimeout(), terminate, onFailure);
+    sendSettledPosition(needsAllPartitions(), router.getRequestTimeout(), terminate, onFailure);
   }
 
   private void sendSettledPosition(
-      Duration timeout, Runnable onSuccess, Consumer<DockslipException> onFailure) {
+      boolean toAllPartitions,
+      Duration timeout,
+      Runnable onSuccess,
+      Consumer<DockslipException> onFailure) {
     long position = settledPosition;
-    // A partition ignores a position below its own, which may predate another one's recovery.
     List<Integer> partitions =
-        position < identity.getHighestSettledPosition()
+        toAllPartitions
             ? List.copyOf(senders.keySet())
             : List.of(router.findPartition(identity.name()));
     Map<Integer, PartitionCall<?>> pendingCalls = new LinkedHashMap<>();
@@ -290,13 +297,24 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
     }
   }
 
+  /** Returns whether storing the settled position on the name's partition alone is not enough. */
+  private boolean needsAllPartitions() {
+    // A partition ignores a position below its own, which may predate another one's recovery.
+    return settledPosition < identity.getHighestSettledPosition()
+        // At format 2, the next instance cannot tell that another partition's position is recent.
+        || (!hasEpochsOfPositions() && identity.hasRecoveredPartition());
+  }
+
+  private boolean hasEpochsOfPositions() {
+    return router.getPlacement().formatVersion() >= Request.OpenNamedProducer.MIN_FORMAT_VERSION;
+  }
+
   /**
    * Sends the settled position to partitions without recent inputs too. After a recovery, the
    * resume position is at most what each recovered partition has stored.
    */
   private void broadcastSettledPosition() {
-    if (!identity.anonymous()
-        && router.getPlacement().formatVersion() >= Request.OpenNamedProducer.MIN_FORMAT_VERSION) {
+    if (!identity.anonymous() && (hasEpochsOfPositions() || identity.hasRecoveredPartition())) {
       senders.values().forEach(PartitionSender::sendSettledPosition);
     }
   }

@@ -3,7 +3,6 @@ package dev.dockslip.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.protocol.message.InputResult;
-import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -37,9 +36,11 @@ class ProducerFlushTest extends ProducerFixture {
     assertThat(advance).isNotDone();
     batch.respond(ALL_PROCESSED);
 
-    var update = cluster.takeRequest(Request.Produce.class);
-    assertThat(update.request().settledPosition()).isEqualTo(Long.MAX_VALUE);
-    update.respond(ALL_PROCESSED);
+    var updates = takeBatches();
+    assertThat(updates)
+        .extracting(update -> update.request().settledPosition())
+        .containsExactly(Long.MAX_VALUE, Long.MAX_VALUE);
+    updates.forEach(update -> update.respond(ALL_PROCESSED));
 
     cluster.getResult(advance);
     cluster.getResult(producer.closeAsync());

@@ -64,6 +64,12 @@ public final class PartitionHeader {
   /** Whether calls wait for an operator, after a forced recovery or a restore. */
   public boolean areCallsSuspended;
 
+  /**
+   * Whether a release with cluster format 3 applied that recovery. Producers may have resumed long
+   * ago after an earlier release's.
+   */
+  public boolean requiresCheckedResume;
+
   private long skippedInvocationIdCount;
 
   /**
@@ -74,6 +80,7 @@ public final class PartitionHeader {
     if (id > recoveryId) {
       recoveryId = id;
       areCallsSuspended = true;
+      requiresCheckedResume = true;
       long distance = getIdRangeStart() - lastInvocationId;
       long skippedCount = distance > 0 ? distance : MAX_LOST_INVOCATION_COUNT;
       lastInvocationId += skippedCount;
@@ -116,6 +123,7 @@ public final class PartitionHeader {
       header.areCallsSuspended = reader.readBoolean();
       header.skippedInvocationIdCount = reader.hasRemaining() ? reader.readVarint() : 0;
       header.backlogParts.readFrom(reader);
+      header.requiresCheckedResume = reader.hasRemaining() && reader.readBoolean();
     }
     return header;
   }
@@ -141,6 +149,7 @@ public final class PartitionHeader {
             .writeBoolean(areCallsSuspended)
             .writeVarint(skippedInvocationIdCount)
             .writeRaw(backlogParts.encode())
+            .writeBoolean(requiresCheckedResume)
             .toByteArray());
   }
 }

@@ -41,7 +41,7 @@ final class Producer {
   /** The partition's recovery id when {@link #epoch} was opened. */
   long recoveryId;
 
-  /** The first epoch that was opened with {@link #recoveryId}, or 0 without a recovery. */
+  /** The first epoch whose client has checked its resume position against a recovery, or 0. */
   long firstEpoch;
 
   /** The latest epoch that has reported {@link #settledPosition}. */

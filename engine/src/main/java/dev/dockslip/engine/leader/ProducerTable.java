@@ -93,7 +93,19 @@ final class ProducerTable implements InputOutcomes {
 
   Response.ProducerOpened openProducer(Request.OpenProducer request, Session session) {
     checkName(request.producer());
+    if (!request.ephemeral() && journal.getHeader().requiresCheckedResume) {
+      throw new RequestException(
+          ErrorCode.CONFLICT,
+          "partition %d was restored or recovered, and the client of producer '%s' would skip the inputs that it lost; upgrade the client to the node's release"
+              .formatted(context.partition(), request.producer()));
+    }
     Producer producer = getProducer(Producer.createId(request.producer(), session));
+    startEpoch(producer, request);
+    return new Response.ProducerOpened(
+        producer.epoch, producer.lastPosition, producer.settledPosition);
+  }
+
+  private void startEpoch(Producer producer, Request.OpenProducer request) {
     long epoch = request.epoch();
     boolean isSameInstance = producer.epoch != 0 && producer.instanceId == request.instanceId();
     if (epoch == 0) {
@@ -107,12 +119,8 @@ final class ProducerTable implements InputOutcomes {
     producer.isEphemeral = request.ephemeral() && (producer.epoch == 0 || producer.isEphemeral);
     producer.epoch = epoch;
     producer.instanceId = request.instanceId();
-    if (predatesRecovery(producer)) {
-      producer.recoveryId = journal.getHeader().recoveryId;
-      producer.firstEpoch = epoch;
-    }
+    producer.recoveryId = journal.getHeader().recoveryId;
     markChanged(producer);
-    return new Response.ProducerOpened(epoch, producer.lastPosition, producer.settledPosition);
   }
 
   Response.ProducerState openNamedProducer(Request.OpenNamedProducer request, Session session) {
@@ -123,14 +131,18 @@ final class ProducerTable implements InputOutcomes {
             || request.previousEpoch() == producer.epoch
             || request.instanceId() == producer.instanceId;
     if (isOpen) {
-      openProducer(
+      boolean isFirstSinceRecovery = predatesRecovery(producer);
+      startEpoch(
+          producer,
           new Request.OpenProducer(
               request.partition(),
               request.producer(),
               request.epoch(),
               request.instanceId(),
-              /* ephemeral= */ false),
-          session);
+              /* ephemeral= */ false));
+      if (isFirstSinceRecovery) {
+        producer.firstEpoch = producer.epoch;
+      }
     }
     return new Response.ProducerState(
         isOpen,

@@ -59,7 +59,9 @@ public sealed interface Request extends Message {
   /**
    * Opens a producer on a partition, and fences its earlier epochs there. A producer first opens on
    * the partition of its name with epoch 0, which allocates an epoch, and then on the others with
-   * that epoch. Answered by {@link Response.ProducerOpened}.
+   * that epoch. Answered by {@link Response.ProducerOpened}. A recovered partition refuses a named
+   * producer with {@code CONFLICT}, and then decodes {@link OpenNamedProducer} at any cluster
+   * format.
    *
    * @param instanceId random; a retry with the same value allocates no second epoch
    * @param ephemeral whether the partition forgets the producer after a day without a request.

@@ -69,14 +69,36 @@ final class EventRoutes {
         Submission.ofBytes(
                 context.getKeyType(request), request.getParameter("key"), readEvent(request, body))
             .withTraceContext(request.findTraceContext());
+    String key = getIdempotencyKey(request);
+    String namedPreviousKey = findKeyHeader(request, PREVIOUS_KEY_HEADER);
+    // HTTP gives other bytes no encoding, so the same key would differ between clients. Earlier
+    // releases stored them as Latin-1. An event that follows itself can only be a repeat of those.
+    String previousKey = isAscii(key) ? namedPreviousKey : key;
     return context
         .getClient()
-        .submitEvent(
-            submission,
-            getIdempotencyKey(request),
-            findKeyHeader(request, PREVIOUS_KEY_HEADER),
-            ApiContext.getWait(request, DEFAULT_WAIT))
+        .submitEvent(submission, key, previousKey, ApiContext.getWait(request, DEFAULT_WAIT))
+        .exceptionally(
+            failure -> {
+              Problem problem = Problem.fromFailure(failure);
+              throw problem.getType() == ProblemType.PREDECESSOR_MISSING
+                      && !isAscii(requireNonNull(previousKey))
+                  ? describeEncodingError(
+                      isAscii(key) ? PREVIOUS_KEY_HEADER : IDEMPOTENCY_KEY_HEADER)
+                  : problem;
+            })
         .handle(EventRoutes::describeOutcome);
+  }
+
+  private static boolean isAscii(String text) {
+    return text.chars().allMatch(character -> character <= MAX_ASCII_CHARACTER);
+  }
+
+  private static Problem describeEncodingError(String header) {
+    return new Problem(
+        ProblemType.INVALID_REQUEST,
+        "header "
+            + header
+            + " has a character outside ASCII, and names no stored event; percent-encode the key, in every client that sends it");
   }
 
   private static byte[] readEvent(ApiRequest request, byte[] body) {
@@ -114,13 +136,6 @@ final class EventRoutes {
       throw new IllegalArgumentException("header " + name + " is repeated: " + values);
     }
     String value = values.getFirst();
-    // HTTP gives other bytes no encoding, so the same key would differ between clients.
-    if (value.chars().anyMatch(character -> character > MAX_ASCII_CHARACTER)) {
-      throw new IllegalArgumentException(
-          "header "
-              + name
-              + " has a character outside ASCII; percent-encode the key, in every client that sends it");
-    }
     if (!value.startsWith("\"")) {
       return value;
     }

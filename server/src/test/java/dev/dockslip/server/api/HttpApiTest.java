@@ -13,9 +13,11 @@ import static dev.dockslip.server.Step.Action.PUT_ENTRY;
 import static dev.dockslip.server.Step.Action.RECORD;
 import static dev.dockslip.server.Step.Action.SET_TIMER;
 import static dev.dockslip.server.api.ApiClient.createLine;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.client.Submission;
 import dev.dockslip.server.ScriptedCluster;
 import dev.dockslip.server.Step;
 import dev.dockslip.server.http.RawHttp;
@@ -24,6 +26,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -87,6 +90,25 @@ class HttpApiTest {
     String response = sendRawRequests(formatEvent("non-ascii", headers));
 
     assertThat(response).startsWith("HTTP/1.1 400").contains("ASCII", "not_applied");
+  }
+
+  @Test
+  void repeatFindsAKeyOutsideAsciiThatAnEarlierReleaseStored() throws IOException {
+    String storedKey = new String("Zürich-1".getBytes(UTF_8), ISO_8859_1);
+    byte[] body = ApiClient.JSON.writeValueAsBytes(List.of(RECORD.with("event")));
+    awaitResult(
+        cluster.client.submitEvent(
+            Submission.ofBytes("script", "stored-key", body), storedKey, Duration.ofSeconds(30)));
+
+    assertThat(sendRawRequests(formatEvent("stored-key", "Idempotency-Key: Zürich-1")))
+        .startsWith("HTTP/1.1 200");
+    assertThat(
+            sendRawRequests(
+                formatEvent(
+                    "stored-key", "Idempotency-Key: 2\r\nPrevious-Idempotency-Key: Zürich-1")))
+        .startsWith("HTTP/1.1 200");
+
+    assertThat(cluster.readHistory("stored-key")).hasSize(2);
   }
 
   @Test

@@ -8,7 +8,9 @@ import dev.dockslip.client.Outcome;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
+import dev.dockslip.engine.control.ClusterSettings;
 import dev.dockslip.protocol.FormatVersions;
+import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Input;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
@@ -28,6 +30,7 @@ class ResumePositionTest extends SimulatedScenario {
   private static final int EVENT_COUNT = 100;
 
   private int replicaCount = 3;
+  private int maxFormatVersion = FormatVersions.MAX;
   private Producer source;
 
   @Test
@@ -115,24 +118,50 @@ class ResumePositionTest extends SimulatedScenario {
   }
 
   @Test
-  void clientOfFormat2OpensAgainAfterARestore() {
+  void clientOfFormat2CannotResumeAfterARestore() {
     startCluster();
     var open = new Request.OpenProducer(0, "old", 0, 1, /* ephemeral= */ false);
     connectToLeader().exchangeRequest(open, Response.ProducerOpened.class);
     restoreNodes(copyStorages());
+    failOver();
 
     RawConnection connection = connectToLeader();
-    long epoch =
-        connection
-            .exchangeRequest(
-                new Request.OpenProducer(0, "old", 0, 2, false), Response.ProducerOpened.class)
-            .epoch();
+    connection.assertRefused(open, ErrorCode.CONFLICT, "upgrade the client");
+
+    connection.exchangeRequest(
+        new Request.OpenProducer(0, "anonymous", 1, 2, /* ephemeral= */ true),
+        Response.ProducerOpened.class);
     connection.exchangeRequest(
         new Request.Produce(
-            0, "old", epoch, 0, 0, List.of(new Input(1, ITEMS.name(), "key", new byte[0]))),
+            0, "anonymous", 1, 0, 0, List.of(new Input(1, ITEMS.name(), "key", new byte[0]))),
         Response.Produced.class);
-
     assertThat(readCount("key")).isEqualTo(1);
+  }
+
+  @Test
+  void restoreAtFormat2RewindsTheResumePosition() {
+    maxFormatVersion = FormatVersions.MIN;
+    startSourceOnSeparateNodes();
+    List<NodeStorage> copies = submitAroundBackup();
+    awaitResult(source.closeAsync());
+    restoreNodes(copies.subList(0, 1));
+
+    source = openProducer(SOURCE);
+
+    assertThat(source.getResumePosition()).as("resume position").isLessThanOrEqualTo(KEPT_COUNT);
+    assertResendCompletes();
+    awaitResult(source.advancePosition(2 * EVENT_COUNT));
+    assertThat(openProducer(SOURCE).getResumePosition()).isEqualTo(2 * EVENT_COUNT);
+  }
+
+  @Test
+  void restoreKeepsTheFirstPositionThatANameHasStored() {
+    startSource();
+    awaitResult(source.advancePosition(KEPT_COUNT));
+
+    restoreNodes(copyStorages());
+
+    assertThat(openProducer(SOURCE).getResumePosition()).isEqualTo(KEPT_COUNT);
   }
 
   @Test
@@ -195,7 +224,11 @@ class ResumePositionTest extends SimulatedScenario {
     return new ClusterConfiguration(
         defaults.nodeCount(),
         defaults.joiningNodeCount(),
-        defaults.clusterSettings(),
+        new ClusterSettings(
+            defaults.clusterSettings().seeds(),
+            defaults.clusterSettings().deadNodeTimeout(),
+            defaults.clusterSettings().rebalanceDelay(),
+            maxFormatVersion),
         replicaCount,
         defaults.partitionIds(),
         defaults.nodeSettings(),
@@ -209,7 +242,7 @@ class ResumePositionTest extends SimulatedScenario {
   private void waitUntilFormatIsRaised() {
     waitUntil(
         "the client has the newest format",
-        () -> client.getPlacement().formatVersion() == FormatVersions.MAX);
+        () -> client.getPlacement().formatVersion() == maxFormatVersion);
   }
 
   private List<NodeStorage> submitAroundBackup() {
