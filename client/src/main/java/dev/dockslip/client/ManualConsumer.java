@@ -30,8 +30,12 @@ public final class ManualConsumer<T> {
    */
   public CompletableFuture<Cursor> claimPartition(int partition) {
     router.checkPartition(partition);
+    var claim = new Request.Claim(partition, output.name(), subscription);
+    Requests.checkEncodable(claim);
     return router
-        .call(new Request.Claim(partition, output.name(), subscription), Response.Claimed.class)
+        .getLoop()
+        .<Response.Claimed>startOperation(
+            result -> new ClaimCall(router, claim, result::complete, result::completeExceptionally).start(router.getRequestTimeout()))
         .thenApply(
             claimed ->
                 new Cursor(claimed.epoch(), claimed.acknowledgedSequence(), claimed.historyId()));

@@ -75,7 +75,9 @@ final class PartitionReader {
   private final ArrayDeque<FetchedBlock> prefetchedBlocks = new ArrayDeque<>();
   private int prefetchedBytes;
 
-  /** The unanswered claim or fetch. */
+  private @Nullable ClaimCall claimCall;
+
+  /** The unanswered fetch, or check of the claim. */
   private @Nullable PartitionCall<?> readCall;
 
   private @Nullable PartitionCall<?> acknowledgeCall;
@@ -127,15 +129,15 @@ final class PartitionReader {
       return;
     }
     state = State.CLAIMING;
-    sendRead(
+    claimCall = new ClaimCall(router,
         new Request.Claim(partition, delivery.getOutputName(), delivery.getSubscription()),
-        Response.Claimed.class,
         claimed -> {
           acknowledgedSequence = claimed.acknowledgedSequence();
           handledCursor = new Cursor(claimed.epoch(), acknowledgedSequence, claimed.historyId());
           state = State.RESUMING;
           findResumeCursor();
-        });
+        }, this::handleRefusal);
+    claimCall.start(PartitionCall.NO_TIMEOUT);
   }
 
   private void findResumeCursor() {
@@ -347,6 +349,9 @@ final class PartitionReader {
   private void cancelRead() {
     prefetchedBlocks.clear();
     prefetchedBytes = 0;
+    if (claimCall != null) {
+      claimCall.cancel();
+    }
     if (readCall != null) {
       readCall.cancel();
       readCall = null;

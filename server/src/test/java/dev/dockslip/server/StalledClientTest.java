@@ -1,5 +1,8 @@
 package dev.dockslip.server;
 
+import dev.dockslip.protocol.message.Response;
+import java.io.DataOutputStream;
+import java.io.DataInputStream;
 import static dev.dockslip.server.Conditions.awaitResult;
 import static dev.dockslip.server.Conditions.waitUntil;
 import static dev.dockslip.server.ScriptedApplication.ENTRIES;
@@ -105,6 +108,30 @@ class StalledClientTest {
     }
 
     assertOtherClientsAreServed();
+  }
+
+  @Test
+  void answersAJavaClientWhoseFrameArrivesSlowly() throws Exception {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), getClientPort())) {
+      byte[] ping = FrameCodec.encode(new Frame(1, new Request.Ping()));
+      DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+      output.writeInt(ping.length);
+      output.write(ping);
+      output.writeInt(1 << 20);
+      DataInputStream input = new DataInputStream(socket.getInputStream());
+      Frame expected = new Frame(Frame.NOTIFICATION_ID, new Response.Done());
+      List<Frame> frames = new ArrayList<>();
+
+      for (int count = 0; count < 1000 && !frames.contains(expected); count++) {
+        output.write(0);
+        Thread.sleep(20);
+        if (input.available() > 0) {
+          frames.add(FrameCodec.decode(input.readNBytes(input.readInt())));
+        }
+      }
+
+      assertThat(frames).contains(expected);
+    }
   }
 
   @Test

@@ -58,6 +58,8 @@ final class RequestRouter {
             context.host().respond(caller, consumerGroups.joinSubscription(join));
         case Request.Claim claim ->
             context.respondAfterCommit(caller, subscriptions.claimSubscription(claim));
+        case Request.ConditionalClaim claim ->
+            context.respondAfterCommit(caller, subscriptions.claimIfCurrent(claim));
         case Request.Acknowledge acknowledge ->
             runCommand(caller, () -> subscriptions.acknowledgeEmits(acknowledge));
         case Request.DeleteSubscription delete ->

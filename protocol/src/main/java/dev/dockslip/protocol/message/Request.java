@@ -328,6 +328,19 @@ public sealed interface Request extends Message {
   record Claim(int partition, String output, String subscription) implements ToSubscription {}
 
   /**
+   * Replaces {@link Claim} from cluster format 3 on, so that a delayed attempt cannot fence a later
+   * one. Answered by {@link Response.ClaimResult}.
+   *
+   * @param expectedEpoch the subscription's current epoch, which is 0 before its first claim, or
+   *     {@link #UNKNOWN_VERSION}
+   */
+  record ConditionalClaim(int partition, String output, String subscription, long expectedEpoch)
+      implements ToSubscription {
+    /** The first cluster format whose nodes decode this request. */
+    public static final int MIN_FORMAT_VERSION = 3;
+  }
+
+  /**
    * Reads about {@code maxBytes} of committed emits after {@code afterSequence}, waiting up to
    * {@code maxWaitMillis} for the first. A partition numbers the emits of an output from 1, without
    * gaps. Answered by {@link Response.Emits}, or by {@code CONFLICT} if the emit after {@code

@@ -200,6 +200,13 @@ final class RequestFormats {
                   new Request.Claim(
                       reader.readVarintAsInt(), reader.readString(), reader.readString())),
           new MessageFormat<>(
+              62,
+              Request.ConditionalClaim.class,
+              (request, writer) -> writeSubscription(request, writer).writeLong(request.expectedEpoch()),
+              reader ->
+                  new Request.ConditionalClaim(
+                      reader.readVarintAsInt(), reader.readString(), reader.readString(), reader.readLong())),
+          new MessageFormat<>(
               14,
               Request.Fetch.class,
               (request, writer) ->

@@ -164,15 +164,12 @@ final class ResponseFormats {
                       reader.readList(ByteReader::readString), reader.readBoolean())),
           new MessageFormat<>(
               140,
-              Response.Claimed.class,
-              (response, writer) ->
-                  writer
-                      .writeVarint(response.epoch())
-                      .writeVarint(response.acknowledgedSequence())
-                      .writeLong(response.historyId()),
-              reader ->
-                  new Response.Claimed(
-                      reader.readVarint(), reader.readVarint(), reader.readLong())),
+              Response.Claimed.class, ResponseFormats::writeClaim, ResponseFormats::readClaim),
+          new MessageFormat<>(
+              152,
+              Response.ClaimResult.class,
+              (response, writer) -> writeClaim(response.claim(), writer.writeBoolean(response.isClaimed())),
+              reader -> new Response.ClaimResult(reader.readBoolean(), readClaim(reader))),
           new MessageFormat<>(
               144,
               Response.CommandResult.class,
@@ -325,5 +322,13 @@ final class ResponseFormats {
 
   private static void writeString(String value, ByteWriter writer) {
     writer.writeString(value);
+  }
+
+  private static void writeClaim(Response.Claimed claim, ByteWriter writer) {
+    writer.writeVarint(claim.epoch()).writeVarint(claim.acknowledgedSequence()).writeLong(claim.historyId());
+  }
+
+  private static Response.Claimed readClaim(ByteReader reader) {
+    return new Response.Claimed(reader.readVarint(), reader.readVarint(), reader.readLong());
   }
 }

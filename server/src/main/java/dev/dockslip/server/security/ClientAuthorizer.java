@@ -46,6 +46,7 @@ final class ClientAuthorizer implements ConnectionListener {
           entry(Request.ListRecentKeys.class, Role.CONSUME),
           entry(Request.JoinSubscription.class, Role.CONSUME),
           entry(Request.Claim.class, Role.CONSUME),
+          entry(Request.ConditionalClaim.class, Role.CONSUME),
           entry(Request.Fetch.class, Role.CONSUME),
           entry(Request.PeekEmits.class, Role.CONSUME),
           entry(Request.Acknowledge.class, Role.CONSUME),

@@ -1,5 +1,11 @@
 package dev.dockslip.verification.scenarios;
 
+import dev.dockslip.protocol.message.Response;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.client.Cursor;
+import dev.dockslip.client.ManualConsumer;
+import dev.dockslip.client.DockslipClient;
+import dev.dockslip.protocol.FormatVersions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.client.ConsumerSettings;
@@ -30,6 +36,41 @@ class ConsumerClaimTest extends SimulatedScenario {
     runFor(Duration.ofSeconds(5));
 
     assertThat(ownersByPartition.values()).containsExactly("second", "second");
+  }
+
+  @Test
+  void delayedClaimDoesNotFenceALaterOne() {
+    startsConsumer = false;
+    startCluster();
+    waitUntil("the format is raised", () -> client.getPlacement().formatVersion() == FormatVersions.MAX);
+    DockslipClient delayedClient = connectClient(new SimulatedClient(cluster, "delayed"));
+    runFor(Duration.ofSeconds(1));
+    cluster.getNetwork().blockLink("delayed", findLeader().getHost());
+    var _ = delayedClient.getManualConsumer(LOG, SUBSCRIPTION).claimPartition(0);
+    runFor(Duration.ofMillis(100));
+    delayedClient.close();
+    ManualConsumer<String> later = client.getManualConsumer(LOG, SUBSCRIPTION);
+    Cursor cursor = awaitResult(later.claimPartition(0));
+
+    cluster.getNetwork().unblockLink("delayed", findLeader().getHost());
+    runFor(Duration.ofSeconds(5));
+
+    assertThat(awaitResult(later.fetchEmits(0, cursor, 1, Duration.ZERO)).emits()).isEmpty();
+  }
+
+  @Test
+  void attemptWithTheConditionOfASuccessfulClaimChangesNothing() {
+    startsConsumer = false;
+    startCluster();
+    RawConnection connection = connectToLeader();
+    var claim = new Request.ConditionalClaim(0, LOG.name(), "reports", /* expectedEpoch= */ 0);
+
+    var first = connection.exchangeRequest(claim, Response.ClaimResult.class);
+    var delayed = connection.exchangeRequest(claim, Response.ClaimResult.class);
+
+    assertThat(first.isClaimed()).isTrue();
+    assertThat(delayed.isClaimed()).isFalse();
+    assertThat(delayed.claim().epoch()).isEqualTo(first.claim().epoch());
   }
 
   private OutputConsumer startInstance(String name) {

@@ -1,0 +1,62 @@
+package dev.dockslip.client;
+
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Claims a partition with a compare-and-set on the subscription's epoch. The first request only
+ * reads the epoch. Once one attempt has succeeded, every other one has an outdated condition.
+ */
+final class ClaimCall {
+  private final Router router;
+  private final Request.Claim claim;
+  private final Consumer<Response.Claimed> onSuccess;
+  private final Consumer<DockslipException> onFailure;
+  private @Nullable PartitionCall<?> call;
+
+  ClaimCall(
+      Router router, Request.Claim claim, Consumer<Response.Claimed> onSuccess, Consumer<DockslipException> onFailure) {
+    this.router = router;
+    this.claim = claim;
+    this.onSuccess = onSuccess;
+    this.onFailure = onFailure;
+  }
+
+  void start(Duration timeout) {
+    if (router.getPlacement().formatVersion() >= Request.ConditionalClaim.MIN_FORMAT_VERSION) {
+      claimConditionally(Request.UNKNOWN_VERSION, timeout);
+    } else {
+      call = new PartitionCall<>(router, claim, Response.Claimed.class, onSuccess, onFailure);
+      call.start(timeout);
+    }
+  }
+
+  /** Stops retrying. No callback runs afterwards. */
+  void cancel() {
+    if (call != null) {
+      call.cancel();
+    }
+  }
+
+  private void claimConditionally(long expectedEpoch, Duration timeout) {
+    long startTimeNanos = router.getLoop().getNanoTime();
+    call =
+        new PartitionCall<>(
+            router,
+            new Request.ConditionalClaim(claim.partition(), claim.output(), claim.subscription(), expectedEpoch),
+            Response.ClaimResult.class,
+            result -> {
+              if (result.isClaimed()) {
+                onSuccess.accept(result.claim());
+              } else {
+                claimConditionally(
+                    result.claim().epoch(), timeout.minusNanos(router.getLoop().getNanoTime() - startTimeNanos));
+              }
+            },
+            onFailure);
+    call.start(timeout);
+  }
+}
