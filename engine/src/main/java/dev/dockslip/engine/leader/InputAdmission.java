@@ -39,6 +39,8 @@ final class InputAdmission {
   private final InboxQuota inboxQuota;
   private final PartitionQuota partitionQuota;
   private final ArrayDeque<QueuedRequest> queue = new ArrayDeque<>();
+  private final QueuedArrivals arrivals;
+  private final InboxSpill spill;
   private long queuedBytes;
 
   /** The producer of the batch at the head of the queue, once that batch has begun. */
@@ -56,7 +58,9 @@ final class InputAdmission {
       KeyLoader keyLoader,
       InvocationStarter starter,
       InboxQuota inboxQuota,
-      PartitionQuota partitionQuota) {
+      PartitionQuota partitionQuota,
+      QueuedArrivals arrivals,
+      InboxSpill spill) {
     this.context = context;
     this.producers = producers;
     this.idempotencyKeys = idempotencyKeys;
@@ -65,6 +69,8 @@ final class InputAdmission {
     this.starter = starter;
     this.inboxQuota = inboxQuota;
     this.partitionQuota = partitionQuota;
+    this.arrivals = arrivals;
+    this.spill = spill;
   }
 
   void enqueueRequest(Caller caller, Request request, long arrivalNanos, int byteCount) {
@@ -78,11 +84,12 @@ final class InputAdmission {
             byteCount,
             keyIds,
             keyLoader.getOpenBatch()));
+    arrivals.addRequest(queue.getLast().arrivalTime(), keyIds);
     queuedBytes += byteCount;
   }
 
   long getQueuedBytes() {
-    return queuedBytes;
+    return queuedBytes + spill.getSpilledBytes();
   }
 
   /** Returns why new input would be refused now, or an empty string. */
@@ -95,9 +102,9 @@ final class InputAdmission {
     }
   }
 
-  /** Returns when the oldest waiting input arrived. Later timers have to wait for it. */
-  long getOldestArrivalTime() {
-    return queue.isEmpty() ? Long.MAX_VALUE : queue.element().arrivalTime();
+  /** Returns for how long the oldest request has been queued, or 0 if there is none. */
+  long getWaitNanos() {
+    return queue.isEmpty() ? 0 : context.clock().getNanoTime() - queue.element().arrivalNanos();
   }
 
   boolean hasWork() {
@@ -107,8 +114,9 @@ final class InputAdmission {
   /** Admits the next input, and returns its run unless it is a duplicate or has to wait. */
   @Nullable Execution admitNext() {
     QueuedRequest head = queue.element();
+    boolean isSpilling = spill.isActive();
     if (head.request() instanceof Request.SubmitEvent submission) {
-      return admitSingleEvent(removeHead(), submission);
+      return admitSingleEvent(removeHead(), submission, isSpilling);
     }
     if (producer == null) {
       beginRequest(head);
@@ -123,6 +131,7 @@ final class InputAdmission {
     }
     KeyId keyId = head.keyIds().get(inputIndex);
     Input input = inputs.get(inputIndex++);
+    arrivals.removeOldestInput();
     if (input.position() <= producer.lastPosition) {
       boolean isQuery = input.position() <= ((Request.Produce) head.request()).previousPosition();
       producers.reportDuplicate(producer, keyId, input.position(), isQuery);
@@ -137,7 +146,7 @@ final class InputAdmission {
       producers.reportRefused(keyId, event);
       return null;
     }
-    Execution run = starter.startEvent(row, event, head.arrivalTime());
+    Execution run = startEvent(row, event, head, isSpilling);
     if (run != null && decodedEvents != null) {
       run.decodedEvent = decodedEvents.takeEvent(inputIndex - 1);
     }
@@ -177,7 +186,7 @@ final class InputAdmission {
   }
 
   private @Nullable Execution admitSingleEvent(
-      QueuedRequest request, Request.SubmitEvent submission) {
+      QueuedRequest request, Request.SubmitEvent submission, boolean isSpilling) {
     KeyRow row;
     Trigger.Event event;
     try {
@@ -198,7 +207,17 @@ final class InputAdmission {
       return null;
     }
     recordLatencyAfterCommit(request);
-    return event == null ? null : starter.startEvent(row, event, request.arrivalTime());
+    return event == null ? null : startEvent(row, event, request, isSpilling);
+  }
+
+  private @Nullable Execution startEvent(
+      KeyRow row, Trigger.Event event, QueuedRequest request, boolean isSpilling) {
+    if (!isSpilling) {
+      return starter.startEvent(row, event, request.arrivalTime());
+    }
+    spill.countSpilledInput(request.byteCount() / request.keyIds().size());
+    starter.appendEvent(row, event, request.arrivalTime());
+    return null;
   }
 
   private void beginRequest(QueuedRequest head) {
@@ -257,6 +276,7 @@ final class InputAdmission {
 
   private QueuedRequest removeHead() {
     QueuedRequest head = queue.remove();
+    arrivals.removeOldestRequest();
     queuedBytes -= head.byteCount();
     return head;
   }

@@ -21,17 +21,24 @@ final class KeyStore {
   private final TimerIndex timers;
   private final RunQueue runQueue;
   private final InboxQuota inboxQuota;
+  private final QueuedArrivals arrivals;
   private final ByteWriter scratch = new ByteWriter();
 
   /** The row of the latest save, until a load takes it. Nothing else writes a key's main row. */
   private @Nullable KeyRow lastSavedRow;
 
-  KeyStore(LeaderContext context, TimerIndex timers, RunQueue runQueue, InboxQuota inboxQuota) {
+  KeyStore(
+      LeaderContext context,
+      TimerIndex timers,
+      RunQueue runQueue,
+      InboxQuota inboxQuota,
+      QueuedArrivals arrivals) {
     journal = context.journal();
     synchronizedRows = context.host().getSynchronizedRows();
     this.timers = timers;
     this.runQueue = runQueue;
     this.inboxQuota = inboxQuota;
+    this.arrivals = arrivals;
   }
 
   /** Returns a private copy of the key's stored row. */
@@ -46,18 +53,26 @@ final class KeyStore {
 
   /** Stores {@code row}, which must not be used afterwards. */
   void save(KeyRow row) {
+    save(row, /* hintDelayMillis= */ 0);
+  }
+
+  /**
+   * Like {@link #save(KeyRow)}, but a due timer's new hint is reached {@code hintDelayMillis}
+   * later.
+   */
+  void save(KeyRow row, long hintDelayMillis) {
     if (!row.hadOwnRows && row.data.hasOwnRows()) {
       journal.createBundle(row.id);
     }
     row.data.getRows().applyTo(new KeyDataWriter(journal, row.lastRecordIndex != 0));
-    timers.updateHint(row);
+    timers.updateHint(row, hintDelayMillis);
     updateIndex(Table.RUNNABLE_KEY, row.id, row.wasRunnable, row.isRunnable());
     updateIndex(Table.PAUSED_KEY, row.id, row.wasPaused, row.isPaused());
     if (row.wasPaused != row.isPaused()) {
       journal.getHeader().pausedKeyCount += row.wasPaused ? -1 : 1;
     }
     if (row.isRunnable()) {
-      runQueue.add(row.id);
+      runQueue.add(row.id, /* hasDueTimer= */ row.getBlockedDueTime() != TimeIndex.NO_TIME);
     }
     if (row.isEmpty()) {
       journal.delete(row.id.getRowKey());
@@ -78,6 +93,18 @@ final class KeyStore {
   /** Returns whether a new input or a due timer of the key has to wait. */
   boolean mustWait(KeyRow row) {
     return row.isBusy() || runQueue.isHeld(row.id);
+  }
+
+  /**
+   * Appends a call result or a redrive. It overtakes the key's queued inputs, so it takes their
+   * arrival time: a later one would fire the timers that they may cancel.
+   */
+  void appendUnqueuedInput(KeyRow row, Invocation invocation) {
+    long time = arrivals.getHandledTime();
+    boolean mayFollowTimer = mustWait(row) || row.data.getFirstDueTime() <= time;
+    appendToInbox(
+        row,
+        new InboxItem(mayFollowTimer ? arrivals.findNextArrivalTime(row.id) : time, invocation));
   }
 
   void appendToInbox(KeyRow row, InboxItem item) {

@@ -1,9 +1,11 @@
 package dev.dockslip.engine.leader;
 
+import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.PartitionHeader;
 import dev.dockslip.engine.replication.ClockBounds;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * A leader's time, in epoch milliseconds, read once per round from the majority's clock bounds.
@@ -17,15 +19,28 @@ final class LeaderClock {
   /** Allows for the time that a follower needs to notice that its leader is gone. */
   private static final long MAX_UNNOTICED_OUTAGE_MILLIS = 1000;
 
+  /** A shorter pause of the node is no outage, since a busy node may have one after the other. */
+  private static final long MIN_OUTAGE_PAUSE_MILLIS = 1000;
+
+  /** The time after a term's last entry in which the inputs that it had queued are resent. */
+  private static final long QUEUE_RESEND_MILLIS = 2000;
+
   private final LeaderHost host;
   private final PartitionHeader header;
-  private final ResendDetector resendDetector;
+  private final long maxGraceMillis;
+  private ResendDetector resendDetector;
   private long nanoTime;
   private long uncertainty;
+
+  /** The latest short pause. Its grace period is not stored, and no later pause extends it. */
+  private long pauseStartTime;
+
+  private long pauseGraceEndTime;
 
   LeaderClock(LeaderHost host, PartitionHeader header, Duration maxGracePeriod) {
     this.host = host;
     this.header = header;
+    maxGraceMillis = maxGracePeriod.toMillis();
     long lastEntryTime = header.time;
     readTime();
     // The last entry of an idle partition is older than its outage.
@@ -36,14 +51,51 @@ final class LeaderClock {
                 header.time - lastEntryTime,
                 TimeUnit.NANOSECONDS.toMillis(host.getLeaderlessNanos())
                     + MAX_UNNOTICED_OUTAGE_MILLIS);
-    if (!isInGracePeriod(lastEntryTime)) {
-      header.outageStartTime = lastEntryTime;
-    }
-    long graceMillis = Math.min(outageMillis, maxGracePeriod.toMillis());
-    if (graceMillis > 0) {
-      header.graceEndTime = Math.max(header.graceEndTime, header.time + graceMillis);
-    }
+    startGracePeriod(lastEntryTime, outageMillis);
     resendDetector = new ResendDetector(header, outageMillis);
+  }
+
+  /**
+   * Starts a grace period after a pause that did not end the term. Returns whether the pause counts
+   * as an outage.
+   */
+  boolean recordPause(long startNanos, long endNanos) {
+    readTime();
+    long startTime = host.getClockBounds().getEarliestMillis(startNanos);
+    long pauseMillis = TimeUnit.NANOSECONDS.toMillis(endNanos - startNanos);
+    if (pauseMillis >= MIN_OUTAGE_PAUSE_MILLIS) {
+      startGracePeriod(getTimerTime(startNanos), pauseMillis);
+      resendDetector = new ResendDetector(header, pauseMillis);
+      return true;
+    }
+    if (maxGraceMillis > 0) {
+      pauseStartTime = startTime;
+      pauseGraceEndTime = header.time + Math.min(pauseMillis, maxGraceMillis);
+    }
+    return false;
+  }
+
+  /**
+   * Seals the open entry. If it is the term's last, the inputs that have not been admitted are
+   * lost. Its header therefore holds a grace period from their arrival, which only a successor
+   * uses.
+   */
+  Supplier<byte[]> sealEntry(Journal journal, QueuedArrivals arrivals) {
+    long outageStartTime = header.outageStartTime;
+    long graceEndTime = header.graceEndTime;
+    long firstLostTime = Math.min(arrivals.getOldestTime(), arrivals.getHandledTime());
+    long resendMillis =
+        Math.min(
+            arrivals.getOldestTime() == Long.MAX_VALUE ? 1 : QUEUE_RESEND_MILLIS, maxGraceMillis);
+    if (resendMillis > 0) {
+      header.outageStartTime =
+          isInGracePeriod(header.time) ? Math.min(outageStartTime, firstLostTime) : firstLostTime;
+      header.graceEndTime = Math.max(graceEndTime, header.time + resendMillis);
+    }
+    Supplier<byte[]> entry = journal.sealEntry();
+    header.outageStartTime = outageStartTime;
+    header.graceEndTime = graceEndTime;
+    return entry;
   }
 
   void update() {
@@ -88,7 +140,18 @@ final class LeaderClock {
     long earliest = host.getClockBounds().getEarliestMillis(atNanos);
     // The bounds change between readings, and a timer must not see a time before its due time.
     header.time = Math.max(header.time, earliest);
-    return isInGracePeriod(earliest) ? Math.min(earliest, header.outageStartTime) : earliest;
+    long time = earliest < pauseGraceEndTime ? Math.min(earliest, pauseStartTime) : earliest;
+    return isInGracePeriod(earliest) ? Math.min(time, header.outageStartTime) : time;
+  }
+
+  private void startGracePeriod(long outageStartTime, long outageMillis) {
+    if (!isInGracePeriod(outageStartTime)) {
+      header.outageStartTime = outageStartTime;
+    }
+    long graceMillis = Math.min(outageMillis, maxGraceMillis);
+    if (graceMillis > 0) {
+      header.graceEndTime = Math.max(header.graceEndTime, header.time + graceMillis);
+    }
   }
 
   private void readTime() {

@@ -2,8 +2,10 @@ package dev.dockslip.engine.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.engine.spi.HeapContentionError;
 import dev.dockslip.engine.spi.Violation;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -78,6 +80,61 @@ class QuarantineTest {
     }
 
     assertKeyIsPaused();
+  }
+
+  @Test
+  void onlyTheHandlersThreadCallsMethodsOfItsException() {
+    AtomicInteger callCount = new AtomicInteger();
+    leader =
+        fixture.createLeader(
+            (_, _) -> {
+              throw new OutOfMemoryError() {
+                private static final long serialVersionUID = 1;
+
+                @Override
+                public String getMessage() {
+                  return "call " + callCount.incrementAndGet();
+                }
+              };
+            });
+    fixture.submitEvent(leader, "key", "first", new byte[0]);
+
+    for (int count = 0; count < 3; count++) {
+      Execution run = startRunAfter(Duration.ofMinutes(1));
+      run.execute();
+      int expectedCount = callCount.get();
+      leader.completeRun(run);
+      fixture.finishRound(leader);
+      assertThat(callCount).as("calls of getMessage").hasValue(expectedCount);
+    }
+
+    assertKeyIsPaused();
+  }
+
+  @Test
+  void stopsForHeapContentionAreNoEvidence() {
+    for (int count = 0; count < 5; count++) {
+      Execution run = startRunAfter(Duration.ofMinutes(1));
+      assertThat(run.isSuspect()).isFalse();
+      run.reportViolation(new Violation(new HeapContentionError(), /* isConclusive= */ false));
+      completeRun(run);
+    }
+
+    completeRun(startRunAfter(Duration.ofMinutes(1)));
+
+    assertThat(handlerRunCount).isOne();
+  }
+
+  @Test
+  void waitForCoreDoesNotCountTowardsTheTimeout() {
+    Execution run = startRunAfter(Duration.ZERO);
+    detachLongRun(run);
+    run.setTimeoutExtension(Duration.ofMinutes(1).toNanos());
+
+    assertThat(startRunAfter(Duration.ofMinutes(1))).isNull();
+    assertThat(run.isAbandoned()).isFalse();
+    assertThat(startRunAfter(Duration.ofMinutes(1))).isNull();
+    assertThat(run.isAbandoned()).isTrue();
   }
 
   private void assertKeyIsPaused() {

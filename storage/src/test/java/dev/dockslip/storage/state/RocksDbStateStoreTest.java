@@ -149,6 +149,24 @@ final class RocksDbStateStoreTest extends StateStoreContractTest {
     assertThatThrownBy(this::reopenStore).isInstanceOf(CorruptStateStoreException.class);
   }
 
+  /** A closed channel fails the read at the same call as an unreadable sector. */
+  @Test
+  void unreadableRowIsCorruption() throws IOException {
+    writeRows(store.openPartition(0), 1, Map.of(POINT + "a", "value"));
+    store.close();
+    long segmentNumber =
+        Long.parseLong(
+            findFiles("segments/*").getFirst().getFileName().toString().replaceAll("\\D", ""));
+    try (Database database = openDatabase()) {
+      RowSegment segment = RowSegment.open(database.segments, segmentNumber).segment();
+      database.segments.close();
+
+      assertThatThrownBy(
+              () -> database.call("read a row", db -> segment.readRow(0, database.keyHasher)))
+          .isInstanceOf(CorruptStateStoreException.class);
+    }
+  }
+
   @Test
   void corruptionFoundByCompactionFailsLaterCheckpoints() throws IOException {
     Map<String, String> rows = createRandomRows(1000, 100);
