@@ -41,6 +41,13 @@ final class Subscriptions {
     this.streams = streams;
   }
 
+  /** Returns the epoch of the subscription's latest claim, or 0. */
+  long getEpoch(Request.ToSubscription request) {
+    EmitStream.Cursor cursor =
+        streams.getOutput(request.output()).getCursors().get(request.subscription());
+    return cursor == null ? 0 : cursor.epoch();
+  }
+
   Response.Claimed claimSubscription(Request.Claim request) {
     RequestException.validate(() -> Limits.checkKey("subscription name", request.subscription()));
     EmitStream output = streams.getOutput(request.output());
