@@ -10,7 +10,8 @@ queue behind it.
 and a node answers it with a notification, which older clients ignore.
 
 **Test.** `NettyNetworkTest.reportsAFrameThatArrivesSlowly`,
-`RoutingTest.keepsAConnectionOnWhichAFrameArrivesSlowly`.
+`RoutingTest.keepsAConnectionOnWhichAFrameArrivesSlowly`,
+`StalledClientTest.answersAJavaClientWhoseFrameArrivesSlowly`.
 
 **Attempts and cost.** Counting the bytes that the client's socket has taken would not do for uploads: its
 buffer can hold many seconds of them.

@@ -18,7 +18,10 @@ final class ClaimCall {
   private @Nullable PartitionCall<?> call;
 
   ClaimCall(
-      Router router, Request.Claim claim, Consumer<Response.Claimed> onSuccess, Consumer<DockslipException> onFailure) {
+      Router router,
+      Request.Claim claim,
+      Consumer<Response.Claimed> onSuccess,
+      Consumer<DockslipException> onFailure) {
     this.router = router;
     this.claim = claim;
     this.onSuccess = onSuccess;
@@ -46,14 +49,16 @@ final class ClaimCall {
     call =
         new PartitionCall<>(
             router,
-            new Request.ConditionalClaim(claim.partition(), claim.output(), claim.subscription(), expectedEpoch),
+            new Request.ConditionalClaim(
+                claim.partition(), claim.output(), claim.subscription(), expectedEpoch),
             Response.ClaimResult.class,
             result -> {
               if (result.isClaimed()) {
                 onSuccess.accept(result.claim());
               } else {
                 claimConditionally(
-                    result.claim().epoch(), timeout.minusNanos(router.getLoop().getNanoTime() - startTimeNanos));
+                    result.claim().epoch(),
+                    timeout.minusNanos(router.getLoop().getNanoTime() - startTimeNanos));
               }
             },
             onFailure);

@@ -35,7 +35,9 @@ public final class ManualConsumer<T> {
     return router
         .getLoop()
         .<Response.Claimed>startOperation(
-            result -> new ClaimCall(router, claim, result::complete, result::completeExceptionally).start(router.getRequestTimeout()))
+            result ->
+                new ClaimCall(router, claim, result::complete, result::completeExceptionally)
+                    .start(router.getRequestTimeout()))
         .thenApply(
             claimed ->
                 new Cursor(claimed.epoch(), claimed.acknowledgedSequence(), claimed.historyId()));

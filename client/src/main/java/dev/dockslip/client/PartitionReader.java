@@ -129,14 +129,18 @@ final class PartitionReader {
       return;
     }
     state = State.CLAIMING;
-    claimCall = new ClaimCall(router,
-        new Request.Claim(partition, delivery.getOutputName(), delivery.getSubscription()),
-        claimed -> {
-          acknowledgedSequence = claimed.acknowledgedSequence();
-          handledCursor = new Cursor(claimed.epoch(), acknowledgedSequence, claimed.historyId());
-          state = State.RESUMING;
-          findResumeCursor();
-        }, this::handleRefusal);
+    claimCall =
+        new ClaimCall(
+            router,
+            new Request.Claim(partition, delivery.getOutputName(), delivery.getSubscription()),
+            claimed -> {
+              acknowledgedSequence = claimed.acknowledgedSequence();
+              handledCursor =
+                  new Cursor(claimed.epoch(), acknowledgedSequence, claimed.historyId());
+              state = State.RESUMING;
+              findResumeCursor();
+            },
+            this::handleRefusal);
     claimCall.start(PartitionCall.NO_TIMEOUT);
   }
 

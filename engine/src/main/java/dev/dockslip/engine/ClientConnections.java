@@ -94,6 +94,15 @@ final class ClientConnections implements ConnectionListener {
     }
   }
 
+  /** The client's pings wait behind its frame, so it needs another sign that the node is alive. */
+  @Override
+  public void onPartialFrame(Connection connection) {
+    ClientSession session = sessions.get(connection);
+    if (session != null) {
+      session.offerFrame(FrameCodec.encode(new Frame(Frame.NOTIFICATION_ID, new Response.Done())));
+    }
+  }
+
   @Override
   public void onClose(Connection connection) {
     ClientSession session = sessions.remove(connection);

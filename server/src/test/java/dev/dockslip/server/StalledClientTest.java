@@ -1,8 +1,5 @@
 package dev.dockslip.server;
 
-import dev.dockslip.protocol.message.Response;
-import java.io.DataOutputStream;
-import java.io.DataInputStream;
 import static dev.dockslip.server.Conditions.awaitResult;
 import static dev.dockslip.server.Conditions.waitUntil;
 import static dev.dockslip.server.ScriptedApplication.ENTRIES;
@@ -15,9 +12,12 @@ import dev.dockslip.client.netty.NettyNetwork;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.FrameCodec;
 import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.transport.Connection;
 import dev.dockslip.server.Step.Action;
 import dev.dockslip.server.cluster.LocalNode;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

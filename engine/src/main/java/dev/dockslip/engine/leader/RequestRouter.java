@@ -59,7 +59,7 @@ final class RequestRouter {
         case Request.Claim claim ->
             context.respondAfterCommit(caller, subscriptions.claimSubscription(claim));
         case Request.ConditionalClaim claim ->
-            context.respondAfterCommit(caller, subscriptions.claimIfCurrent(claim));
+            context.respondAfterCommit(caller, claimIfCurrent(claim));
         case Request.Acknowledge acknowledge ->
             runCommand(caller, () -> subscriptions.acknowledgeEmits(acknowledge));
         case Request.DeleteSubscription delete ->
@@ -107,6 +107,16 @@ final class RequestRouter {
         || request instanceof Request.ListFailedInputs
         || request instanceof Request.ListFailures
         || request instanceof Request.ListOpenCalls;
+  }
+
+  private Response.ClaimResult claimIfCurrent(Request.ConditionalClaim request) {
+    long epoch = subscriptions.getEpoch(request);
+    return epoch == request.expectedEpoch()
+        ? new Response.ClaimResult(
+            /* isClaimed= */ true,
+            subscriptions.claimSubscription(
+                new Request.Claim(request.partition(), request.output(), request.subscription())))
+        : new Response.ClaimResult(/* isClaimed= */ false, new Response.Claimed(epoch, 0, 0));
   }
 
   private void enableCalls() {

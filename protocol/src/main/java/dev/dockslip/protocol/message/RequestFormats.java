@@ -202,10 +202,14 @@ final class RequestFormats {
           new MessageFormat<>(
               62,
               Request.ConditionalClaim.class,
-              (request, writer) -> writeSubscription(request, writer).writeLong(request.expectedEpoch()),
+              (request, writer) ->
+                  writeSubscription(request, writer).writeLong(request.expectedEpoch()),
               reader ->
                   new Request.ConditionalClaim(
-                      reader.readVarintAsInt(), reader.readString(), reader.readString(), reader.readLong())),
+                      reader.readVarintAsInt(),
+                      reader.readString(),
+                      reader.readString(),
+                      reader.readLong())),
           new MessageFormat<>(
               14,
               Request.Fetch.class,

@@ -235,7 +235,9 @@ public sealed interface Response extends Message {
   /** The consumer's new epoch on the partition, which only grows, and the stored cursor. */
   record Claimed(long epoch, long acknowledgedSequence, long historyId) implements Response {}
 
-  /** Without {@code isClaimed}, nothing has changed, and {@code claim} has only the current epoch. */
+  /**
+   * Without {@code isClaimed}, nothing has changed, and {@code claim} has only the current epoch.
+   */
   record ClaimResult(boolean isClaimed, Claimed claim) implements Response {}
 
   /**

@@ -163,12 +163,12 @@ final class ResponseFormats {
                   new Response.Members(
                       reader.readList(ByteReader::readString), reader.readBoolean())),
           new MessageFormat<>(
-              140,
-              Response.Claimed.class, ResponseFormats::writeClaim, ResponseFormats::readClaim),
+              140, Response.Claimed.class, ResponseFormats::writeClaim, ResponseFormats::readClaim),
           new MessageFormat<>(
               152,
               Response.ClaimResult.class,
-              (response, writer) -> writeClaim(response.claim(), writer.writeBoolean(response.isClaimed())),
+              (response, writer) ->
+                  writeClaim(response.claim(), writer.writeBoolean(response.isClaimed())),
               reader -> new Response.ClaimResult(reader.readBoolean(), readClaim(reader))),
           new MessageFormat<>(
               144,
@@ -325,7 +325,10 @@ final class ResponseFormats {
   }
 
   private static void writeClaim(Response.Claimed claim, ByteWriter writer) {
-    writer.writeVarint(claim.epoch()).writeVarint(claim.acknowledgedSequence()).writeLong(claim.historyId());
+    writer
+        .writeVarint(claim.epoch())
+        .writeVarint(claim.acknowledgedSequence())
+        .writeLong(claim.historyId());
   }
 
   private static Response.Claimed readClaim(ByteReader reader) {

@@ -1,15 +1,15 @@
 package dev.dockslip.verification.scenarios;
 
-import dev.dockslip.protocol.message.Response;
-import dev.dockslip.protocol.message.Request;
-import dev.dockslip.client.Cursor;
-import dev.dockslip.client.ManualConsumer;
-import dev.dockslip.client.DockslipClient;
-import dev.dockslip.protocol.FormatVersions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.client.ConsumerSettings;
+import dev.dockslip.client.Cursor;
+import dev.dockslip.client.DockslipClient;
+import dev.dockslip.client.ManualConsumer;
 import dev.dockslip.client.OutputConsumer;
+import dev.dockslip.protocol.FormatVersions;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import java.time.Duration;
 import java.util.HashMap;
@@ -42,7 +42,8 @@ class ConsumerClaimTest extends SimulatedScenario {
   void delayedClaimDoesNotFenceALaterOne() {
     startsConsumer = false;
     startCluster();
-    waitUntil("the format is raised", () -> client.getPlacement().formatVersion() == FormatVersions.MAX);
+    waitUntil(
+        "the format is raised", () -> client.getPlacement().formatVersion() == FormatVersions.MAX);
     DockslipClient delayedClient = connectClient(new SimulatedClient(cluster, "delayed"));
     runFor(Duration.ofSeconds(1));
     cluster.getNetwork().blockLink("delayed", findLeader().getHost());
