@@ -205,7 +205,7 @@ class RestoreTest extends SimulatedScenario {
 
   private long allocateProducerEpoch() {
     RawConnection connection = connectToLeader();
-    connection.sendRequest(new Request.OpenProducer(0, "source", 0, 1, /* ephemeral= */ false));
+    connection.sendRequest(new Request.OpenProducer(0, "source", 0, 1, /* ephemeral= */ true));
     runFor(Duration.ofSeconds(1));
     return ((Response.ProducerOpened) connection.getUnreadResponses().iterator().next()).epoch();
   }
