@@ -68,8 +68,9 @@ final class NewestLogPoll {
   }
 
   private List<Integer> listOtherVoters() {
-    return context.log.getMembership().voters().stream()
-        .filter(id -> id != context.nodeId)
-        .toList();
+    Membership membership = context.log.getMembership();
+    // Without the lost voters, a learner may be the only replica with a committed entry.
+    return (context.isForcedElection() ? membership.getMembers() : membership.voters())
+        .stream().filter(id -> id != context.nodeId).toList();
   }
 }

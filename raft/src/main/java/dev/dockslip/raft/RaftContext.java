@@ -2,6 +2,7 @@ package dev.dockslip.raft;
 
 import dev.dockslip.raft.Message.VoteKind;
 import java.util.ArrayDeque;
+import java.util.List;
 
 /** The state that a replica keeps across roles, and the transitions between roles. */
 final class RaftContext {
@@ -34,9 +35,9 @@ final class RaftContext {
     this.preferredLeaderId = options.preferredLeaderId();
     this.storage = storage;
     this.transport = transport;
-    this.log = new RaftLog(storage);
-    this.timer = new ElectionTimer(options.random(), now, nodeId == preferredLeaderId);
     this.hardState = storage.getHardState();
+    this.log = new RaftLog(storage, this::listExcludedIds);
+    this.timer = new ElectionTimer(options.random(), now, nodeId == preferredLeaderId);
     this.durablePosition = storage.getWrittenPosition();
     this.role = new Follower(this);
   }
@@ -116,16 +117,35 @@ final class RaftContext {
     isBlockingElection = isBlocking;
   }
 
+  /** Returns whether the next election is the first of a forced recovery. */
+  boolean isForcedElection() {
+    return !hardState.lostIds().isEmpty()
+        && !hardState.recovering()
+        && Terms.isBeforeRecovery(log.getLastId().term(), getTerm());
+  }
+
+  private List<Integer> listExcludedIds() {
+    return isForcedElection() ? hardState.lostIds() : List.of();
+  }
+
+  /** Returns whether this replica knows a leader, and a commit in that leader's term. */
+  boolean hasCurrentCommit() {
+    return role.getLeaderId() != 0
+        && log.getCommitIndex() >= log.getBaseIndex()
+        && log.getId(log.getCommitIndex()).term() == getTerm();
+  }
+
+  /** In a forced election, a learner campaigns too, because it may hold the newest log. */
   boolean canCampaign() {
     return getHealth().compareTo(Health.STALLED) < 0
-        && (isBlockingElection || log.getMembership().isVoter(nodeId))
+        && (isBlockingElection || isForcedElection() || log.getMembership().isVoter(nodeId))
         && newestLogPoll.findBlockingVoters() == null;
   }
 
   /** Becomes a follower in {@code term}, which is at least the current term. */
   Follower becomeFollower(long term) {
     if (term > getTerm()) {
-      saveHardState(new HardState(term, 0, hardState.recovering()));
+      saveHardState(hardState.withVote(term, 0));
     }
     if (role instanceof Leader) {
       timer.restart(0);
@@ -137,7 +157,7 @@ final class RaftContext {
 
   void becomeCandidate(VoteKind kind) {
     if (kind != VoteKind.PRE_VOTE) {
-      saveHardState(new HardState(getTerm() + 1, nodeId, false));
+      saveHardState(hardState.withVote(getTerm() + 1, nodeId).withRestored(false));
     }
     timer.restart(0);
     Candidate candidate = new Candidate(this, kind);
@@ -147,6 +167,10 @@ final class RaftContext {
 
   void becomeLeader() {
     isBlockingElection = false;
+    if (isForcedElection()) {
+      byte[] survivors = log.getMembership().encode();
+      log.append(new Entry(log.getLastIndex() + 1, getTerm(), Entry.Type.MEMBERSHIP, survivors));
+    }
     Leader leader = new Leader(this);
     role = leader;
     leader.append(Entry.Type.NO_OP, new byte[0]);

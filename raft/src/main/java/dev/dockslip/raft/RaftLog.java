@@ -2,6 +2,7 @@ package dev.dockslip.raft;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** A replica's log, with its commit index, durable index and current membership. */
 final class RaftLog {
@@ -9,13 +10,15 @@ final class RaftLog {
   private record PendingWrite(long position, long index) {}
 
   private final RaftStorage storage;
+  private final Supplier<List<Integer>> excludedIds;
   private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
   private long commitIndex;
   private long durableIndex;
   private Membership membership;
   private long membershipIndex;
 
-  RaftLog(RaftStorage storage) {
+  RaftLog(RaftStorage storage, Supplier<List<Integer>> excludedIds) {
+    this.excludedIds = excludedIds;
     this.storage = storage;
     this.durableIndex = storage.getLastIndex();
     this.membership = storage.getBaseMembership();
@@ -102,9 +105,19 @@ final class RaftLog {
     commitIndex = Math.max(commitIndex, index);
   }
 
-  /** Returns the latest membership in the log, which takes effect before it commits. */
+  /**
+   * Returns the latest membership in the log, which takes effect before it commits. The first
+   * election of a forced recovery excludes the lost nodes from it.
+   */
   Membership getMembership() {
-    return membership;
+    List<Integer> lostIds = excludedIds.get();
+    if (lostIds.isEmpty() || lostIds.containsAll(membership.voters())) {
+      return membership;
+    }
+    // Generation 0 accepts any placement, because the control group may have lost its newest one.
+    return new Membership(
+        membership.voters().stream().filter(id -> !lostIds.contains(id)).toList(),
+        membership.learners().stream().filter(id -> !lostIds.contains(id)).toList());
   }
 
   boolean isMembershipCommitted() {

@@ -59,6 +59,10 @@ public final class RaftNode {
     context.setHostHealth(health);
     context.getRole().tick();
     context.newestLogPoll.tick();
+    HardState state = context.getHardState();
+    if (!state.lostIds().isEmpty() && context.hasCurrentCommit()) {
+      context.saveHardState(state.withLostIds(List.of()));
+    }
     if (recovery != null && context.getHardState().recovering()) {
       recovery.tick();
     }
@@ -302,6 +306,9 @@ public final class RaftNode {
                   "nodes %d and %d both lead in term %d"
                       .formatted(context.nodeId, senderId, getTerm()));
         };
+    if (context.getHardState().restored()) {
+      context.saveHardState(context.getHardState().withRestored(false));
+    }
     follower.handleAppend(senderId, append);
   }
 
@@ -319,7 +326,24 @@ public final class RaftNode {
     };
   }
 
+  /**
+   * Makes the first election after a restore use a recovery id that the candidate's log lacks. The
+   * id that the operator's clock chose can be below that of an earlier recovery.
+   */
+  private void ensureNewRecoveryId(VoteRequest request) {
+    if (!context.getHardState().restored() || Terms.isBeforeRecovery(request.term(), getTerm())) {
+      return;
+    }
+    if (Terms.isBeforeRecovery(request.last().term(), request.term())) {
+      context.saveHardState(context.getHardState().withRestored(false));
+    } else {
+      context.becomeFollower(
+          Terms.getFirstTerm(Math.incrementExact(Terms.getRecoveryId(request.term()))));
+    }
+  }
+
   private void handleVoteRequest(int senderId, VoteRequest request) {
+    ensureNewRecoveryId(request);
     boolean isPreVote = request.kind() == VoteKind.PRE_VOTE;
     int votedFor = context.getHardState().votedFor();
     boolean isVoteAvailable =

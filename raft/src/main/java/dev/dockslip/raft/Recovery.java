@@ -105,9 +105,7 @@ final class Recovery {
 
   private boolean isCaughtUp() {
     RaftLog log = context.log;
-    return context.getRole().getLeaderId() != 0
-        && log.getId(log.getCommitIndex()).term() == context.getTerm()
-        && log.getLastId().compareTo(requiredLastId) >= 0;
+    return context.hasCurrentCommit() && log.getLastId().compareTo(requiredLastId) >= 0;
   }
 
   private void finishRound() {

@@ -12,6 +12,7 @@ import dev.dockslip.storage.log.LogStore;
 import dev.dockslip.storage.log.WriteAheadLog;
 import dev.dockslip.storage.state.CorruptStateStoreException;
 import dev.dockslip.storage.state.RocksDbStateStore;
+import dev.dockslip.storage.state.StoreDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,6 +71,8 @@ final class DataDirectory {
           LogTrust.trustStore(
               log, configuration.nodeId(), configuration.placement(), Instant.now());
         });
+    // The log does not detect every restore.
+    StoreDirectory.deleteCorruptionMarker(path.resolve("state"));
   }
 
   ForcedRecovery.Result forceRecover(Set<Integer> lostIds) throws IOException {
@@ -112,12 +115,22 @@ final class DataDirectory {
       Executor backgroundExecutor,
       LongConsumer syncListener)
       throws IOException {
-    return WriteAheadLog.open(
-        FileDisk.open(path.resolve("log"), syncListener),
-        configuration.logSettings(),
-        eventLoop,
-        syncExecutor,
-        backgroundExecutor);
+    WriteAheadLog log =
+        WriteAheadLog.open(
+            FileDisk.open(path.resolve("log"), syncListener),
+            configuration.logSettings(),
+            eventLoop,
+            syncExecutor,
+            backgroundExecutor);
+    if (log.getCondition() == LogStore.Condition.COPIED) {
+      try {
+        StoreDirectory.deleteCorruptionMarker(path.resolve("state"));
+      } catch (IOException exception) {
+        log.close();
+        throw exception;
+      }
+    }
+    return log;
   }
 
   /** Opens the state store. A corrupt one is renamed and replaced, and replication refills it. */

@@ -86,6 +86,25 @@ class RestoredBackupTest {
     }
   }
 
+  @Test
+  void backupThatIsCopiedOverACorruptStoreIsKept() throws Exception {
+    try (ScriptedCluster cluster = new ScriptedCluster(directory, Map.of())) {
+      cluster.runScript("key", Action.RECORD.with("kept"));
+      cluster.nodes.getNodes().forEach(LocalNode::kill);
+      runShell("mkdir backup; cp -a node-? backup");
+      runShell(
+          "for node in node-?; do echo checksum > $node/state/CORRUPT; done; cp -a backup/. .");
+      for (LocalNode node : cluster.nodes.getNodes()) {
+        DockslipServer.trustDataDirectory(ServerConfiguration.load(node.getConfigurationFile()));
+      }
+
+      cluster.nodes.start();
+
+      runShell("! ls -d node-?/state.corrupt-*");
+      assertThat(cluster.readHistory("key")).containsExactly("kept");
+    }
+  }
+
   private void restoreBackup(ScriptedCluster cluster) throws IOException, InterruptedException {
     cluster.nodes.getNodes().forEach(LocalNode::kill);
     runShell("rm -r node-?; cp -a backup/node-? .");

@@ -11,6 +11,7 @@ import dev.dockslip.protocol.message.Input;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -20,7 +21,9 @@ import java.util.concurrent.TimeUnit;
  * under their fixed positions.
  *
  * <p>After a forced recovery or a restore, the target may have seen positions that this partition
- * has lost. New messages therefore go to a new outbox, which is a new producer.
+ * has lost. New messages therefore go to a new outbox, which is a new producer. They may repeat
+ * lost messages, whose receivers would repeat their calls, so none is sent while calls are
+ * suspended. They also wait for the earlier outboxes to the same target.
  */
 final class Outbox {
   static final String SUBSCRIBER = "target";
@@ -43,17 +46,20 @@ final class Outbox {
   private final long id;
   private final int targetPartition;
   private final EmitStream stream;
+  private final Collection<Outbox> allOutboxes;
   private final long maxBytesPerSender;
   private final SenderSamples senders;
   private int targetNodeId;
   private boolean isWaiting;
+  private boolean arePredecessorsDrained;
   private long retryNanos;
   private boolean isTargetUnresponsive;
 
   /** The unanswered batches since the last acknowledgement. A busy target can miss one. */
   private int unansweredCount;
 
-  Outbox(LeaderContext context, long id, EmitStream stream) {
+  Outbox(LeaderContext context, long id, EmitStream stream, Collection<Outbox> allOutboxes) {
+    this.allOutboxes = allOutboxes;
     this.context = context;
     this.id = id;
     this.targetPartition = getPartition(id);
@@ -79,13 +85,15 @@ final class Outbox {
 
   /**
    * Appends {@code message}, and returns the sender's undelivered bytes as a multiple of their
-   * limit, rounded down. That is 0 while the target is unreachable, which is not the sender's
-   * doing.
+   * limit, rounded down. That is 0 while the target is unreachable or a recovery blocks delivery,
+   * which is not the sender's doing.
    */
   long appendMessage(KeyId sender, Emit message) {
     int byteCount = stream.append(message);
     senders.addMessage(stream.getLastSequence(), sender, byteCount + MESSAGE_OVERHEAD_BYTES);
-    return unansweredCount > 1 ? 0 : senders.estimateBytes(sender) / maxBytesPerSender;
+    return unansweredCount > 1 || isBlockedByRecovery()
+        ? 0
+        : senders.estimateBytes(sender) / maxBytesPerSender;
   }
 
   long countUndeliveredMessages() {
@@ -104,12 +112,12 @@ final class Outbox {
 
   /** Sends the next batch, unless one is in flight. */
   void sendMessages() {
-    long acknowledgedSequence = requireNonNull(stream.getCursors().get(SUBSCRIBER)).sequence();
+    long acknowledgedSequence = getAcknowledgedSequence();
     if (isWaiting || acknowledgedSequence == stream.getCommittedSequence()) {
       return;
     }
     isWaiting = true;
-    if (context.host().getResponseMemory().isExhausted()) {
+    if (isBlockedByRecovery() || context.host().getResponseMemory().isExhausted()) {
       isTargetUnresponsive = false;
       retryNanos = context.host().getNanoTime() + RETRY_DELAY_NANOS;
       return;
@@ -148,7 +156,7 @@ final class Outbox {
     if (response instanceof Response.Produced produced) {
       long sequence =
           Math.min(produced.results().getFirst().position(), stream.getCommittedSequence());
-      if (sequence > requireNonNull(stream.getCursors().get(SUBSCRIBER)).sequence()) {
+      if (sequence > getAcknowledgedSequence()) {
         stream.advanceCursor(SUBSCRIBER, sequence);
         senders.removeMessagesUpTo(sequence);
         unansweredCount = 0;
@@ -177,6 +185,20 @@ final class Outbox {
       isWaiting = false;
       sendMessages();
     }
+  }
+
+  private boolean isBlockedByRecovery() {
+    if (!arePredecessorsDrained) {
+      arePredecessorsDrained =
+          allOutboxes.stream()
+              .filter(other -> other.targetPartition == targetPartition && other.id < id)
+              .allMatch(other -> other.getAcknowledgedSequence() == other.stream.getLastSequence());
+    }
+    return !arePredecessorsDrained || context.journal().getHeader().areCallsSuspended;
+  }
+
+  private long getAcknowledgedSequence() {
+    return requireNonNull(stream.getCursors().get(SUBSCRIBER)).sequence();
   }
 
   private List<Integer> getTargetReplicas() {

@@ -39,12 +39,13 @@ final class Streams implements EmitStream.Listener {
         .scan(prefix, prefix, (key, _) -> storedNames.add(Table.readFields(key).readString()));
     for (String name : storedNames) {
       if (isOutbox(name)) {
-        getOutboxById(Long.parseLong(name.substring(OUTBOX_PREFIX.length()))).sendMessages();
+        getOutboxById(Long.parseLong(name.substring(OUTBOX_PREFIX.length())));
       } else {
         // An output that the application has dropped stays readable until it is drained.
         outputs.computeIfAbsent(name, _ -> loadOutput(name, List.of()));
       }
     }
+    outboxes.values().forEach(Outbox::sendMessages);
   }
 
   private EmitStream loadOutput(String name, List<String> subscriptions) {
@@ -102,7 +103,8 @@ final class Streams implements EmitStream.Listener {
             new Outbox(
                 context,
                 id,
-                loadStream(OUTBOX_PREFIX + id, StreamHistory.NO_ID, List.of(Outbox.SUBSCRIBER))));
+                loadStream(OUTBOX_PREFIX + id, StreamHistory.NO_ID, List.of(Outbox.SUBSCRIBER)),
+                outboxes.values()));
   }
 
   Collection<Outbox> getOutboxes() {

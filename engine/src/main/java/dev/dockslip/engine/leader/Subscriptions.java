@@ -54,8 +54,8 @@ final class Subscriptions {
   }
 
   void fetchEmits(Caller caller, Request.Fetch request) {
-    EmitStream output = getClaimedOutput(request, request.epoch());
-    output.checkCursor(request.afterSequence(), request.historyId());
+    EmitStream output =
+        getClaimedOutput(request, request.epoch(), request.afterSequence(), request.historyId());
     if (request.afterSequence() < output.getTrimmedSequence()) {
       throw new RequestException(
           ErrorCode.CONFLICT,
@@ -99,8 +99,8 @@ final class Subscriptions {
   }
 
   void acknowledgeEmits(Request.Acknowledge request) {
-    EmitStream output = getClaimedOutput(request, request.epoch());
-    output.checkCursor(request.sequence(), request.historyId());
+    EmitStream output =
+        getClaimedOutput(request, request.epoch(), request.sequence(), request.historyId());
     output.advanceCursor(request.subscription(), request.sequence());
   }
 
@@ -200,15 +200,21 @@ final class Subscriptions {
     }
   }
 
-  private EmitStream getClaimedOutput(Request.ToSubscription request, long epoch) {
+  private EmitStream getClaimedOutput(
+      Request.ToSubscription request, long epoch, long sequence, long historyId) {
     EmitStream output = streams.getOutput(request.output());
     EmitStream.Cursor cursor = output.getCursors().get(request.subscription());
     if (cursor == null || cursor.epoch() != epoch || epoch == 0) {
+      if (epoch != 0 && epoch < context.journal().getHeader().getIdRangeStart()) {
+        // A fenced consumer claims again, so it would not learn that a recovery lost its emits.
+        output.checkCursor(sequence, historyId);
+      }
       throw new RequestException(
           ErrorCode.FENCED,
           "epoch %d no longer holds subscription '%s' of output '%s' on partition %d"
               .formatted(epoch, request.subscription(), request.output(), context.partition()));
     }
+    output.checkCursor(sequence, historyId);
     return output;
   }
 

@@ -14,34 +14,30 @@ import dev.dockslip.storage.state.StateStore;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 
 /**
- * Restarts, from one surviving replica, the groups that have lost a majority for good. What only
+ * Restarts, from their surviving replicas, the groups that have lost a majority for good. What only
  * the lost replicas held is gone.
  *
- * <p>The survivor appends a membership in which it is the only voter, and the group then grows back
- * like in any move. That entry's term has a new recovery id (see {@link RecoveryIds}), from which
- * each later leader knows of the recovery.
+ * <p>A stopped node cannot know which survivor is the newest, so it changes no log or rows. It
+ * stores the lost nodes, and a term with a new recovery id (see {@link RecoveryIds}). The running
+ * survivors elect the newest log among them, and the group then grows back like in any move.
  */
 public final class ForcedRecovery {
   /**
    * What a recovery did on one node.
    *
-   * @param recoveredGroups the groups that continue from this node's replica
-   * @param discardedGroups the groups that continue from another survivor's
+   * @param recoveredGroups the groups that continue from their newest survivor
    */
-  public record Result(List<Integer> recoveredGroups, List<Integer> discardedGroups) {}
+  public record Result(List<Integer> recoveredGroups) {}
 
   private ForcedRecovery() {}
 
   /**
-   * Recovers the groups of a stopped node that cannot elect a leader without {@code lostIds}. Of
-   * several survivors, the voter with the lowest id continues. The caller flushes the log, and
-   * discards it unflushed after an exception.
+   * Recovers the groups of a stopped node that cannot elect a leader without {@code lostIds}. The
+   * caller flushes the log, and discards it unflushed after an exception.
    *
    * @throws IllegalArgumentException if {@code lostIds} names this node, or one that is no member
    * @throws IllegalStateException if this node's own data is incomplete
@@ -59,8 +55,7 @@ public final class ForcedRecovery {
             "lost node %d is not a peer of node %d".formatted(lostId, nodeId));
       }
     }
-    Map<Integer, Checkpoint> recovered = new TreeMap<>();
-    List<Integer> discarded = new ArrayList<>();
+    List<Integer> recovered = new ArrayList<>();
     for (Placement.Partition group : placement.listGroups(nodeId)) {
       Checkpoint checkpoint;
       try (PartitionStore store = stateStore.openPartition(group.id())) {
@@ -68,35 +63,33 @@ public final class ForcedRecovery {
       }
       PartitionLog log = logStore.getLog(group.id());
       Membership membership = findMembership(group, log, checkpoint);
+      HardState state = metadata.getHardState(group.id());
+      boolean isEmpty = state.recovering() && log.getLastIndex() == 0 && checkpoint.index() == 0;
       List<Integer> survivors =
-          membership.voters().stream().filter(id -> !lostIds.contains(id)).sorted().toList();
+          membership.voters().stream().filter(id -> !lostIds.contains(id)).toList();
+      long intactCount =
+          survivors.stream().filter(id -> id != nodeId || !state.recovering()).count();
       // The first election after a restore needs a response from every voter.
       int requiredCount =
-          isRestored(log, metadata.getHardState(group.id()))
-              ? membership.voters().size()
-              : membership.getQuorumSize();
-      if (survivors.size() >= requiredCount || survivors.isEmpty()) {
-        continue;
+          isRestored(log, state) ? membership.voters().size() : membership.getQuorumSize();
+      if (intactCount < requiredCount
+          && survivors.size() < membership.voters().size()
+          && membership.getMembers().contains(nodeId)
+          && survivors.stream().anyMatch(id -> id != nodeId || !isEmpty)) {
+        if (checkpoint.index() < log.getBaseIndex()) {
+          throw new IllegalStateException(
+              "cannot recover partition %d: its state ends at index %d while its log starts after index %d; list node %d as lost on the other survivors"
+                  .formatted(group.id(), checkpoint.index(), log.getBaseIndex(), nodeId));
+        }
+        LogTrust.startRecoveryTerm(metadata, group.id(), checkpoint.term(), now);
+        recovered.add(group.id());
       }
-      if (survivors.getFirst() != nodeId) {
-        discarded.add(group.id());
-      } else if (checkpoint.index() < log.getBaseIndex()) {
-        throw new IllegalStateException(
-            "cannot recover partition %d: its state ends at index %d while its log starts after index %d"
-                .formatted(group.id(), checkpoint.index(), log.getBaseIndex()));
-      } else {
-        recovered.put(group.id(), checkpoint);
-      }
+      // Also in a group that has a majority, because another survivor may be a restored copy.
+      metadata.putHardState(
+          group.id(),
+          metadata.getHardState(group.id()).withLostIds(lostIds.stream().sorted().toList()));
     }
-    recovered.forEach(
-        (group, checkpoint) ->
-            becomeSoleVoter(logStore.getLog(group), metadata, group, checkpoint, nodeId, now));
-    for (int group : discarded) {
-      metadata.setRecovering(group, true);
-      logStore.getLog(group).reset(0, 0);
-      stateStore.deletePartition(group);
-    }
-    return new Result(List.copyOf(recovered.keySet()), discarded);
+    return new Result(recovered.stream().sorted().toList());
   }
 
   private static boolean isRestored(PartitionLog log, HardState state) {
@@ -111,27 +104,6 @@ public final class ForcedRecovery {
         ? Objects.requireNonNullElse(
             checkpoint.membership(), new Membership(group.founders(), List.of()))
         : Membership.decode(entries.getLast().payload());
-  }
-
-  private static void becomeSoleVoter(
-      PartitionLog log,
-      NodeMetadata metadata,
-      int group,
-      Checkpoint checkpoint,
-      int nodeId,
-      Instant now) {
-    if (!containsCheckpoint(log, checkpoint)) {
-      log.reset(checkpoint.index(), checkpoint.term());
-    }
-    long lastTerm = Math.max(metadata.getHardState(group).term(), checkpoint.term());
-    long term = RecoveryIds.createFirstTerm(lastTerm, now);
-    metadata.putHardState(group, new HardState(term, nodeId, false));
-    log.append(
-        new Entry(
-            log.getLastIndex() + 1,
-            term,
-            Entry.Type.MEMBERSHIP,
-            new Membership(List.of(nodeId), List.of()).encode()));
   }
 
   private static boolean containsCheckpoint(PartitionLog log, Checkpoint checkpoint) {

@@ -48,8 +48,7 @@ public final class LogTrust {
       throw new IllegalStateException("the log of node " + nodeId + " holds no placement");
     }
     for (Placement.Partition group : placement.listGroups(nodeId)) {
-      long term = RecoveryIds.createFirstTerm(metadata.getHardState(group.id()).term(), now);
-      metadata.putHardState(group.id(), new HardState(term, 0, /* recovering= */ false));
+      startRecoveryTerm(metadata, group.id(), /* checkpointTerm= */ 0, now);
     }
     // A boot number above those of all lost boots outdates the positions that peers remember.
     metadata.putBootStarts(
@@ -57,6 +56,15 @@ public final class LogTrust {
     forgetPeerPositions(metadata, placement);
     metadata.putLossCause(DataLossCause.NONE);
     logStore.markIntact();
+  }
+
+  /** Lets the replica of {@code group} vote, in the first term of a new recovery id. */
+  static void startRecoveryTerm(
+      NodeMetadata metadata, int group, long checkpointTerm, Instant now) {
+    long lastTerm = Math.max(metadata.getHardState(group).term(), checkpointTerm);
+    long term = RecoveryIds.createFirstTerm(lastTerm, now);
+    metadata.putHardState(
+        group, new HardState(term, 0, /* recovering= */ false).withRestored(true));
   }
 
   /**

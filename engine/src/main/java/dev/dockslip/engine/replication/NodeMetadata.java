@@ -44,9 +44,16 @@ final class NodeMetadata {
   /** Returns the stored state. Without one, the replica cannot know what it has promised. */
   HardState getHardState(int partition) {
     ByteReader stored = read(HARD_STATE_PREFIX + partition);
-    return stored == null
-        ? HardState.LOST
-        : new HardState(stored.readVarint(), stored.readVarintAsInt(), stored.readBoolean());
+    if (stored == null) {
+      return HardState.LOST;
+    }
+    HardState state =
+        new HardState(stored.readVarint(), stored.readVarintAsInt(), stored.readBoolean());
+    return stored.hasRemaining()
+        ? state
+            .withRestored(stored.readBoolean())
+            .withLostIds(stored.readList(ByteReader::readVarintAsInt))
+        : state;
   }
 
   void putHardState(int partition, HardState state) {
@@ -56,7 +63,9 @@ final class NodeMetadata {
             writer
                 .writeVarint(state.term())
                 .writeVarint(state.votedFor())
-                .writeBoolean(state.recovering()));
+                .writeBoolean(state.recovering())
+                .writeBoolean(state.restored())
+                .writeList(state.lostIds(), (id, output) -> output.writeVarint(id)));
   }
 
   void setRecovering(int partition, boolean isRecovering) {

@@ -38,8 +38,7 @@ final class RecoveryCommands {
       output.printResult(
           result,
           List.of(
-              "Partitions that continue from this node: " + result.recoveredGroups(),
-              "Partitions that continue from another survivor: " + result.discardedGroups(),
+              "Partitions that continue from their newest survivor: " + result.recoveredGroups(),
               "Partition %d is the control group. Start the node, check the outside services, and then run 'dockslip enable-calls'."
                   .formatted(Placement.CONTROL_GROUP_ID)));
     }

@@ -54,7 +54,7 @@ class MemberCommandsTest {
                       "--lost-nodes",
                       "2,3")
                   .expectSuccess())
-          .contains("continue from this node: [0, 1, 2, 65535]");
+          .contains("continue from their newest survivor: [0, 1, 2, 65535]");
       joiner.start();
 
       assertThat(cluster.readHistory("key")).containsExactly("founded", "moved", "last");

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *           INGESTION_FAILED there means that the manifest may name files that were never added
  * </pre>
  */
-final class StoreDirectory {
+public final class StoreDirectory {
   private static final int FORMAT_VERSION = 2;
   private static final String FORMAT_PREFIX = "dockslip state store format ";
   private static final Pattern FORMAT_PATTERN = Pattern.compile(FORMAT_PREFIX + "(\\d{1,9})\\s*");
@@ -85,6 +85,16 @@ final class StoreDirectory {
   /** Makes every later {@link #prepare} fail, because opening does not read every block. */
   void recordCorruption(String description) throws IOException {
     writeDurably(corruptionFile, description);
+  }
+
+  /**
+   * Deletes the corruption marker of the closed store in {@code root}, whose files were replaced.
+   * If they are corrupt too, the read that finds it writes the marker again.
+   */
+  public static void deleteCorruptionMarker(Path root) throws IOException {
+    if (Files.deleteIfExists(new StoreDirectory(root).corruptionFile)) {
+      DurableFiles.syncPath(root);
+    }
   }
 
   /** Does not sync, which has probably just failed. Without it, the store may be corrupt. */

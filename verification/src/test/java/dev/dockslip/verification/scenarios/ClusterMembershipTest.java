@@ -238,10 +238,12 @@ class ClusterMembershipTest extends SimulatedScenario {
 
     assertThat(invocationIds).hasSize(3).doesNotHaveDuplicates().isSorted();
     assertThat(claimSubscription()).isGreaterThan(lostConsumerEpoch);
-    assertThat(KEYS).allSatisfy(key -> assertThat(readCount(key)).isEqualTo(2));
+    assertThat(KEYS).allSatisfy(key -> assertThat(readCount(key)).isEqualTo(1));
     assertThat(services.getRequests()).containsExactly("kept", "lost");
     awaitResult(client.getAdmin().enableCalls());
     waitUntil("the call is made", () -> services.getRequests().contains("new"));
+    runFor(Duration.ofSeconds(10));
+    assertThat(KEYS).allSatisfy(key -> assertThat(readCount(key)).isEqualTo(2));
     assertThat(services.getCallIds()).hasSize(3);
   }
 

@@ -2,8 +2,7 @@ package dev.dockslip.verification.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dockslip.client.ClusterStatus;
-import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.client.ConsumerSettings;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
@@ -12,14 +11,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A majority of the data directories is replaced with old copies. */
-class RestoreTest extends SimulatedScenario {
+class RestoreTest extends RecoveryScenario {
   private final List<Long> invocationIds = new ArrayList<>();
 
   @BeforeEach
@@ -127,6 +125,80 @@ class RestoreTest extends SimulatedScenario {
     assertThat(areCallsSuspended()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void forcedRecoveryContinuesFromTheNewestSurvivor(boolean haveSurvivorsConnected) {
+    NodeStorage oldCopy = getNode(1).getStorage().copyFiles();
+    processAndWait("only on node 2");
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    getNode(1).replaceStorage(oldCopy);
+    getNode(1).trustStorage();
+    if (haveSurvivorsConnected) {
+      startNodes(1, 2);
+    }
+
+    recoverWithoutNode3();
+
+    assertThat(readCount("key")).isEqualTo(2);
+    assertThat(areCallsSuspended()).isTrue();
+  }
+
+  @Test
+  void forcedRecoveryKeepsTheOnlyCopyIfTheOtherSurvivorIsEmpty() {
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    getNode(1).replaceStorage(NodeStorage.createEmpty(simulator));
+    getNode(1).start();
+    restoreNodes(copyStorages(NodeStorage::copyFiles), 2);
+
+    recoverWithoutNode3();
+
+    assertThat(readCount("key")).isEqualTo(1);
+  }
+
+  @Test
+  void restoreGetsARecoveryIdAboveThatOfAnEarlierOneWithAFastClock() {
+    List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    getNode(3).setClockOffset(Duration.ofHours(1).toNanos());
+    getNode(3).trustStorage();
+    getNode(3).setClockOffset(0);
+    getNode(3).start();
+    restoreNodes(copies, 1, 2);
+    awaitResult(client.getAdmin().enableCalls());
+    runFor(Duration.ofSeconds(1));
+    getNode(3).losePower();
+    processAndWait("lost");
+
+    restoreNodes(copies, 1, 2);
+    startNodes(3);
+    processAndWait("new");
+
+    assertThat(services.getRequests()).containsExactly("kept", "lost");
+    awaitResult(client.getAdmin().enableCalls());
+    waitUntil("the call is made", () -> services.getRequests().contains("new"));
+    assertThat(services.getCallIds()).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void consumerWithoutACursorStoreFailsOnlyIfItSawLostEmits(boolean hasSeenLostEmit) {
+    var termination =
+        client
+            .subscribe(
+                LOG, ConsumerSettings.named(SUBSCRIPTION).withExecutor(Runnable::run), _ -> {})
+            .getTermination();
+    runFor(Duration.ofSeconds(10));
+    List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
+    if (hasSeenLostEmit) {
+      processAndWait("lost");
+    }
+
+    restoreNodes(copies, 1, 2, 3);
+    processAndWait("new");
+
+    assertThat(termination.isCompletedExceptionally()).isEqualTo(hasSeenLostEmit);
+  }
+
   @Test
   void trustedBlockLevelSnapshotsReuseNoCallId() {
     List<NodeStorage> snapshots = copyStorages(NodeStorage::takeSnapshot);
@@ -180,27 +252,13 @@ class RestoreTest extends SimulatedScenario {
             "trust-data-directory");
   }
 
-  private List<NodeStorage> copyStorages(UnaryOperator<NodeStorage> copier) {
-    return cluster.getNodes().stream().map(SimulatedNode::getStorage).map(copier).toList();
-  }
-
-  private void restoreNodes(List<NodeStorage> copies, int... nodeIds) {
-    for (int nodeId : nodeIds) {
-      getNode(nodeId).replaceStorage(copies.get(nodeId - 1).copyFiles());
-      getNode(nodeId).trustStorage();
-      runFor(Duration.ofMillis(20));
+  private void recoverWithoutNode3() {
+    for (SimulatedNode node : List.of(getNode(1), getNode(2))) {
+      node.kill();
+      node.forceRecover(Set.of(3));
     }
-    for (int nodeId : nodeIds) {
-      getNode(nodeId).start();
-    }
-    runFor(Duration.ofSeconds(10));
-  }
-
-  /** Processes {@code event} with a new producer, and leaves time for its call. */
-  private void processAndWait(String event) {
-    producer = openProducer(ProducerSettings.anonymous());
-    processEvent("key", event);
-    runFor(Duration.ofSeconds(5));
+    startNodes(1);
+    startNodes(2);
   }
 
   private long allocateProducerEpoch() {
@@ -217,13 +275,5 @@ class RestoreTest extends SimulatedScenario {
   private String readWaitReasons(int nodeId) {
     runFor(Duration.ofSeconds(10));
     return String.join("\n", readStatus().nodes().get(nodeId - 1).waitReasons());
-  }
-
-  private ClusterStatus readStatus() {
-    return awaitResult(client.getClusterAdmin().getStatus());
-  }
-
-  private SimulatedNode getNode(int nodeId) {
-    return cluster.getNodes().get(nodeId - 1);
   }
 }

@@ -1,0 +1,92 @@
+package dev.dockslip.verification.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.testsupport.ExpectedFailure;
+import dev.dockslip.verification.simulation.kernel.NodeStorage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Messages from a restored partition to one that is on other nodes and has lost nothing. */
+class RecoveredMessageTest extends RecoveryScenario {
+  private final List<String> receivedMessages = new ArrayList<>();
+  private String senderKey;
+
+  @BeforeEach
+  void startTwoCopysets() {
+    foundingNodeCount = 6;
+    partitionCount = 6;
+    startsConsumer = false;
+    startCluster();
+    senderKey = findKeyOnNode(1);
+    String receiverKey = findKeyOnNode(4);
+    eventHandler =
+        (context, event) -> {
+          if (context.key().equals(senderKey)) {
+            context.send(ITEMS, receiverKey, event);
+          } else {
+            receivedMessages.add(event);
+            context.callAsync("text", TEXTS, event);
+          }
+        };
+    sendMessage("first");
+  }
+
+  @Test
+  void repeatedMessageCausesNoCallWhileTheSendersCallsAreSuspended() {
+    List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
+    sendMessage("repeated");
+    restoreNodes(copies, 1, 2, 3);
+
+    sendMessage("repeated");
+
+    assertThat(services.getCallIds()).hasSize(2);
+  }
+
+  @Test
+  void undeliveredMessagesArriveBeforeThoseAfterTheRestore() {
+    List.of(4, 5, 6).forEach(nodeId -> getNode(nodeId).losePower());
+    // Several batches, so that the new outbox could overtake the old one.
+    List<String> backlog = createNames("x".repeat(50_000), 40);
+    awaitProcessed(backlog.stream().map(message -> submitEvent(senderKey, message)).toList());
+    restoreNodes(copyStorages(NodeStorage::copyFiles), 1, 2, 3);
+    sendMessage("new");
+    startNodes(4, 5, 6);
+
+    awaitResult(client.getAdmin().enableCalls());
+
+    waitUntil("all messages arrive", () -> receivedMessages.size() >= backlog.size() + 2);
+    assertThat(receivedMessages.indexOf("new")).isEqualTo(backlog.size() + 1);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "K15", message = "messages after the restore.*but was: 2")
+  void messageThatTheReceiverLostIsSentAgain() {
+    List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
+    sendMessage("lost");
+    receivedMessages.remove("lost");
+    restoreNodes(copies, 4, 5, 6);
+    awaitResult(client.getAdmin().enableCalls());
+
+    sendMessage("new");
+
+    assertThat(receivedMessages).as("messages after the restore").hasSize(3);
+  }
+
+  private void sendMessage(String message) {
+    producer = openProducer(ProducerSettings.anonymous());
+    processEvent(senderKey, message);
+    runFor(Duration.ofSeconds(5));
+  }
+
+  private String findKeyOnNode(int nodeId) {
+    return createNames("key", 100).stream()
+        .filter(key -> cluster.getPlacement().findPartition(key).replicas().contains(nodeId))
+        .findFirst()
+        .orElseThrow();
+  }
+}

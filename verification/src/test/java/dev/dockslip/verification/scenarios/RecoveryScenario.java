@@ -1,0 +1,47 @@
+package dev.dockslip.verification.scenarios;
+
+import dev.dockslip.client.ClusterStatus;
+import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.verification.simulation.kernel.NodeStorage;
+import dev.dockslip.verification.simulation.kernel.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/** A scenario in which an operator copies, restores and starts nodes. */
+abstract class RecoveryScenario extends SimulatedScenario {
+  List<NodeStorage> copyStorages(UnaryOperator<NodeStorage> copier) {
+    return cluster.getNodes().stream().map(SimulatedNode::getStorage).map(copier).toList();
+  }
+
+  void restoreNodes(List<NodeStorage> copies, int... nodeIds) {
+    for (int nodeId : nodeIds) {
+      getNode(nodeId).replaceStorage(copies.get(nodeId - 1).copyFiles());
+      getNode(nodeId).trustStorage();
+      runFor(Duration.ofMillis(20));
+    }
+    startNodes(nodeIds);
+  }
+
+  void startNodes(int... nodeIds) {
+    for (int nodeId : nodeIds) {
+      getNode(nodeId).start();
+    }
+    runFor(Duration.ofSeconds(10));
+  }
+
+  /** Processes {@code event} with a new producer, and leaves time for its call. */
+  void processAndWait(String event) {
+    producer = openProducer(ProducerSettings.anonymous());
+    processEvent("key", event);
+    runFor(Duration.ofSeconds(5));
+  }
+
+  SimulatedNode getNode(int nodeId) {
+    return cluster.getNodes().get(nodeId - 1);
+  }
+
+  ClusterStatus readStatus() {
+    return awaitResult(client.getClusterAdmin().getStatus());
+  }
+}
