@@ -3,7 +3,9 @@ package dev.dockslip.engine.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.dockslip.protocol.Placement;
 import dev.dockslip.storage.state.InMemoryStateStore;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -120,6 +122,50 @@ final class DiskLossTest extends ClusterScenario {
   }
 
   @Test
+  @ExpectedFailure(bugs = "K9", message = "the intact node recovers")
+  void rolledBackPeerStartsNoRecoveryOnAnIntactNode() {
+    startCluster(3, 1);
+    commitCommand(1, 10);
+    clock.runFor(2_500);
+    getNode(3).crash();
+    TestNode peer = getNode(1);
+    FakeLogStore olderLog = peer.logStore.reopen();
+    for (int count = 0; count < 3; count++) {
+      getNode(2).crash();
+      getNode(2).start();
+      clock.runFor(2_500);
+    }
+    peer.crash();
+    FakeLogStore newerLog = peer.logStore;
+    peer.logStore = olderLog;
+    getNode(2).wipe();
+    nodes.forEach(TestNode::start);
+    awaitCommands(List.of(1));
+
+    peer.crash();
+    peer.logStore = newerLog;
+    peer.start();
+    clock.runFor(5_000);
+
+    assertThat(getNode(2).host.isRecovering()).as("the intact node recovers").isFalse();
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CORE-F8", message = "last log index")
+  void placementWithAnOlderGenerationDeletesNoReplica() {
+    startCluster(4, 1);
+    commitCommand(1, 10);
+    TestNode node = getNode(4);
+    node.host.offerPlacement(createPlacement(10, List.of(1, 2, 3, 4), 2));
+    clock.runFor(1_000);
+
+    // A restored control group's version has passed the lost one.
+    node.host.offerPlacement(createPlacement(11, List.of(1, 2, 3), 1));
+
+    assertThat(node.logStore.getLog(0).getLastIndex()).as("last log index").isPositive();
+  }
+
+  @Test
   void emptyNodesNeverFormCluster() {
     createCluster(3, 1);
     nodes.forEach(TestNode::start);
@@ -169,6 +215,25 @@ final class DiskLossTest extends ClusterScenario {
     assertThatThrownBy(getNode(1)::start).hasMessageContaining("belongs to node 2");
     assertThatThrownBy(() -> LogTrust.bootstrap(getNode(3).logStore, 3, placement))
         .hasMessageContaining("INTACT");
+  }
+
+  private Placement createPlacement(long version, List<Integer> replicas, int generation) {
+    Placement.Partition group = placement.getGroup(0);
+    return new Placement(
+        placement.clusterId(),
+        version,
+        placement.formatVersion(),
+        placement.members(),
+        List.of(
+            new Placement.Partition(
+                0,
+                group.firstHash(),
+                replicas,
+                List.of(),
+                List.of(),
+                generation,
+                group.founders())),
+        placement.controlGroup());
   }
 
   /** Returns a backup of node 3 that holds a position of node 2, whose disk is then wiped. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.dockslip.raft.Entry;
 import dev.dockslip.storage.disk.FileDisk;
 import dev.dockslip.storage.log.LogStore.Condition;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -71,6 +72,17 @@ final class WriteAheadLogFileTest implements LogStore.Listener {
   @Override
   public void onFailure(Throwable cause) {
     throw new AssertionError(cause);
+  }
+
+  /** The first release opens version 1, and marks a log with today's fingerprint as a copy. */
+  @Test
+  @ExpectedFailure(bugs = "UPGRADE-F2", message = "stored log format version")
+  void manifestHasAVersionThatTheFirstReleaseRefuses() throws Exception {
+    store.close();
+
+    ByteBuffer manifest = ByteBuffer.wrap(Files.readAllBytes(directory.resolve("manifest-0")));
+
+    assertThat(manifest.getInt(Integer.BYTES)).as("stored log format version").isGreaterThan(1);
   }
 
   private Condition openLog() throws IOException {
