@@ -161,6 +161,7 @@ final class DiskLossTest extends ClusterScenario {
 
     // A restored control group's version has passed the lost one.
     node.host.offerPlacement(createPlacement(11, List.of(1, 2, 3), 1));
+    clock.runFor(100);
 
     assertThat(node.logStore.getLog(0).getLastIndex()).as("last log index").isPositive();
   }
