@@ -11,5 +11,8 @@ public final class FormatVersions {
   /** The newest version. */
   public static final int MAX = 3;
 
+  /** The first version at which the placement lists each group's recoveries. */
+  public static final int RECOVERY_LISTS = 3;
+
   private FormatVersions() {}
 }

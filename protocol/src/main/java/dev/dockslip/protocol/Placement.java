@@ -123,6 +123,14 @@ public record Placement(
   }
 
   /**
+   * A forced recovery or a restore of one group.
+   *
+   * @param id the recovery id of the group's terms from then on
+   * @param generation that of the replicas which took part
+   */
+  public record Recovery(int id, int generation) {}
+
+  /**
    * The keys whose hash is at least {@code firstHash} and below that of the next partition.
    *
    * @param replicas the ids of the nodes that hold a replica, with the preferred leader first
@@ -130,6 +138,7 @@ public record Placement(
    * @param leaving those of {@code replicas} that an unfinished move removes
    * @param generation the number of moves that have been started
    * @param founders the voters before the first entry of the log
+   * @param recoveries in order of their ids. Clients do not receive them
    */
   public record Partition(
       int id,
@@ -138,7 +147,20 @@ public record Placement(
       List<Integer> joining,
       List<Integer> leaving,
       int generation,
-      List<Integer> founders) {
+      List<Integer> founders,
+      List<Recovery> recoveries) {
+    /** Creates a partition that has never been recovered. */
+    public Partition(
+        int id,
+        long firstHash,
+        List<Integer> replicas,
+        List<Integer> joining,
+        List<Integer> leaving,
+        int generation,
+        List<Integer> founders) {
+      this(id, firstHash, replicas, joining, leaving, generation, founders, List.of());
+    }
+
     /** Creates a partition that has never moved. */
     public Partition(int id, long firstHash, List<Integer> replicas) {
       this(id, firstHash, replicas, List.of(), List.of(), 0, replicas);
@@ -165,17 +187,34 @@ public record Placement(
               .toList(),
           all.stream().filter(nodeId -> !target.contains(nodeId)).toList(),
           generation + 1,
-          founders);
+          founders,
+          recoveries);
     }
 
     public Partition finishMove() {
-      return new Partition(id, firstHash, getTarget(), List.of(), List.of(), generation, founders);
+      return new Partition(
+          id, firstHash, getTarget(), List.of(), List.of(), generation, founders, recoveries);
     }
 
     public Partition withPreferredLeader(int nodeId) {
       List<Integer> reordered =
           Stream.concat(Stream.of(nodeId), replicas.stream()).distinct().toList();
-      return new Partition(id, firstHash, reordered, joining, leaving, generation, founders);
+      return new Partition(
+          id, firstHash, reordered, joining, leaving, generation, founders, recoveries);
+    }
+
+    /** Returns this group with {@code recoveryId}, unless that is 0 or not above all listed ids. */
+    public Partition withRecovery(int recoveryId) {
+      return recoveryId <= (recoveries.isEmpty() ? 0 : recoveries.get(recoveries.size() - 1).id())
+          ? this
+          : withRecoveries(
+              Stream.concat(recoveries.stream(), Stream.of(new Recovery(recoveryId, generation)))
+                  .toList());
+    }
+
+    public Partition withRecoveries(List<Recovery> newRecoveries) {
+      return new Partition(
+          id, firstHash, replicas, joining, leaving, generation, founders, newRecoveries);
     }
   }
 
@@ -275,6 +314,10 @@ public record Placement(
   /** Returns the member with {@code id}, or null if there is none. */
   public @Nullable Member findMember(int id) {
     return members.stream().filter(member -> member.id() == id).findAny().orElse(null);
+  }
+
+  public Placement withVersion(long newVersion) {
+    return new Placement(clusterId, newVersion, formatVersion, members, partitions, controlGroup);
   }
 
   /** Returns this placement with the addresses that {@code other} has for the same members. */

@@ -6,10 +6,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets only the most up-to-date log of <em>all</em> voters win the first election with a new
+ * Lets only the most up-to-date log of <em>all</em> replicas win the first election with a new
  * recovery id (see {@link Terms}).
  *
  * <p>Restored logs can differ in age, so a quorum need not hold every committed entry. Two old logs
@@ -21,6 +22,7 @@ final class NewestLogPoll {
 
   private final RaftContext context;
   private final Map<Integer, RecoveryResponse> responses = new HashMap<>();
+  private long elapsedNanos;
 
   NewestLogPoll(RaftContext context) {
     this.context = context;
@@ -28,8 +30,9 @@ final class NewestLogPoll {
 
   /** Polls all voters again, because an operator may replace a log that was reported. */
   void tick() {
-    if (isRequired() && context.getRole().getLeaderId() == 0) {
-      for (int voterId : listOtherVoters()) {
+    elapsedNanos = context.isFirstElection() ? elapsedNanos + Timeouts.TICK : 0;
+    if (context.isFirstElection() && context.getRole().getLeaderId() == 0) {
+      for (int voterId : listPolledIds()) {
         context.transport.send(voterId, new RecoveryRequest(context.getTerm(), NO_NONCE));
       }
     }
@@ -39,14 +42,19 @@ final class NewestLogPoll {
     responses.put(senderId, response);
   }
 
+  boolean permitsCampaign() {
+    return !context.isFirstElection()
+        || (elapsedNanos >= Timeouts.RECOVERY_DELAY && findBlockingVoters() == null);
+  }
+
   /** Returns the voters that keep this replica from campaigning, or null if there are none. */
   @Nullable BlockingVoters findBlockingVoters() {
-    if (!isRequired()) {
+    if (!context.isFirstElection()) {
       return null;
     }
     List<Integer> pendingIds = new ArrayList<>();
     List<Integer> newerIds = new ArrayList<>();
-    for (int voterId : listOtherVoters()) {
+    for (int voterId : listPolledIds()) {
       RecoveryResponse response = responses.get(voterId);
       if (response == null || Terms.isBeforeRecovery(response.term(), context.getTerm())) {
         pendingIds.add(voterId);
@@ -62,15 +70,12 @@ final class NewestLogPoll {
         : new BlockingVoters(BlockingVoters.Reason.NEWER_LOG, newerIds);
   }
 
-  private boolean isRequired() {
-    return !context.getHardState().recovering()
-        && Terms.isBeforeRecovery(context.log.getLastId().term(), context.getTerm());
-  }
-
-  private List<Integer> listOtherVoters() {
-    Membership membership = context.log.getMembership();
-    // Without the lost voters, a learner may be the only replica with a committed entry.
-    return (context.isForcedElection() ? membership.getMembers() : membership.voters())
-        .stream().filter(id -> id != context.nodeId).toList();
+  /** A learner, or a replica that an old log does not list, may hold the newest entries. */
+  private List<Integer> listPolledIds() {
+    return Stream.concat(
+            context.log.getMembership().getMembers().stream(), context.replicaIds.stream())
+        .filter(id -> id != context.nodeId && !context.getHardState().lostIds().contains(id))
+        .distinct()
+        .toList();
   }
 }

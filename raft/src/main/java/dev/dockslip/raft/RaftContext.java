@@ -3,6 +3,7 @@ package dev.dockslip.raft;
 import dev.dockslip.raft.Message.VoteKind;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** The state that a replica keeps across roles, and the transitions between roles. */
 final class RaftContext {
@@ -22,6 +23,8 @@ final class RaftContext {
   private final ArrayDeque<DeferredMessage> deferredMessages = new ArrayDeque<>();
   int preferredLeaderId;
   long preferredLeaderDelay = Timeouts.PREFERRED_LEADER_DELAY;
+  List<Integer> replicaIds = List.of();
+  int replicaGeneration;
   private HardState hardState;
   private long hardStatePosition;
   private long recoveryEndPosition;
@@ -36,7 +39,7 @@ final class RaftContext {
     this.storage = storage;
     this.transport = transport;
     this.hardState = storage.getHardState();
-    this.log = new RaftLog(storage, this::listExcludedIds);
+    this.log = new RaftLog(storage, this::excludeMissingMembers);
     this.timer = new ElectionTimer(options.random(), now, nodeId == preferredLeaderId);
     this.durablePosition = storage.getWrittenPosition();
     this.role = new Follower(this);
@@ -117,15 +120,28 @@ final class RaftContext {
     isBlockingElection = isBlocking;
   }
 
-  /** Returns whether the next election is the first of a forced recovery. */
-  boolean isForcedElection() {
-    return !hardState.lostIds().isEmpty()
+  /** Returns whether the next election is the first of a forced recovery or a restore. */
+  boolean isFirstElection() {
+    return Terms.getRecoveryId(getTerm()) > 0
         && !hardState.recovering()
         && Terms.isBeforeRecovery(log.getLastId().term(), getTerm());
   }
 
-  private List<Integer> listExcludedIds() {
-    return isForcedElection() ? hardState.lostIds() : List.of();
+  private Membership excludeMissingMembers(Membership membership) {
+    if (!isFirstElection()) {
+      return membership;
+    }
+    boolean hasMoved = replicaGeneration > 0 && replicaGeneration >= membership.generation();
+    Predicate<Integer> isPresent =
+        id -> !hardState.lostIds().contains(id) && (!hasMoved || replicaIds.contains(id));
+    List<Integer> voters = membership.voters().stream().filter(isPresent).toList();
+    if (voters.isEmpty()
+        || (hardState.lostIds().isEmpty()
+            && membership.getMembers().stream().allMatch(isPresent))) {
+      return membership;
+    }
+    // Generation 0 accepts any placement, because the control group may have lost its newest one.
+    return new Membership(voters, membership.learners().stream().filter(isPresent).toList());
   }
 
   /** Returns whether this replica knows a leader, and a commit in that leader's term. */
@@ -135,11 +151,14 @@ final class RaftContext {
         && log.getId(log.getCommitIndex()).term() == getTerm();
   }
 
-  /** In a forced election, a learner campaigns too, because it may hold the newest log. */
+  /**
+   * In the first election of a recovery, a learner campaigns too, because it may hold the newest
+   * log.
+   */
   boolean canCampaign() {
     return getHealth().compareTo(Health.STALLED) < 0
-        && (isBlockingElection || isForcedElection() || log.getMembership().isVoter(nodeId))
-        && newestLogPoll.findBlockingVoters() == null;
+        && (isBlockingElection || isFirstElection() || log.getMembership().isVoter(nodeId))
+        && newestLogPoll.permitsCampaign();
   }
 
   /** Becomes a follower in {@code term}, which is at least the current term. */
@@ -157,7 +176,7 @@ final class RaftContext {
 
   void becomeCandidate(VoteKind kind) {
     if (kind != VoteKind.PRE_VOTE) {
-      saveHardState(hardState.withVote(getTerm() + 1, nodeId).withRestored(false));
+      saveHardState(hardState.withVote(getTerm() + 1, nodeId).withRestoreId(0));
     }
     timer.restart(0);
     Candidate candidate = new Candidate(this, kind);
@@ -167,7 +186,7 @@ final class RaftContext {
 
   void becomeLeader() {
     isBlockingElection = false;
-    if (isForcedElection()) {
+    if (log.hasFilteredMembership()) {
       byte[] survivors = log.getMembership().encode();
       log.append(new Entry(log.getLastIndex() + 1, getTerm(), Entry.Type.MEMBERSHIP, survivors));
     }

@@ -2,7 +2,7 @@ package dev.dockslip.raft;
 
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** A replica's log, with its commit index, durable index and current membership. */
 final class RaftLog {
@@ -10,15 +10,15 @@ final class RaftLog {
   private record PendingWrite(long position, long index) {}
 
   private final RaftStorage storage;
-  private final Supplier<List<Integer>> excludedIds;
+  private final UnaryOperator<Membership> membershipFilter;
   private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
   private long commitIndex;
   private long durableIndex;
   private Membership membership;
   private long membershipIndex;
 
-  RaftLog(RaftStorage storage, Supplier<List<Integer>> excludedIds) {
-    this.excludedIds = excludedIds;
+  RaftLog(RaftStorage storage, UnaryOperator<Membership> membershipFilter) {
+    this.membershipFilter = membershipFilter;
     this.storage = storage;
     this.durableIndex = storage.getLastIndex();
     this.membership = storage.getBaseMembership();
@@ -107,17 +107,14 @@ final class RaftLog {
 
   /**
    * Returns the latest membership in the log, which takes effect before it commits. The first
-   * election of a forced recovery excludes the lost nodes from it.
+   * election of a recovery excludes lost nodes and former replicas from it.
    */
   Membership getMembership() {
-    List<Integer> lostIds = excludedIds.get();
-    if (lostIds.isEmpty() || lostIds.containsAll(membership.voters())) {
-      return membership;
-    }
-    // Generation 0 accepts any placement, because the control group may have lost its newest one.
-    return new Membership(
-        membership.voters().stream().filter(id -> !lostIds.contains(id)).toList(),
-        membership.learners().stream().filter(id -> !lostIds.contains(id)).toList());
+    return membershipFilter.apply(membership);
+  }
+
+  boolean hasFilteredMembership() {
+    return !getMembership().equals(membership);
   }
 
   boolean isMembershipCommitted() {

@@ -167,6 +167,20 @@ public final class RaftNode {
     }
   }
 
+  /**
+   * Sets the nodes that hold a replica as of {@code generation}. The first election of a recovery
+   * polls them too, and excludes the members of a log that they have replaced.
+   */
+  public void setReplicas(List<Integer> nodeIds, int generation) {
+    context.replicaIds = nodeIds;
+    context.replicaGeneration = generation;
+  }
+
+  /** Returns whether a recovery has begun, and this replica knows no leader of it. */
+  public boolean isAwaitingFirstElection() {
+    return context.isFirstElection() && getLeaderId() == 0;
+  }
+
   /** Sets the node that should lead whenever it can, and how much longer than usual it waits. */
   public void setPreferredLeader(int nodeId, long extraDelayNanos) {
     context.preferredLeaderId = nodeId;
@@ -306,8 +320,8 @@ public final class RaftNode {
                   "nodes %d and %d both lead in term %d"
                       .formatted(context.nodeId, senderId, getTerm()));
         };
-    if (context.getHardState().restored()) {
-      context.saveHardState(context.getHardState().withRestored(false));
+    if (context.getHardState().restoreId() != 0) {
+      context.saveHardState(context.getHardState().withRestoreId(0));
     }
     follower.handleAppend(senderId, append);
   }
@@ -331,14 +345,15 @@ public final class RaftNode {
    * id that the operator's clock chose can be below that of an earlier recovery.
    */
   private void ensureNewRecoveryId(VoteRequest request) {
-    if (!context.getHardState().restored() || Terms.isBeforeRecovery(request.term(), getTerm())) {
+    int restoreId = context.getHardState().restoreId();
+    if (restoreId == 0 || Terms.isBeforeRecovery(request.term(), getTerm())) {
       return;
     }
     if (Terms.isBeforeRecovery(request.last().term(), request.term())) {
-      context.saveHardState(context.getHardState().withRestored(false));
+      context.saveHardState(context.getHardState().withRestoreId(0));
     } else {
       context.becomeFollower(
-          Terms.getFirstTerm(Math.incrementExact(Terms.getRecoveryId(request.term()))));
+          Terms.getFirstTerm(Math.toIntExact(Terms.advanceRecoveryId(restoreId, request.term()))));
     }
   }
 

@@ -8,6 +8,9 @@ package dev.dockslip.raft;
 public final class Terms {
   private static final int ELECTION_BITS = 32;
 
+  /** 97 days, since a recovery id is a time in seconds. */
+  private static final int RECOVERY_ID_STEP = 1 << 23;
+
   private Terms() {}
 
   /** Returns the id of the last recovery before {@code term}, or 0 if there was none. */
@@ -17,6 +20,16 @@ public final class Terms {
 
   public static long getFirstTerm(int recoveryId) {
     return (long) recoveryId << ELECTION_BITS;
+  }
+
+  /**
+   * Returns {@code candidateId}, advanced in whole steps until it exceeds the recovery id of {@code
+   * lastTerm}. The next id instead would be the same for two restores of one copy, and its id range
+   * would overlap the previous one.
+   */
+  public static long advanceRecoveryId(long candidateId, long lastTerm) {
+    long minId = getRecoveryId(lastTerm) + 1L;
+    return Math.max(candidateId, minId + Math.floorMod(candidateId - minId, RECOVERY_ID_STEP));
   }
 
   /** Returns whether {@code term} has a lower recovery id than {@code currentTerm}. */

@@ -96,6 +96,10 @@ public final class ControlPlane {
       nanosUntilReport = Controller.getReportIntervalNanos(placement);
       reportedSettledGroups = settledGroups;
       sendReport(placement);
+      if (stateMachine != null) {
+        // A node that returns with an old placement may know none of the running members.
+        stateMachine.listSilentMemberIds().forEach(replication::exchangePlacement);
+      }
     }
     if (stateMachine != null) {
       stateMachine.tick();
@@ -121,6 +125,10 @@ public final class ControlPlane {
     int leaderId = stateMachine == null ? 0 : stateMachine.getLeaderId();
     if (stateMachine != null) {
       stateMachine.handleReport(report);
+    }
+    if (leaderId == 0) {
+      // The election may need this node, and only its winner can commit a new address.
+      replication.offerAddress(report.member());
     }
     if (leaderId != report.controllerId()) {
       replication.sendToNode(

@@ -69,6 +69,11 @@ final class ControlStateMachine implements ReplicaListener {
     }
   }
 
+  /** Returns the members without a current report, or none unless this replica leads. */
+  List<Integer> listSilentMemberIds() {
+    return controller == null ? List.of() : controller.listSilentMemberIds(getPlacement());
+  }
+
   /** Lets the controller decide. Called every {@link Controller#TICK_NANOS}. */
   void tick() {
     Placement next =

@@ -1,8 +1,10 @@
 package dev.dockslip.engine.control;
 
+import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.Placement.MemberState;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.raft.Terms;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -93,6 +95,15 @@ final class Controller {
     reports.addReport(report, nowNanos);
   }
 
+  List<Integer> listSilentMemberIds(Placement placement) {
+    long minTimeNanos = nowNanos - MAX_REPORT_AGE_INTERVALS * getReportIntervalNanos(placement);
+    return placement.members().stream()
+        .filter(member -> member.state() != MemberState.REMOVED)
+        .map(Placement.Member::id)
+        .filter(id -> minTimeNanos > 0 && reports.findNodeReport(id, minTimeNanos) == null)
+        .toList();
+  }
+
   /**
    * Advances the time by {@link #TICK_NANOS}, and returns the next placement, or null if nothing
    * changes. The caller commits that placement before it calls again, or discards this controller.
@@ -106,6 +117,9 @@ final class Controller {
         placement, draft, Math.min(minTimeNanos, nowNanos - settings.deadNodeTimeout().toNanos()));
     if (!draft.hasChanges()) {
       raiseFormatVersion(placement, draft, minTimeNanos);
+    }
+    if (!draft.hasChanges() && placement.formatVersion() >= FormatVersions.RECOVERY_LISTS) {
+      recordRecoveries(placement, draft, minTimeNanos);
     }
     if (!draft.hasChanges()) {
       updatePlan(placement);
@@ -166,6 +180,18 @@ final class Controller {
       LOGGER.info(
           "All members support format version {}; the cluster changes to it", commonVersion);
       draft.setFormatVersion(commonVersion);
+    }
+  }
+
+  /** Precedes every move of a recovered group, so that each move shows which history it follows. */
+  private void recordRecoveries(Placement placement, PlacementDraft draft, long minTimeNanos) {
+    for (Placement.Partition group : placement.listGroups()) {
+      ReportTable.GroupReport report = reports.findGroupReport(group.id(), minTimeNanos);
+      Placement.Partition updated =
+          report == null ? group : group.withRecovery(Terms.getRecoveryId(report.status().term()));
+      if (!updated.equals(group)) {
+        draft.putGroup(updated);
+      }
     }
   }
 

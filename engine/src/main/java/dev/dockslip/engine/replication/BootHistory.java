@@ -7,21 +7,37 @@ import java.util.List;
 final class BootHistory {
   private static final int MAX_BOOT_COUNT = 64;
 
+  /** 99 days. */
+  private static final long CLOCK_STEP_MILLIS = 1L << 33;
+
   /** Where each boot started, which is also where the previous one ended. */
   private final List<DiskPosition> starts;
 
   private final NodeMetadata metadata;
 
+  /** Numbers the first boot after a loss, so that it also exceeds boots that no peer reports. */
+  private final long startTimeMillis;
+
   /** Records a new boot, which continues after the store's {@code startPosition}. */
-  BootHistory(NodeMetadata metadata, long bootId, long startPosition) {
+  BootHistory(NodeMetadata metadata, long bootId, long startPosition, long startTimeMillis) {
     this.metadata = metadata;
+    this.startTimeMillis = startTimeMillis;
     starts = new ArrayList<>(metadata.getBootStarts());
-    long bootNumber = starts.isEmpty() ? 1 : starts.getLast().bootNumber() + 1;
+    long bootNumber =
+        starts.isEmpty()
+            ? createBootNumber(starts, startTimeMillis)
+            : starts.getLast().bootNumber() + 1;
     starts.add(new DiskPosition(bootNumber, bootId, startPosition));
     if (starts.size() > MAX_BOOT_COUNT) {
       starts.removeFirst();
     }
     metadata.putBootStarts(starts);
+  }
+
+  /** Returns {@code nowMillis}, advanced in whole steps if a stored boot has a higher number. */
+  static long createBootNumber(List<DiskPosition> starts, long nowMillis) {
+    long minNumber = starts.isEmpty() ? 1 : starts.getLast().bootNumber() + 1;
+    return Math.max(nowMillis, minNumber + Math.floorMod(nowMillis - minNumber, CLOCK_STEP_MILLIS));
   }
 
   DiskPosition getCurrentBoot() {
@@ -35,7 +51,8 @@ final class BootHistory {
    */
   void restartAfter(DiskPosition seen) {
     DiskPosition current = getCurrentBoot();
-    long bootNumber = Math.max(current.bootNumber(), seen.bootNumber() + 1);
+    long bootNumber =
+        Math.max(Math.max(current.bootNumber(), startTimeMillis), seen.bootNumber() + 1);
     starts.clear();
     starts.add(new DiskPosition(bootNumber, current.bootId(), current.position()));
     metadata.putBootStarts(starts);

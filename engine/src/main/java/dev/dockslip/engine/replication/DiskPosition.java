@@ -6,7 +6,7 @@ import dev.dockslip.protocol.ByteWriter;
 /**
  * A durable position of a node's log store, within one boot (one run of the process).
  *
- * @param bootNumber counts the boots that the store has seen, from 1, and passes those that it lost
+ * @param bootNumber counts the boots that the store has seen, and passes those that it lost
  * @param bootId random, because a rolled-back store repeats boot numbers
  */
 record DiskPosition(long bootNumber, long bootId, long position) {

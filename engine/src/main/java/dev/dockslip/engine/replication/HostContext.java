@@ -9,6 +9,7 @@ import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.PlacementFormat;
 import dev.dockslip.storage.log.LogStore;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,9 @@ final class HostContext {
   final ClockEstimator clockEstimator = new ClockEstimator();
   final Map<Integer, PartitionReplica> replicas = new LinkedHashMap<>();
   final Map<Integer, OutboundLink> outboundLinks = new LinkedHashMap<>();
+
+  /** What members have reported of themselves while no controller could commit it, by id. */
+  final Map<Integer, Placement.Member> reportedMembers = new HashMap<>();
 
   private final ArrayDeque<PartitionReplica> changedReplicas = new ArrayDeque<>();
   private final ArrayDeque<OutboundLink> changedLinks = new ArrayDeque<>();
@@ -79,7 +84,12 @@ final class HostContext {
         Objects.requireNonNullElse(
             metadata.getPlacement(maxFormatVersion),
             Placement.createEmpty(configuredPlacement.clusterId(), List.of()));
-    this.bootHistory = new BootHistory(metadata, environment.random().nextLong(), startPosition);
+    this.bootHistory =
+        new BootHistory(
+            metadata,
+            environment.random().nextLong(),
+            startPosition,
+            TimeUnit.NANOSECONDS.toMillis(environment.wallClockNanos().getAsLong()));
   }
 
   /** Offers a peer's placement. One whose format is too new stops the node, and is not stored. */
@@ -87,18 +97,26 @@ final class HostContext {
     offerPlacement(PlacementFormat.decodePlacement(update.encodedPlacement(), maxFormatVersion));
   }
 
-  /** Adopts and stores {@code offered} if it is newer than the current placement. */
+  /** Adopts and stores {@code offered} unless it is outdated. See {@link HistoryGuard}. */
   void offerPlacement(Placement offered) {
     if (!offered.clusterId().equals(placement.clusterId())) {
       throw new MalformedDataException(
           "placement is of cluster %s, expected %s"
               .formatted(offered.clusterId(), placement.clusterId()));
     }
-    if (offered.version() > placement.version()) {
+    // Each founder has its own version 1.
+    if (offered.version() > placement.version()
+        || (offered.version() == placement.version()
+            && offered.version() > 1
+            && !offered.equals(placement))) {
       NodeIdFence.checkPlacement(nodeId, configuredPlacement, placement, offered);
       Placement previous = placement;
-      placement = offered;
-      metadata.putPlacement(offered);
+      placement =
+          new HistoryGuard(nodeId, logStore, metadata).reconcilePlacement(previous, offered);
+      metadata.putPlacement(placement);
+      reportedMembers
+          .keySet()
+          .removeIf(id -> !Objects.equals(previous.findMember(id), placement.findMember(id)));
       placementChangeHandler.accept(previous);
       scheduleFlush();
     }
@@ -131,6 +149,7 @@ final class HostContext {
   /** Returns a member's address. One in this node's configuration overrides the placement's. */
   String getPeerAddress(int peerId) {
     return requireNonNull(placement.findMember(peerId))
+        .withAddressesOf(reportedMembers.get(peerId))
         .withAddressesOf(configuredPlacement.findMember(peerId))
         .peerAddress();
   }

@@ -3,6 +3,7 @@ package dev.dockslip.engine.replication;
 import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.raft.HardState;
+import dev.dockslip.raft.Terms;
 import dev.dockslip.storage.log.LogStore;
 import java.time.Instant;
 import java.util.List;
@@ -51,8 +52,8 @@ public final class LogTrust {
       startRecoveryTerm(metadata, group.id(), /* checkpointTerm= */ 0, now);
     }
     // A boot number above those of all lost boots outdates the positions that peers remember.
-    metadata.putBootStarts(
-        List.of(new DiskPosition(now.toEpochMilli(), 0, logStore.getWrittenPosition())));
+    long bootNumber = BootHistory.createBootNumber(metadata.getBootStarts(), now.toEpochMilli());
+    metadata.putBootStarts(List.of(new DiskPosition(bootNumber, 0, logStore.getWrittenPosition())));
     forgetPeerPositions(metadata, placement);
     metadata.putLossCause(DataLossCause.NONE);
     logStore.markIntact();
@@ -64,7 +65,8 @@ public final class LogTrust {
     long lastTerm = Math.max(metadata.getHardState(group).term(), checkpointTerm);
     long term = RecoveryIds.createFirstTerm(lastTerm, now);
     metadata.putHardState(
-        group, new HardState(term, 0, /* recovering= */ false).withRestored(true));
+        group,
+        new HardState(term, 0, /* recovering= */ false).withRestoreId(Terms.getRecoveryId(term)));
   }
 
   /**
@@ -82,6 +84,7 @@ public final class LogTrust {
             .listGroups(host.nodeId)
             .forEach(group -> host.metadata.setRecovering(group.id(), true));
         forgetPeerPositions(host.metadata, host.placement);
+        host.bootHistory.restartAfter(DiskPosition.UNKNOWN);
       }
     }
     host.logStore.markIntact();

@@ -51,7 +51,7 @@ final class NodeMetadata {
         new HardState(stored.readVarint(), stored.readVarintAsInt(), stored.readBoolean());
     return stored.hasRemaining()
         ? state
-            .withRestored(stored.readBoolean())
+            .withRestoreId(stored.readVarintAsInt())
             .withLostIds(stored.readList(ByteReader::readVarintAsInt))
         : state;
   }
@@ -64,7 +64,7 @@ final class NodeMetadata {
                 .writeVarint(state.term())
                 .writeVarint(state.votedFor())
                 .writeBoolean(state.recovering())
-                .writeBoolean(state.restored())
+                .writeVarint(state.restoreId())
                 .writeList(state.lostIds(), (id, output) -> output.writeVarint(id)));
   }
 

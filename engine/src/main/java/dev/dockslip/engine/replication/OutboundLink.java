@@ -183,6 +183,14 @@ final class OutboundLink implements PeerConnections.Handler {
     }
   }
 
+  /** Like {@link #sendPlacement}, and also pings, which gets a newer one or closes a dead link. */
+  void exchangePlacement() {
+    sendPlacement();
+    if (isEstablished()) {
+      sendPing();
+    }
+  }
+
   /** Sends {@code message} in this round of the event loop, or drops it if the link is down. */
   void send(PeerMessage message) {
     sendWithNextFrame(message);
@@ -265,7 +273,8 @@ final class OutboundLink implements PeerConnections.Handler {
       handleRollback(response.rememberedPosition());
     }
     state = State.AWAITING_FSYNC;
-    sentPlacementVersion = response.placementVersion();
+    // An equal version is sent too, because a restored control group may have issued it again.
+    sentPlacementVersion = Math.max(response.placementVersion() - 1, 0);
     sendPlacement();
     onDurable();
   }

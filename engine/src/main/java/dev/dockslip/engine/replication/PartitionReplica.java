@@ -81,6 +81,7 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
             host.nodeId, partition.replicas().getFirst(), host.environment.random());
     RaftTransport transport = new ReplicaTransport(host, partition.id(), this);
     this.raft = new RaftNode(options, storage, transport, checkpoint, host.loop.getNanoTime());
+    raft.setReplicas(partition.replicas(), partition.generation());
     this.leaderChoice = new LeaderChoice(host, partition.id(), raft);
     leaderChoice.setAssignment(partition);
     this.commitQueue =
@@ -129,6 +130,7 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
   void setAssignment(Placement.Partition assignment) {
     partition = assignment;
     target = assignment.getTarget();
+    raft.setReplicas(assignment.replicas(), assignment.generation());
     leaderChoice.setAssignment(assignment);
     snapshots.retainSenders(assignment.replicas());
   }
@@ -217,7 +219,7 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     leaderChoice.advanceTransfer(now, listener);
     announceRole();
     if (isClockUpdateDue && announcedTerm != 0) {
-      ClockBounds bounds = host.clockEstimator.estimateBounds(raft.getMembership().voters(), now);
+      ClockBounds bounds = estimateClockBounds(now);
       if (bounds != null) {
         isClockUpdateDue = false;
         listener.onClockUpdated(bounds);
@@ -277,6 +279,10 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
 
   boolean isRecovering() {
     return raft.isRecovering();
+  }
+
+  boolean isAwaitingFirstElection() {
+    return raft.isAwaitingFirstElection();
   }
 
   @Nullable BlockingVoters findBlockingVoters() {
@@ -374,6 +380,14 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
         && membership.learners().isEmpty()
         && membership.voters().size() == target.size()
         && membership.voters().containsAll(target);
+  }
+
+  /** A group that regrows after a recovery also asks its future voters, if a majority answers. */
+  private @Nullable ClockBounds estimateClockBounds(long now) {
+    List<Integer> voters = raft.getMembership().voters();
+    ClockBounds bounds =
+        voters.size() < target.size() ? host.clockEstimator.estimateBounds(target, now) : null;
+    return bounds != null ? bounds : host.clockEstimator.estimateBounds(voters, now);
   }
 
   private boolean isRunning() {

@@ -13,9 +13,6 @@ import java.time.Instant;
 public final class RecoveryIds {
   private static final Instant EPOCH = Instant.parse("2020-01-01T00:00:00Z");
 
-  /** 97 days. */
-  private static final int CLOCK_STEP_SECONDS = 1 << 23;
-
   private RecoveryIds() {}
 
   /** Returns when {@code recoveryId} was chosen, or a later time if the clock was behind. */
@@ -31,9 +28,7 @@ public final class RecoveryIds {
    * @throws IllegalArgumentException if {@code now} is too late for an id
    */
   static long createFirstTerm(long lastTerm, Instant now) {
-    long minId = Terms.getRecoveryId(lastTerm) + 1L;
-    long seconds = Duration.between(EPOCH, now).toSeconds();
-    long id = Math.max(seconds, minId + Math.floorMod(seconds - minId, CLOCK_STEP_SECONDS));
+    long id = Terms.advanceRecoveryId(Duration.between(EPOCH, now).toSeconds(), lastTerm);
     if (id > Integer.MAX_VALUE) {
       throw new IllegalArgumentException(
           "the clock shows %s; a recovery needs a time before %s"

@@ -43,6 +43,7 @@ public final class ReplicationHost {
   private static final int RECOVERY_WARNING_INTERVAL_TICKS = 600;
   private static final int RECOVERY_WARNING_DELAY_TICKS = 40;
   private static final int PLACEMENT_FETCH_INTERVAL_TICKS = 4;
+  private static final int PLACEMENT_EXCHANGE_INTERVAL_TICKS = 10;
 
   /**
    * What the host runs on.
@@ -135,6 +136,21 @@ public final class ReplicationHost {
   public void sendPlacement(int nodeId) {
     if (nodeId != host.nodeId && host.placement.findMember(nodeId) != null) {
       host.getOutboundLink(nodeId).sendPlacement();
+    }
+  }
+
+  /** Makes this node and a member, if it runs, learn each other's placement. */
+  public void exchangePlacement(int nodeId) {
+    if (nodeId != host.nodeId) {
+      host.getOutboundLink(nodeId).exchangePlacement();
+    }
+  }
+
+  /** Tries the address that an unreachable member reports, until the placement has a new one. */
+  public void offerAddress(Placement.Member reported) {
+    if (!host.isConnected(reported.id()) && host.placement.findMember(reported.id()) != null) {
+      host.reportedMembers.put(reported.id(), reported);
+      host.getOutboundLink(reported.id()).onPlacementChanged();
     }
   }
 
@@ -284,6 +300,11 @@ public final class ReplicationHost {
     }
     if (host.placement.version() == 0 && tickCount % PLACEMENT_FETCH_INTERVAL_TICKS == 0) {
       fetchPlacement();
+    }
+    if (tickCount % PLACEMENT_EXCHANGE_INTERVAL_TICKS == 0
+        && host.replicas.values().stream().anyMatch(PartitionReplica::isAwaitingFirstElection)) {
+      // Any member may know of later replicas, or be about to recover from former ones.
+      host.placement.members().forEach(member -> exchangePlacement(member.id()));
     }
     if (tickCount % RECOVERY_WARNING_INTERVAL_TICKS == RECOVERY_WARNING_DELAY_TICKS) {
       warnIfWaiting();

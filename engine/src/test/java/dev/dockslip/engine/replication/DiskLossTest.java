@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.storage.state.InMemoryStateStore;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -122,7 +122,6 @@ final class DiskLossTest extends ClusterScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "K9", message = "the intact node recovers")
   void rolledBackPeerStartsNoRecoveryOnAnIntactNode() {
     startCluster(3, 1);
     commitCommand(1, 10);
@@ -151,7 +150,6 @@ final class DiskLossTest extends ClusterScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CORE-F8", message = "last log index")
   void placementWithAnOlderGenerationDeletesNoReplica() {
     startCluster(4, 1);
     commitCommand(1, 10);
@@ -164,6 +162,41 @@ final class DiskLossTest extends ClusterScenario {
     clock.runFor(100);
 
     assertThat(node.logStore.getLog(0).getLastIndex()).as("last log index").isPositive();
+    clock.runFor(1_000);
+    assertThat(getNode(1).host.getPlacement()).isEqualTo(node.host.getPlacement());
+  }
+
+  @Test
+  void differentPlacementsWithOneVersionConverge() {
+    startCluster(4, 1);
+    nodes.forEach(TestNode::crash);
+    for (TestNode node : List.of(getNode(1), getNode(4))) {
+      node.start();
+      node.host.offerPlacement(createPlacement(10, List.of(1, 2, 3, 4), node.id));
+      clock.runFor(100);
+      node.crash();
+    }
+
+    nodes.forEach(TestNode::start);
+    clock.runFor(1_000);
+
+    assertThat(nodes).allMatch(node -> node.host.getPlacement().getGroup(0).generation() == 4);
+  }
+
+  @Test
+  void conflictingMoveOfTheSameGenerationDeletesNoReplica() {
+    startCluster(4, 1);
+    commitCommand(1, 10);
+    TestNode node = getNode(4);
+    List<Throwable> errors = new ArrayList<>();
+    node.fatalErrorHandler = errors::add;
+    node.host.offerPlacement(createPlacement(10, List.of(1, 2, 3, 4), 1));
+
+    node.host.offerPlacement(createPlacement(11, List.of(1, 2, 3), 1));
+    clock.runFor(100);
+
+    assertThat(node.logStore.getLog(0).getLastIndex()).isPositive();
+    assertThat(errors).singleElement().asString().contains("partition 0", "data is unchanged");
   }
 
   @Test

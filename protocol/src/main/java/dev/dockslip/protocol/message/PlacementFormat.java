@@ -12,9 +12,16 @@ import java.util.stream.Stream;
 public final class PlacementFormat {
   private PlacementFormat() {}
 
+  /**
+   * Encodes {@code placement} for nodes. If a group was recovered, each one's recoveries follow.
+   */
   public static byte[] encodePlacement(Placement placement) {
     ByteWriter writer = new ByteWriter();
     writePlacement(placement, writer);
+    List<Placement.Partition> groups = placement.listGroups();
+    if (groups.stream().anyMatch(group -> !group.recoveries().isEmpty())) {
+      groups.forEach(group -> writer.writeList(group.recoveries(), PlacementFormat::writeRecovery));
+    }
     return writer.toByteArray();
   }
 
@@ -30,7 +37,17 @@ public final class PlacementFormat {
           "the cluster has format version %d, but this release supports at most %d; start this node with a newer release"
               .formatted(formatVersion, maxFormatVersion));
     }
-    return readPlacement(new ByteReader(bytes));
+    ByteReader reader = new ByteReader(bytes);
+    Placement placement = readPlacement(reader);
+    return reader.hasRemaining()
+        ? new Placement(
+            placement.clusterId(),
+            placement.version(),
+            placement.formatVersion(),
+            placement.members(),
+            placement.partitions().stream().map(group -> readRecoveries(group, reader)).toList(),
+            readRecoveries(placement.controlGroup(), reader))
+        : placement;
   }
 
   static void writePlacement(Placement placement, ByteWriter writer) {
@@ -96,6 +113,16 @@ public final class PlacementFormat {
   private static int readFormatVersion(ByteReader reader) {
     int formatVersion = reader.readVarintAsInt();
     return formatVersion == 1 ? 2 : formatVersion;
+  }
+
+  private static void writeRecovery(Placement.Recovery recovery, ByteWriter writer) {
+    writer.writeVarint(recovery.id()).writeVarint(recovery.generation());
+  }
+
+  private static Placement.Partition readRecoveries(Placement.Partition group, ByteReader reader) {
+    return group.withRecoveries(
+        reader.readList(
+            input -> new Placement.Recovery(input.readVarintAsInt(), input.readVarintAsInt())));
   }
 
   private static void writePartition(Placement.Partition partition, ByteWriter writer) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.protocol.Placement.MemberState;
 import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
+import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,6 +13,8 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Recoveries from copies whose membership, ids or clock differ from those of the lost history. */
 class StaleCopyTest extends RecoveryScenario {
@@ -31,33 +34,100 @@ class StaleCopyTest extends RecoveryScenario {
     assertThat(cluster.findLeader(0)).as("leader without the newest replica").isEmpty();
   }
 
-  @Test
-  @ExpectedFailure(bugs = "CLUSTER-F9", message = "leaders of partition 0.*2")
-  void forcedRecoveryOnAFormerReplicaElectsNoSecondLeader() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2_000})
+  void newReplicaThatStartsWithTheCopiesLeads(int delayMillis) {
     List<NodeStorage> copies = copyAndReplaceNode3();
     cluster.getNodes().forEach(SimulatedNode::losePower);
-    getNode(3).replaceStorage(copies.get(2));
-    getNode(3).forceRecover(Set.of(1, 2));
-    getNode(4).forceRecover(Set.of(1, 2));
+    for (SimulatedNode node : cluster.getNodes().subList(0, 3)) {
+      node.replaceStorage(copies.get(node.getId() - 1).copyFiles());
+      node.trustStorage();
+      node.start();
+    }
+    runFor(Duration.ofMillis(delayMillis));
 
-    startNodes(3, 4);
+    startNodes(4);
 
-    assertThat(cluster.getNodes().stream().filter(node -> node.getLeadingTerm(0) != 0).count())
-        .as("leaders of partition 0")
-        .isOne();
+    assertThat(readCountWithNewClient()).isEqualTo(2);
   }
 
   @Test
-  @ExpectedFailure(bugs = "CLUSTER-F11", message = "leader while all nodes run")
+  void newReplicaThatStartsAfterTheCopiesStopsAndKeepsItsEvents() {
+    List<NodeStorage> copies = copyAndReplaceNode3();
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    restoreNodes(copies, 1, 2, 3);
+
+    assertNodeStopsAtEachStart(4);
+
+    assertThat(readCountWithNewClient()).isEqualTo(1);
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    startNodes(4);
+    restoreNodes(copies, 1, 2, 3);
+    assertThat(readCountWithNewClient()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void forcedRecoveryOnAFormerReplicaElectsNoSecondLeader(boolean startsLater) {
+    forceRecoverOnNodes3And4();
+    getNode(4).start();
+    runFor(startsLater ? Duration.ofSeconds(20) : Duration.ZERO);
+
+    startNodes(3);
+
+    assertThat(cluster.getNodes().stream().filter(node -> node.getLeadingTerm(0) != 0))
+        .containsExactly(getNode(4));
+  }
+
+  @Test
+  void formerReplicaThatHasServedAloneIsNotDeleted() {
+    forceRecoverOnNodes3And4();
+    startNodes(3);
+    getNode(3).kill();
+    startNodes(4);
+
+    assertNodeStopsAtEachStart(3);
+
+    assertThat(readCountWithNewClient()).isEqualTo(2);
+  }
+
+  @Test
+  void formerReplicaThatMissedARecoveryDeletesItsReplica() {
+    List<NodeStorage> copies = copyAndReplaceNode3();
+    getNode(3).replaceStorage(copies.get(2));
+    restoreNodes(copyStorages(NodeStorage::copyFiles), 1, 2, 4);
+
+    startNodes(3);
+
+    assertThat(getNode(3).isRunning()).isTrue();
+    assertThat(getNode(3).getStatus()).isEmpty();
+  }
+
+  @Test
   void restoreDoesNotWaitForARunningNodeThatIsNoLongerAReplica() {
     List<NodeStorage> copies = copyAndReplaceNode3();
     getNode(4).replaceStorage(NodeStorage.createEmpty(simulator));
 
     restoreNodes(copies, 1, 2);
     startNodes(4);
-    runFor(Duration.ofMinutes(1));
 
-    assertThat(cluster.findLeader(0)).as("leader while all nodes run").isPresent();
+    assertThat(readCountWithNewClient()).isEqualTo(1);
+  }
+
+  @Test
+  void restoreFindsANodeThatIsNoFounderAtItsNewAddress() {
+    copyAndReplaceNode3();
+    List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    SimulatedNode movedNode = cluster.startReplacement(4, "new-host");
+    movedNode.replaceStorage(copies.get(3));
+    movedNode.trustStorage();
+    movedNode.start();
+
+    restoreNodes(copies, 1, 2);
+
+    waitUntil("the moved node is ready", movedNode::isReady);
+    assertThat(readCountWithNewClient()).isEqualTo(2);
   }
 
   @Test
@@ -107,7 +177,6 @@ class StaleCopyTest extends RecoveryScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CORE-F4", message = "fired timers")
   void timersFireAfterAForcedRecoveryOnANodeWithAFastClock() {
     List<String> firedTimers = new ArrayList<>();
     eventHandler = (context, event) -> context.timers().set(event, Duration.ofSeconds(1));
@@ -126,6 +195,29 @@ class StaleCopyTest extends RecoveryScenario {
     runFor(Duration.ofMinutes(1));
 
     assertThat(firedTimers).as("fired timers").contains("after");
+  }
+
+  private void forceRecoverOnNodes3And4() {
+    List<NodeStorage> copies = copyAndReplaceNode3();
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    getNode(3).replaceStorage(copies.get(2));
+    getNode(3).forceRecover(Set.of(1, 2));
+    getNode(4).forceRecover(Set.of(1, 2));
+  }
+
+  private void assertNodeStopsAtEachStart(int nodeId) {
+    for (int count = 0; count < 2; count++) {
+      getNode(nodeId)
+          .expectFailure(error -> String.valueOf(error.getMessage()).contains("data is unchanged"));
+      startNodes(nodeId);
+      assertThat(getNode(nodeId).isRunning()).as("node %d runs", nodeId).isFalse();
+      runFor(Duration.ofMinutes(1));
+    }
+  }
+
+  private int readCountWithNewClient() {
+    client = connectClient(new SimulatedClient(cluster, CLIENT_HOST + simulator.getNowNanos()));
+    return readCount("key");
   }
 
   /** Returns snapshots from before node 4 replaced node 3. */

@@ -105,7 +105,7 @@ enum Mutation {
       Rewrite.replaceResult("engine.leader.Streams.getOutbox", "GETFIELD recoveryId", 0),
       "RetainedEffectsExactlyOnce"),
   OLD_COPIES_OUTVOTE_NEWEST(
-      Rewrite.replaceResult("raft.NewestLogPoll.findBlockingVoters", "isRequired", 0),
+      Rewrite.replaceResult("raft.NewestLogPoll.findBlockingVoters", "isFirstElection", 0),
       "RecoveryCompletes"),
   OPEN_BLOCKS_NOT_COUNTED(
       Rewrite.replaceResult("engine.journal.Journal.isEntryFull", "GETFIELD reservedBytes", 0L),
