@@ -10,9 +10,9 @@ import dev.dockslip.server.config.ServerConfiguration;
 import dev.dockslip.storage.disk.FileDisk;
 import dev.dockslip.storage.log.LogStore;
 import dev.dockslip.storage.log.WriteAheadLog;
-import dev.dockslip.storage.state.CorruptStateStoreException;
 import dev.dockslip.storage.state.RocksDbStateStore;
 import dev.dockslip.storage.state.StoreDirectory;
+import dev.dockslip.storage.state.StoreRepair;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,12 +27,9 @@ import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A node's data directory: the write-ahead log in {@code log}, and RocksDB in {@code state}. */
 final class DataDirectory {
-  private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
   private static final String PLACEMENT_METADATA = "server/placement";
   private static final int PLACEMENT_FORMAT_VERSION = 1;
 
@@ -133,20 +130,12 @@ final class DataDirectory {
     return log;
   }
 
-  /** Opens the state store. A corrupt one is renamed and replaced, and replication refills it. */
+  /**
+   * Opens the state store. A corrupt one loses its damaged partitions, which replication refills.
+   */
   RocksDbStateStore openStateStore() throws IOException {
-    Path stateDirectory = path.resolve("state");
-    try {
-      return openRocksDb();
-    } catch (CorruptStateStoreException exception) {
-      Path corruptDirectory = path.resolve("state.corrupt-" + System.currentTimeMillis());
-      Files.move(stateDirectory, corruptDirectory);
-      LOGGER.warn(
-          "The state store is corrupt and was moved to {}, which can be deleted once the node is ready",
-          corruptDirectory,
-          exception);
-      return openRocksDb();
-    }
+    return StoreRepair.openOrRepair(
+        path.resolve("state"), configuration.stateSettings(), getHashSeed());
   }
 
   /**
@@ -180,11 +169,13 @@ final class DataDirectory {
   }
 
   private RocksDbStateStore openRocksDb() {
-    UUID clusterId = configuration.placement().clusterId();
     return RocksDbStateStore.open(
-        path.resolve("state"),
-        configuration.stateSettings(),
-        /* hashSeed= */ clusterId.getMostSignificantBits() ^ clusterId.getLeastSignificantBits());
+        path.resolve("state"), configuration.stateSettings(), getHashSeed());
+  }
+
+  private long getHashSeed() {
+    UUID clusterId = configuration.placement().clusterId();
+    return clusterId.getMostSignificantBits() ^ clusterId.getLeastSignificantBits();
   }
 
   private List<String> describePlacement() {

@@ -69,6 +69,18 @@ class DiskRecoveryTest {
   }
 
   @Test
+  void intactPartitionsSurviveCorruptionThatEveryNodeHasFound() throws IOException {
+    cluster.nodes.getNodes().forEach(LocalNode::kill);
+    for (LocalNode node : cluster.nodes.getNodes()) {
+      Files.writeString(node.getDataDirectory().resolve("state/CORRUPT"), "checksum mismatch");
+    }
+
+    cluster.nodes.start();
+
+    checkAllValues();
+  }
+
+  @Test
   void copiedClusterServesOnceItsDirectoriesAreTrusted() throws IOException {
     cluster.nodes.getNodes().forEach(LocalNode::stop);
     for (LocalNode node : cluster.nodes.getNodes()) {

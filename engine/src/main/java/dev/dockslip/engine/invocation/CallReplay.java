@@ -171,7 +171,10 @@ final class CallReplay {
     int occurrence =
         (int) journal.stream().filter(call -> call.request().name().equals(name)).count();
     return new CallRequest(
-        ids.deriveId(StableIds.Purpose.CALL, name, occurrence).toString(), name, service, body);
+        ids.deriveCallId(StableIds.Purpose.CALL, name, occurrence, service, body),
+        name,
+        service,
+        body);
   }
 
   /** Returns the first call from {@code startIndex} on that may have taken effect, or null. */

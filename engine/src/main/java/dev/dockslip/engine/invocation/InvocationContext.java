@@ -25,6 +25,7 @@ import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -51,6 +52,7 @@ public final class InvocationContext implements Context {
   private final Effects effects = new Effects();
   private long effectBytes;
   private int newIdCount;
+  private boolean usesFormat2CallIds;
   private @Nullable RandomGenerator random;
 
   public InvocationContext(
@@ -65,6 +67,18 @@ public final class InvocationContext implements Context {
         new StableIds(
             environment.clusterId(), environment.firstInvocationTime(), keyId, invocation.id());
     calls = new CallReplay(invocation, application.version(), ids, guard);
+  }
+
+  /** Makes a replay derive call ids without the request, if the release of its record did. */
+  public void matchCallIdFormat(List<CallRequest> recordedAsyncCalls) {
+    if (!recordedAsyncCalls.isEmpty()) {
+      CallRequest first = recordedAsyncCalls.getFirst();
+      usesFormat2CallIds = first.callId().equals(deriveFormat2CallId(first.name(), 0));
+    }
+  }
+
+  private String deriveFormat2CallId(String name, int index) {
+    return ids.deriveId(StableIds.Purpose.ASYNC_CALL, name, index).toString();
   }
 
   /**
@@ -207,8 +221,11 @@ public final class InvocationContext implements Context {
   @Override
   public <Q> String callAsync(String name, Service<Q, ?> service, Q request) {
     byte[] body = countEffect("request", name, encodeRequest(name, service, request).body());
+    int index = effects.asyncCalls.size();
     String callId =
-        ids.deriveId(StableIds.Purpose.ASYNC_CALL, name, effects.asyncCalls.size()).toString();
+        usesFormat2CallIds
+            ? deriveFormat2CallId(name, index)
+            : ids.deriveCallId(StableIds.Purpose.ASYNC_CALL, name, index, service.name(), body);
     effects.asyncCalls.add(new CallRequest(callId, name, service.name(), body));
     return callId;
   }

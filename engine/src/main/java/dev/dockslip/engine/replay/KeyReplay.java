@@ -95,7 +95,9 @@ public final class KeyReplay {
     // A record does not say which calls its redrive has added, so all count as the dead letter's.
     Invocation invocation =
         record.invocation().redriven() ? record.invocation().toRedriven() : record.invocation();
-    RunResult result = new InvocationContext(environment, keyId, invocation, data).runHandler(null);
+    InvocationContext context = new InvocationContext(environment, keyId, invocation, data);
+    context.matchCallIdFormat(record.effects().asyncCalls);
+    RunResult result = context.runHandler(null);
     if (rows.getUnknownReadCount() > unknownReadCount) {
       unknownStateCount++;
       return null;

@@ -3,8 +3,8 @@ package dev.dockslip.storage.state;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state store's files are damaged or missing, so its directory must be set aside and its rows
- * fetched from other replicas. Once a running store has thrown this, every later opening does too.
+ * The state store's files are damaged or missing, so it needs a {@link StoreRepair}. Once a running
+ * store has thrown this, every later opening does too.
  */
 public final class CorruptStateStoreException extends StateStoreException {
   private static final long serialVersionUID = 1;

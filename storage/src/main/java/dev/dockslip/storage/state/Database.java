@@ -1,5 +1,7 @@
 package dev.dockslip.storage.state;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -16,6 +18,7 @@ import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
@@ -51,7 +54,12 @@ final class Database implements AutoCloseable {
   private final Set<AbstractNativeReference> resources = ConcurrentHashMap.newKeySet();
   private boolean closed;
 
-  private Database(StoreDirectory directory, RocksDbOptions options, long hashSeed)
+  /** Opens only {@code readOnlyFamily}, for reading, unless that is null. */
+  private Database(
+      StoreDirectory directory,
+      RocksDbOptions options,
+      long hashSeed,
+      @Nullable String readOnlyFamily)
       throws IOException, RocksDBException {
     this.directory = directory;
     this.options = options;
@@ -62,14 +70,18 @@ final class Database implements AutoCloseable {
     List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
     descriptors.add(describeColumnFamily(RocksDB.DEFAULT_COLUMN_FAMILY));
     if (!options.database.createIfMissing()) {
-      for (byte[] name : RocksDB.listColumnFamilies(options.tableFile, path)) {
-        if (!Arrays.equals(name, RocksDB.DEFAULT_COLUMN_FAMILY)) {
-          descriptors.add(describeColumnFamily(name));
-        }
+      for (String name :
+          readOnlyFamily == null
+              ? listColumnFamilies(options.tableFile, path)
+              : List.of(readOnlyFamily)) {
+        descriptors.add(describeColumnFamily(name.getBytes(UTF_8)));
       }
     }
     List<ColumnFamilyHandle> handles = new ArrayList<>();
-    rocksDb = RocksDB.open(options.database, path, descriptors, handles);
+    rocksDb =
+        readOnlyFamily == null
+            ? RocksDB.open(options.database, path, descriptors, handles)
+            : RocksDB.openReadOnly(options.database, path, descriptors, handles);
     initialColumnFamilies.addAll(handles.subList(1, handles.size()));
   }
 
@@ -83,6 +95,36 @@ final class Database implements AutoCloseable {
     } catch (IOException | RocksDBException e) {
       throw createFailure(directory, "open", e);
     }
+  }
+
+  /** Opens one column family of a store that may be corrupt. The native library must be loaded. */
+  static Database openReadOnly(
+      StoreDirectory directory, StateStoreSettings settings, long hashSeed, String columnFamily) {
+    RocksDbOptions options =
+        new RocksDbOptions(settings, /* createDatabase= */ false, directory.hasFailedIngestion());
+    try {
+      return new Database(directory, options, hashSeed, columnFamily);
+    } catch (IOException | RocksDBException e) {
+      options.close();
+      throw createFailure(directory, "open", e);
+    }
+  }
+
+  /** Lists the column families, without the default one. The native library must be loaded. */
+  static List<String> listColumnFamilies(StoreDirectory directory) {
+    try (Options options = new Options()) {
+      return listColumnFamilies(options, directory.database.toString());
+    } catch (RocksDBException e) {
+      throw createFailure(directory, "list its partitions", e);
+    }
+  }
+
+  private static List<String> listColumnFamilies(Options options, String path)
+      throws RocksDBException {
+    return RocksDB.listColumnFamilies(options, path).stream()
+        .filter(name -> !Arrays.equals(name, RocksDB.DEFAULT_COLUMN_FAMILY))
+        .map(name -> new String(name, UTF_8))
+        .toList();
   }
 
   /**
@@ -106,7 +148,7 @@ final class Database implements AutoCloseable {
       throws IOException, RocksDBException {
     RocksDbOptions options = new RocksDbOptions(settings, isNew, directory.hasFailedIngestion());
     try {
-      return new Database(directory, options, hashSeed);
+      return new Database(directory, options, hashSeed, /* readOnlyFamily= */ null);
     } catch (RocksDBException e) {
       options.close();
       if (isCorruption(e) || isMissingFile(e)) {

@@ -61,11 +61,12 @@ final class Generation {
   /** Whether {@link #pointRows} may be ahead of {@link #checkpoint}. Guarded by this. */
   private boolean hasUnfinishedCheckpoint;
 
-  private Generation(Database database, ColumnFamilyHandle columnFamily, String[] nameFields) {
+  private Generation(Database database, ColumnFamilyHandle columnFamily, String name) {
     this.database = database;
     this.columnFamily = columnFamily;
-    partition = Integer.parseInt(nameFields[0]);
-    number = Long.parseLong(nameFields[1]);
+    partition = parsePartition(name);
+    number = parseNumber(name);
+    String[] nameFields = name.split("-", -1);
     hashSeed = nameFields.length > 2 ? nameFields[2] : null;
     pointRows = new PointRowStore(database.segments, database.keyHasher);
   }
@@ -82,7 +83,15 @@ final class Generation {
   /** Returns the generation in an existing column family, with one reference. */
   static Generation open(Database database, ColumnFamilyHandle columnFamily) {
     String name = new String(database.call("open", _ -> columnFamily.getName()), UTF_8);
-    return new Generation(database, columnFamily, name.split("-", -1));
+    return new Generation(database, columnFamily, name);
+  }
+
+  static int parsePartition(String name) {
+    return Integer.parseInt(name.split("-", -1)[0]);
+  }
+
+  static long parseNumber(String name) {
+    return Long.parseLong(name.split("-", -1)[1]);
   }
 
   /** Loads the stored checkpoint, or returns false if nothing was ever ingested. */

@@ -114,6 +114,11 @@ public final class RocksDbStateStore implements StateStore {
   /** Installs a snapshot of {@code source} over it, which a crash leaves either done or undone. */
   private void migrateGeneration(Generation source) {
     LOGGER.info("Migrating the stored rows of partition {}", source.partition);
+    copyGeneration(source);
+  }
+
+  /** Installs a snapshot of {@code source}, which may belong to another store. */
+  void copyGeneration(Generation source) {
     try (SnapshotReader reader = source.openSnapshot();
         SnapshotWriter writer = createSnapshotWriter(source.partition)) {
       for (byte[] chunk; (chunk = reader.readChunk(MIGRATION_CHUNK_BYTES)) != null; ) {

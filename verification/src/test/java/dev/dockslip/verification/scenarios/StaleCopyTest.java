@@ -88,7 +88,7 @@ class StaleCopyTest extends RecoveryScenario {
 
     assertNodeStopsAtEachStart(3);
 
-    assertThat(readCountWithNewClient()).isEqualTo(2);
+    assertThat(cluster.findLeader(0)).contains(getNode(4));
   }
 
   @Test
@@ -131,15 +131,18 @@ class StaleCopyTest extends RecoveryScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "K5", message = "distinct call ids.*but was: 1")
+  @ExpectedFailure(bugs = "K5", message = "calls are suspended")
+  void blockLevelRollbackOfAllNodesSuspendsCalls() {
+    rollBackAllNodes();
+
+    assertThat(readStatus().groups().getFirst().status().callsSuspended())
+        .as("calls are suspended")
+        .isTrue();
+  }
+
+  @Test
   void blockLevelRollbackOfAllNodesReusesNoCallId() {
-    eventHandler = (context, event) -> context.callAsync("text", TEXTS, event);
-    startCluster();
-    processAndWait("kept");
-    List<NodeStorage> snapshots = copyStorages(NodeStorage::takeSnapshot);
-    processAndWait("lost");
-    cluster.getNodes().forEach(node -> node.replaceStorage(snapshots.get(node.getId() - 1)));
-    startNodes(1, 2, 3);
+    rollBackAllNodes();
 
     processAndWait("new");
 
@@ -149,7 +152,6 @@ class StaleCopyTest extends RecoveryScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CORE-F3", message = "distinct call ids.*but was: 1")
   void deadLetterThatIsRedrivenAgainAfterARestoreReusesNoCallId() {
     List<Long> invocationIds = new ArrayList<>();
     eventHandler =
@@ -195,6 +197,16 @@ class StaleCopyTest extends RecoveryScenario {
     runFor(Duration.ofMinutes(1));
 
     assertThat(firedTimers).as("fired timers").contains("after");
+  }
+
+  private void rollBackAllNodes() {
+    eventHandler = (context, event) -> context.callAsync("text", TEXTS, event);
+    startCluster();
+    processAndWait("kept");
+    List<NodeStorage> snapshots = copyStorages(NodeStorage::takeSnapshot);
+    processAndWait("lost");
+    cluster.getNodes().forEach(node -> node.replaceStorage(snapshots.get(node.getId() - 1)));
+    startNodes(1, 2, 3);
   }
 
   private void forceRecoverOnNodes3And4() {

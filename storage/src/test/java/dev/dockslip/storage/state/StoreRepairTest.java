@@ -1,0 +1,103 @@
+package dev.dockslip.storage.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class StoreRepairTest {
+  private static final StateStoreSettings SETTINGS = new StateStoreSettings(1 << 20);
+  private static final byte[] POINT_KEY = {RowCache.POINT_ROW_TAG, 1};
+  private static final byte[] ORDERED_KEY = "ordered".getBytes(UTF_8);
+  private static final byte[] VALUE = "value".getBytes(UTF_8);
+
+  @TempDir Path parent;
+  private Path directory;
+  private List<Path> firstPartitionFiles;
+
+  @BeforeEach
+  void writeTwoPartitions() throws IOException {
+    directory = parent.resolve("state");
+    try (RocksDbStateStore store = openStore()) {
+      writeRows(store.openPartition(0));
+      try (Stream<Path> files = Files.walk(directory)) {
+        firstPartitionFiles = files.toList();
+      }
+      writeRows(store.openPartition(1));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({".rows, false", ".rows, true", ".sst, false", ".sst, true"})
+  void damagedFileCostsOnlyItsPartition(String suffix, boolean isDeleted) throws IOException {
+    Path file =
+        firstPartitionFiles.stream()
+            .filter(path -> path.toString().endsWith(suffix))
+            .findFirst()
+            .orElseThrow();
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[0] ^= (byte) 0xFF;
+    Files.write(file, bytes);
+    if (isDeleted) {
+      Files.delete(file);
+    }
+    assertThatThrownBy(
+            () -> {
+              try (RocksDbStateStore store = RocksDbStateStore.open(directory, SETTINGS, 0)) {
+                assertRows(store.openPartition(0));
+              }
+            })
+        .isInstanceOf(CorruptStateStoreException.class);
+
+    try (RocksDbStateStore store = openStore()) {
+      assertThat(store.openPartition(0).getCheckpoint()).isEqualTo(Checkpoint.EMPTY);
+      assertRows(store.openPartition(1));
+    }
+  }
+
+  @Test
+  void repairThatCrashedWhileCopyingIsRepeated() throws IOException {
+    Files.writeString(directory.resolve("CORRUPT"), "checksum");
+    Files.writeString(Files.createDirectory(parent.resolve("state.new")).resolve("FORMAT"), "torn");
+
+    try (RocksDbStateStore store = openStore()) {
+      assertRows(store.openPartition(1));
+    }
+  }
+
+  @Test
+  void repairThatCrashedBetweenItsRenamesIsCompleted() throws IOException {
+    Files.move(directory, parent.resolve("state.new"));
+
+    try (RocksDbStateStore store = openStore()) {
+      assertRows(store.openPartition(1));
+    }
+  }
+
+  private RocksDbStateStore openStore() throws IOException {
+    return StoreRepair.openOrRepair(directory, SETTINGS, /* hashSeed= */ 0);
+  }
+
+  private static void writeRows(PartitionStore partition) {
+    RowCache rows = new RowCache(partition);
+    rows.put(POINT_KEY, VALUE);
+    rows.put(ORDERED_KEY, VALUE);
+    partition.writeCheckpoint(new Checkpoint(1, 1), rows.freezeChanges());
+  }
+
+  private static void assertRows(PartitionStore partition) {
+    assertThat(partition.getCheckpoint().index()).isOne();
+    assertThat(partition.get(POINT_KEY)).isEqualTo(VALUE);
+    assertThat(partition.get(ORDERED_KEY)).isEqualTo(VALUE);
+  }
+}
