@@ -64,11 +64,12 @@ class FieldStateDetectionTest {
               if (cents > 0) {
                 amount.set(cents);
                 context.state(AMOUNT).set(cents);
+              } else if (deletesKey) {
+                // The result of an asynchronous call would reveal the request through its call id.
+                context.call("pay", PAYMENTS, amount.get());
+                context.deleteKey();
               } else {
                 context.callAsync("pay", PAYMENTS, amount.get());
-                if (deletesKey) {
-                  context.deleteKey();
-                }
               }
             })
         .addService(PAYMENTS, URI.create("http://payments.invalid/"))
