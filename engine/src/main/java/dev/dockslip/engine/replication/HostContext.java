@@ -44,6 +44,7 @@ final class HostContext {
   private final ArrayDeque<OutboundLink> changedLinks = new ArrayDeque<>();
   private final Placement configuredPlacement;
   private final Consumer<Placement> placementChangeHandler;
+  private final Runnable foundingHandler;
   private Set<Integer> replicationPeerIds = new TreeSet<>();
   private boolean isFlushScheduled;
 
@@ -56,18 +57,26 @@ final class HostContext {
   /** The groups of {@link #placement} that have a replica on this node. */
   List<Placement.Partition> localGroups = List.of();
 
+  /** Set while this founder waits for the others. Meanwhile {@link #placement} has version 0. */
+  @Nullable FoundingQuorum foundingQuorum;
+
   boolean isStarted;
   boolean isHandingOver;
   boolean isDiskSpaceLow;
 
-  /** Creates a context that passes the previous placement to {@code placementChangeHandler}. */
+  /**
+   * Creates a context that passes the previous placement to {@code placementChangeHandler}, and
+   * runs {@code foundingHandler} when a {@link FoundingQuorum} is reached.
+   */
   HostContext(
       int nodeId,
       Placement configuredPlacement,
       int maxFormatVersion,
       ReplicationHost.Environment environment,
       PeerConnections.Acceptor acceptor,
-      Consumer<Placement> placementChangeHandler) {
+      Consumer<Placement> placementChangeHandler,
+      Runnable foundingHandler) {
+    this.foundingHandler = foundingHandler;
     this.nodeId = nodeId;
     this.maxFormatVersion = maxFormatVersion;
     this.configuredPlacement = configuredPlacement;
@@ -80,10 +89,16 @@ final class HostContext {
     this.metadata = new NodeMetadata(logStore);
     long startPosition = logStore.getWrittenPosition();
     metadata.claimStore(configuredPlacement.clusterId(), nodeId);
+    Placement stored = metadata.getPlacement(maxFormatVersion);
+    if (stored != null
+        && logStore.getCondition() == LogStore.Condition.INTACT
+        && FoundingQuorum.isUnused(nodeId, stored, metadata)) {
+      foundingQuorum = new FoundingQuorum(nodeId, stored);
+    }
     this.placement =
-        Objects.requireNonNullElse(
-            metadata.getPlacement(maxFormatVersion),
-            Placement.createEmpty(configuredPlacement.clusterId(), List.of()));
+        stored == null || foundingQuorum != null
+            ? Placement.createEmpty(configuredPlacement.clusterId(), List.of())
+            : stored;
     this.bootHistory =
         new BootHistory(
             metadata,
@@ -104,6 +119,10 @@ final class HostContext {
           "placement is of cluster %s, expected %s"
               .formatted(offered.clusterId(), placement.clusterId()));
     }
+    if (foundingQuorum != null && offered.version() > 0) {
+      FoundingQuorum.checkSettings(nodeId, foundingQuorum.proposal, offered);
+      adoptProposal(foundingQuorum);
+    }
     // Each founder has its own version 1.
     if (offered.version() > placement.version()
         || (offered.version() == placement.version()
@@ -120,6 +139,23 @@ final class HostContext {
       placementChangeHandler.accept(previous);
       scheduleFlush();
     }
+  }
+
+  /** Takes the founding placement of a node that does not use it yet either. */
+  void handleProposal(int senderId, PlacementUpdate update) {
+    if (foundingQuorum != null
+        && foundingQuorum.addProposal(
+            senderId,
+            PlacementFormat.decodePlacement(update.encodedPlacement(), maxFormatVersion))) {
+      adoptProposal(foundingQuorum);
+    }
+  }
+
+  private void adoptProposal(FoundingQuorum quorum) {
+    foundingQuorum = null;
+    placement = quorum.proposal;
+    foundingHandler.run();
+    scheduleFlush();
   }
 
   /** Derives the local groups and their peers from the placement, and returns the former peers. */

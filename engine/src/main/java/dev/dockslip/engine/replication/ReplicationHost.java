@@ -100,7 +100,8 @@ public final class ReplicationHost {
             maxFormatVersion,
             environment,
             this::acceptConnection,
-            this::applyPlacement);
+            this::applyPlacement,
+            this::openReplicas);
     localReplicas = new LocalReplicas(host, listener);
     diskMonitor = new DiskMonitor(logStore);
     inboundConnections = new InboundConnections(host, listener);
@@ -112,12 +113,7 @@ public final class ReplicationHost {
   /** Opens the local replicas, which blocks, connects to their peers and starts the heartbeats. */
   public void start() {
     host.isStarted = true;
-    if (host.placement.version() > 0) {
-      listener.onPlacementChanged(host.placement);
-    }
-    localReplicas.openStoredReplicas();
-    host.requiredPosition = host.logStore.getWrittenPosition();
-    host.updateReplicationPeers();
+    openReplicas();
     host.loop.execute(this::tick);
   }
 
@@ -231,7 +227,7 @@ public final class ReplicationHost {
    * votes: after the loss of its disk, or because it is new.
    */
   public boolean isRecovering() {
-    return host.placement.version() == 0
+    return (host.placement.version() == 0 && host.foundingQuorum == null)
         || !localReplicas.listRecoveringGroups(/* includesJoining= */ true).isEmpty();
   }
 
@@ -271,6 +267,15 @@ public final class ReplicationHost {
           "%s has %d bytes, above the limit of %d"
               .formatted(name, payload.length, MAX_PAYLOAD_BYTES));
     }
+  }
+
+  private void openReplicas() {
+    if (host.placement.version() > 0) {
+      listener.onPlacementChanged(host.placement);
+    }
+    localReplicas.openStoredReplicas();
+    host.requiredPosition = host.logStore.getWrittenPosition();
+    host.updateReplicationPeers();
   }
 
   private void applyPlacement(Placement previous) {

@@ -118,6 +118,22 @@ class ServiceQueueTest {
   }
 
   @Test
+  void circuitIsNotReportedAsOpenLongAfterItsLastCall() {
+    queue = createQueue(POLICY.withMaxConcurrency(2));
+    automaticAnswer = FAILURE;
+    submitCalls(2, false);
+    advanceClock(5_000);
+    assertThat(queue.takeSample().isCircuitOpen()).isTrue();
+
+    isLeading = false;
+    advanceClock(5_000);
+    assertThat(queue.takeSample().isCircuitOpen()).isTrue();
+    advanceClock(60_000);
+
+    assertThat(queue.takeSample().isCircuitOpen()).as("circuit without calls").isFalse();
+  }
+
+  @Test
   void waitsForTheDelayThatTheServiceAskedFor() {
     automaticAnswer = new AttemptResult.Ambiguous("HTTP status 429", 30_000);
     submitCalls(1, false);

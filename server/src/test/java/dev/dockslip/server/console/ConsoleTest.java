@@ -94,6 +94,23 @@ class ConsoleTest {
     browser.waitForText("#health", "Healthy");
   }
 
+  /** Runs late, because leaders move for some time after the pause. */
+  @Test
+  @Order(Integer.MAX_VALUE - 1)
+  void overviewIsNotHealthyWhileItsNodeHangs() {
+    openPage(cluster.nodes.getNode(1), "");
+    browser.waitForText("#health", "Healthy");
+
+    cluster.nodes.getNode(1).pause();
+    try {
+      browser.waitForText("#health", "Health unknown");
+      assertThat(browser.getText("#health")).doesNotContain("Healthy");
+    } finally {
+      cluster.nodes.getNode(1).resume();
+    }
+    browser.waitForText("#health", "Healthy");
+  }
+
   @Test
   void serviceStateFollowsRecentAttempts() {
     openPage(cluster.findLeader("caller"), "");
