@@ -28,12 +28,10 @@ final class CallResults {
   private static final String STOP_CAUSE = "was stopped by an operator";
   private static final int MAX_REASON_LENGTH = 1024;
 
-  private final LeaderContext context;
   private final Journal journal;
   private final KeyStore keys;
 
   CallResults(LeaderContext context, KeyStore keys) {
-    this.context = context;
     this.journal = context.journal();
     this.keys = keys;
   }
@@ -170,9 +168,7 @@ final class CallResults {
       String version = call.origin().version();
       VersionPin pin =
           version.isEmpty() ? VersionPin.NONE : new VersionPin(version, /* isReleased= */ false);
-      long arrivalTime = context.clock().getTimerTime(context.clock().getNanoTime());
-      keys.appendToInbox(
-          row, new KeyStore.InboxItem(arrivalTime, Invocation.createUnstarted(trigger, pin)));
+      keys.appendUnqueuedInput(row, Invocation.createUnstarted(trigger, pin));
     } else {
       keys.putOpenInvocation(
           row, keys.getOpenInvocation(row).withCallResult(request.callId(), result));

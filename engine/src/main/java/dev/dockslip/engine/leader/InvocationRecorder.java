@@ -130,7 +130,7 @@ final class InvocationRecorder {
    * timeout. Each pause rewrites an input, so those that do not fit the open entry are left for the
    * next call.
    */
-  void checkDetachedRuns(long nowNanos) {
+  void checkDetachedRuns(long nowNanos, long handledNanos) {
     Duration timeout = context.settings().handlerTimeout();
     for (Execution run : List.copyOf(runQueue.getDetachedRuns())) {
       if (journal.isEntryFull()) {
@@ -144,8 +144,12 @@ final class InvocationRecorder {
         run.abandon();
       } else if (run.startNanos == null) {
         run.startNanos = run.isStarted() ? nowNanos : null;
-      } else if (nowNanos - run.startNanos < timeout.toNanos()) {
-        quarantine.countRunIfLong(run, nowNanos - run.startNanos);
+      } else if (handledNanos - run.startNanos - run.getTimeoutExtensionNanos()
+          < timeout.toNanos()) {
+        // A result that was posted after handledNanos may still be in the mailbox.
+        if (!context.host().isHandingOver()) {
+          quarantine.countRunIfLong(run, nowNanos - run.startNanos);
+        }
       } else {
         run.abandon();
         runQueue.removeDetachedRun(run.keyId);
@@ -167,13 +171,19 @@ final class InvocationRecorder {
     }
     deadLetters.add(row.id, invocation, error);
     KeyId keyId = row.id;
+    counter.countDeadLetter();
     journal.afterCommit(
-        () -> {
-          context.host().getMetrics().countDeadLetter();
-          KeyLogging.addInvocation(LOGGER.atDebug(), keyId, invocation)
-              .log("Sent an invocation of key {} to the dead letters: {}", keyId, error);
-        });
+        () ->
+            KeyLogging.addInvocation(LOGGER.atDebug(), keyId, invocation)
+                .log("Sent an invocation of key {} to the dead letters: {}", keyId, error));
     endRecord(row, invocation, source, InputResult.Status.FAILED, error.getBytes(UTF_8));
+  }
+
+  /** Withdraws the failure that the sender of a redriven {@code invocation} would be told. */
+  void reportRedriven(KeyId keyId, Invocation invocation) {
+    if (invocation.trigger() instanceof Trigger.Event event) {
+      outcomes.apply(event).reportRedriven(keyId, event, invocation.id());
+    }
   }
 
   /** Has the records of the open entry counted once it commits. */
@@ -278,7 +288,7 @@ final class InvocationRecorder {
                       run.keyId,
                       run.invocation.id(),
                       failure.error(),
-                      failure.formatStackTrace()));
+                      run.getStackTrace()));
     }
     keys.save(row);
   }
@@ -329,12 +339,13 @@ final class InvocationRecorder {
       Execution.Source source,
       InputResult.Status status,
       byte[] detail) {
-    if (invocation.trigger() instanceof Trigger.Event event && !invocation.redriven()) {
+    if (invocation.trigger() instanceof Trigger.Event event) {
       outcomes
           .apply(event)
           .reportFinished(
               row.id,
               event,
+              invocation,
               new InputResult(event.position(), status, detail),
               /* wasAccepted= */ source != Execution.Source.BATCH);
     }

@@ -35,12 +35,14 @@ final class LeaderFixture {
   final List<LogScan> startedScans = new ArrayList<>();
   final EngineMetrics metrics = new EngineMetrics();
   final List<Runnable> loadCompletions = new ArrayList<>();
+  final List<Response> responses = new ArrayList<>();
   boolean areRowsCold;
   long nowNanos;
   long leaderlessNanos;
   int partitionCount = 1;
 
-  final Journal journal = createJournal(new RowCache(new InMemoryStateStore().openPartition(0)), 0);
+  private final RowCache rowCache = new RowCache(new InMemoryStateStore().openPartition(0));
+  Journal journal = createJournal(rowCache, 0);
   private int committedCount;
 
   static Journal createJournal(RowCache rows, long appliedIndex) {
@@ -104,6 +106,12 @@ final class LeaderFixture {
         new UUID(1, 1), List.of(new Placement.Member(1, "node:1", "node:2")), partitionCount, 1);
   }
 
+  /** Creates a leader that reads the header from the rows. */
+  Leader createSuccessor(KeyedHandler<byte[]> handler) {
+    journal = createJournal(rowCache, committedCount);
+    return createLeader(handler);
+  }
+
   Leader createLeader(KeyedHandler<byte[]> handler) {
     Placement placement = createPlacement();
     Application application =
@@ -161,7 +169,7 @@ final class LeaderFixture {
 
     @Override
     public Runnable prepareResponse(Caller caller, Response response) {
-      return () -> {};
+      return () -> responses.add(response);
     }
 
     @Override

@@ -82,6 +82,8 @@ class ContainmentTest {
     "HANDLER,  EXIT_AND_CATCH_ERROR,     tried to stop the JVM, 0",
     "HANDLER,  HALT_BY_METHOD_REFERENCE, tried to stop the JVM, 0",
     "HANDLER,  EXIT_BY_REFLECTION,       tried to stop the JVM, 0",
+    "HANDLER,  EXIT_BY_METHOD_HANDLE,    tried to stop the JVM, 0",
+    "HANDLER,  HALT_BY_BOUND_HANDLE,     tried to stop the JVM, 0",
     "CODEC,    RETAIN_SMALL_OBJECTS,     OutOfMemoryError,      0",
     "CODEC,    EXIT,                     tried to stop the JVM, 0",
     "FUNCTION, RETAIN_SMALL_OBJECTS,     OutOfMemoryError,      0",

@@ -8,10 +8,11 @@ import dev.dockslip.client.Outcome;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -35,9 +36,6 @@ class RepeatedInputTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(
-      bugs = {"CLIENT-F8", "HTTP-F3"},
-      message = "ACCEPTED.*FAILED")
   void redrivenEventIsAcceptedAndThenProcessed() {
     startCluster();
     failAndRedrive(this::submitSingleEvent);
@@ -51,7 +49,6 @@ class RepeatedInputTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CLIENT-F8", message = "purged by an operator")
   void redrivenEventThatIsPurgedFails() {
     startCluster();
     failAndRedrive(this::submitSingleEvent);
@@ -80,15 +77,72 @@ class RepeatedInputTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CLIENT-F8", message = "PROCESSED.*FAILED")
-  void redrivenPositionIsProcessed() {
+  void redriveLeavesTheOutcomeOfAnEqualEventWithItsExpiredIdempotencyKey() {
+    startCluster();
+    rejectsEvents = true;
+    submitSingleEvent();
+    long invocationId = findDeadLetter();
+    setClockOffsets(Duration.ofDays(3));
+    submitSingleEvent();
+
+    rejectsEvents = false;
+    awaitResult(client.getAdmin().redriveDeadLetter(ITEMS.name(), "key", invocationId));
+
+    assertEmits("key", "event");
+    assertThat(submitSingleEvent().status()).isEqualTo(Outcome.Status.FAILED);
+  }
+
+  @Test
+  void redrivenEventIsRememberedWhileItWaitsAndAcrossFailover() {
+    startCluster();
+    failAndRedrive(this::submitSingleEvent);
+    setClockOffsets(Duration.ofDays(3));
+    failOver();
+    var repeat = client.submitEvent(EVENT, "id", Duration.ofSeconds(30));
+    runFor(Duration.ofSeconds(1));
+
+    awaitResult(client.getAdmin().retryKey(ITEMS.name(), "key"));
+
+    assertThat(awaitResult(repeat).decodeReply(Codec.json(String.class))).contains("done");
+    assertEmits("key", "event");
+  }
+
+  @Test
+  void redrivenPositionIsAcceptedAndThenProcessed() {
     startCluster();
     failAndRedrive(this::submitFirstPosition);
+    Producer source =
+        openProducer(
+            ProducerSettings.named("source")
+                .withAcknowledgement(ProducerSettings.Acknowledgement.ACCEPTED));
+    assertThat(awaitResult(source.trySubmit(EVENT.withPosition(1)).orElseThrow()).status())
+        .isEqualTo(Outcome.Status.ACCEPTED);
 
     awaitResult(client.getAdmin().retryKey(ITEMS.name(), "key"));
 
     assertThat(submitFirstPosition().status()).isEqualTo(Outcome.Status.PROCESSED);
     assertEmits("key", "event");
+  }
+
+  @Test
+  void nextInstanceReadsTheFailuresOfSettledPositions() {
+    startCluster();
+    rejectsEvents = true;
+    processEvent("key", "of another producer");
+    Producer source = openProducer(ProducerSettings.named("source"));
+    int eventCount = nodeSettings.limits().pageRowCount() + 10;
+    for (int position = 1; position <= eventCount; position++) {
+      var _ = source.trySubmit(EVENT.withPosition(position)).orElseThrow();
+    }
+    awaitResult(source.closeAsync());
+
+    List<Long> positions = new ArrayList<>();
+    awaitResult(
+        openProducer(ProducerSettings.named("source"))
+            .readEarlierFailures(/* firstPosition= */ 2, (_, position) -> positions.add(position)));
+
+    assertThat(positions)
+        .containsExactlyElementsOf(LongStream.rangeClosed(2, eventCount).boxed().toList());
   }
 
   @Test
