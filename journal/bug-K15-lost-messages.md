@@ -4,4 +4,4 @@
 - **Cause:** a sender deletes a message once the receiver's majority has it. A recovery of the receiver can lose that entry, like any acknowledged input. The receiver then accepted the gap silently.
 - **Fix:** the receiver logs the source partition and the number of lost messages when the next one arrives.
 - **What cannot be fixed:** a copy of any age can be restored, so resending needs every message ever sent. Any bounded retention fails for an older copy, and no other node has the bytes. The sender's journal shows them within `log.retention`.
-- **Test:** `RecoveredMessageTest.messageThatTheReceiverLostIsSentAgain` remains an expected failure.
+- **Tests:** `RecoveredMessageTest.receiverLogsTheMessagesThatItLost`. `messageThatTheReceiverLostIsSentAgain` remains an expected failure.

@@ -14,5 +14,8 @@ public final class FormatVersions {
   /** The first version at which the placement lists each group's recoveries. */
   public static final int RECOVERY_LISTS = 3;
 
+  /** The first version at which a node's write-ahead log has format 2. */
+  public static final int LOG_FORMAT_2 = 3;
+
   private FormatVersions() {}
 }

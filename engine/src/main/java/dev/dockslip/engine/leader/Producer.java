@@ -47,6 +47,9 @@ final class Producer {
   /** The latest epoch that has reported {@link #settledPosition}. */
   long settledEpoch;
 
+  /** The end of the last gap of lost messages that this leader has logged. Not stored. */
+  long reportedGapPosition;
+
   /** Where outcomes of accepted inputs are sent. Not stored. */
   @Nullable Session session;
 

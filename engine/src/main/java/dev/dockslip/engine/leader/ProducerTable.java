@@ -26,12 +26,16 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The deduplication state of a partition: one position per producer, and the outcome of each input
  * that its producer may still ask about. An input without an outcome row was simply processed.
  */
 final class ProducerTable implements InputOutcomes {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ProducerTable.class);
+
   /** The approximate heap size of a cached producer. */
   private static final int CACHED_PRODUCER_BYTES = 320;
 
@@ -162,6 +166,14 @@ final class ProducerTable implements InputOutcomes {
                   batch.previousPosition(),
                   context.partition(),
                   producer.lastPosition));
+    }
+    if (batch.previousPosition() > Math.max(producer.lastPosition, producer.reportedGapPosition)) {
+      producer.reportedGapPosition = batch.previousPosition();
+      LOGGER.warn(
+          "The recovery of partition {} has lost {} messages from partition {}, which are not sent again",
+          context.partition(),
+          batch.previousPosition() - producer.lastPosition,
+          Outbox.getPartition(Long.parseLong(batch.producer())));
     }
     // The recovery may have lost this instance's fence, or inputs that it reports as settled.
     if (!session.isPeer() && !producer.isEphemeral && predatesRecovery(producer)) {

@@ -1,6 +1,7 @@
 package dev.dockslip.engine.replication;
 
 import dev.dockslip.engine.limit.MemoryBudgets;
+import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.transport.Connection;
 import dev.dockslip.protocol.transport.ConnectionListener;
@@ -269,7 +270,15 @@ public final class ReplicationHost {
     }
   }
 
+  /** The earlier releases cannot join the cluster any more, so they need not open the log. */
+  private void raiseLogFormatIfPossible() {
+    if (host.placement.formatVersion() >= FormatVersions.LOG_FORMAT_2) {
+      host.logStore.raiseFormatVersion();
+    }
+  }
+
   private void openReplicas() {
+    raiseLogFormatIfPossible();
     if (host.placement.version() > 0) {
       listener.onPlacementChanged(host.placement);
     }
@@ -280,6 +289,7 @@ public final class ReplicationHost {
 
   private void applyPlacement(Placement previous) {
     if (host.placement.formatVersion() > previous.formatVersion()) {
+      raiseLogFormatIfPossible();
       // On every link, the new version precedes the first message in its format.
       host.outboundLinks.values().forEach(OutboundLink::sendPlacement);
     }

@@ -87,6 +87,9 @@ final class FakeLogStore implements LogStore {
   }
 
   @Override
+  public void raiseFormatVersion() {}
+
+  @Override
   public void markIntact() {
     write(contents -> contents.condition = Condition.INTACT);
   }

@@ -2,6 +2,7 @@ package dev.dockslip.storage.disk;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.OptionalLong;
 
@@ -36,6 +37,14 @@ public interface Disk extends Closeable {
 
   /** Creates the symbolic link {@code name} to the file {@code target}. */
   void createLink(String name, String target) throws IOException;
+
+  /** Sets the modification time of the link {@code name} itself, if the disk supports that. */
+  default void setLinkTime(String name, Instant time) {}
+
+  /** Returns the modification time of the link {@code name} itself, or the epoch if it has none. */
+  default Instant getLinkTime(String name) throws IOException {
+    return Instant.EPOCH;
+  }
 
   /** Renames the file {@code source}, replacing any file {@code target}. */
   void renameFile(String source, String target) throws IOException;

@@ -13,8 +13,10 @@ import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributeView;
 import java.nio.file.attribute.FileTime;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -125,6 +127,22 @@ public final class FileDisk implements Disk {
   @Override
   public synchronized void createLink(String name, String target) throws IOException {
     Files.createSymbolicLink(resolvePath(name), Path.of(target));
+  }
+
+  @Override
+  public void setLinkTime(String name, Instant time) {
+    try {
+      Files.getFileAttributeView(
+              directory.resolve(name), BasicFileAttributeView.class, NOFOLLOW_LINKS)
+          .setTimes(FileTime.from(time), FileTime.from(time), null);
+    } catch (IOException _) {
+      // Only a link's owner may set its time, and some file systems store none.
+    }
+  }
+
+  @Override
+  public synchronized Instant getLinkTime(String name) throws IOException {
+    return Files.getLastModifiedTime(resolvePath(name), NOFOLLOW_LINKS).toInstant();
   }
 
   @Override

@@ -4,6 +4,8 @@ import dev.dockslip.storage.disk.Disk;
 import dev.dockslip.storage.disk.DiskFile;
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -14,7 +16,8 @@ import java.util.List;
  * restore that overwrites the existing files keeps both, and is exposed by the symbolic link {@code
  * generation-N}, where N is the manifest's generation when the log was last opened or closed. A
  * copying program either creates that link again, which changes the fingerprint, or leaves it
- * beside a manifest of an earlier generation.
+ * beside a manifest of an earlier generation. While the log is open, the link's modification time
+ * encodes the current generation, because a backup program would miss a link that is renamed.
  *
  * <p>A file system without creation times gets a fingerprint of the change time of the file {@code
  * identity}, which is written once.
@@ -23,6 +26,11 @@ final class DirectoryIdentity {
   static final String FILE_NAME = "identity";
 
   private static final String LINK_PREFIX = "generation-";
+
+  /** Keeps the seconds of a link's time in the past. */
+  private static final long GENERATION_MODULUS = 1L << 30;
+
+  private static final int MICROS_PER_SECOND = 1_000_000;
 
   private final Disk disk;
 
@@ -45,9 +53,24 @@ final class DirectoryIdentity {
 
   /** Returns whether {@code manifest} was written in this directory, since it was last opened. */
   boolean matchesManifest(Manifest manifest) throws IOException {
-    return listLinks().stream().allMatch(link -> parseGeneration(link) <= manifest.generation())
-        && (manifest.fingerprint() == computeFingerprint()
-            || manifest.fingerprint() == computeChangeTimeFingerprint());
+    for (String link : listLinks()) {
+      if (parseGeneration(link) > manifest.generation()
+          || encodesLaterGeneration(disk.getLinkTime(link), manifest.generation())) {
+        return false;
+      }
+    }
+    return manifest.fingerprint() == computeFingerprint()
+        || manifest.fingerprint() == computeChangeTimeFingerprint();
+  }
+
+  /** Returns whether a release without links has last opened the log of {@code manifest}. */
+  boolean isFromFirstRelease(Manifest manifest) throws IOException {
+    return manifest.generation() > 0 && listLinks().isEmpty();
+  }
+
+  /** Records, without a sync, that the manifest of {@code generation} is durable. */
+  void recordProgress(long openedGeneration, long generation) {
+    disk.setLinkTime(LINK_PREFIX + openedGeneration, encodeGeneration(generation));
   }
 
   /**
@@ -108,6 +131,20 @@ final class DirectoryIdentity {
     return disk.listFiles().stream()
         .filter(name -> name.matches(LINK_PREFIX + "[0-9]{1,18}"))
         .toList();
+  }
+
+  /** The microseconds are a checksum, so that a time that {@code touch} has set is ignored. */
+  private static Instant encodeGeneration(long generation) {
+    long seconds = Math.floorMod(generation, GENERATION_MODULUS);
+    int micros = 1 + Math.floorMod(mixHash(0, seconds), MICROS_PER_SECOND - 1);
+    return Instant.ofEpochSecond(seconds).plus(micros, ChronoUnit.MICROS);
+  }
+
+  private static boolean encodesLaterGeneration(Instant time, long generation) {
+    long distance = Math.floorMod(time.getEpochSecond() - generation, GENERATION_MODULUS);
+    return time.equals(encodeGeneration(time.getEpochSecond()))
+        && distance > 0
+        && distance < GENERATION_MODULUS / 2;
   }
 
   private static long parseGeneration(String link) {

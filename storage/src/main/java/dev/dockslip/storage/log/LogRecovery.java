@@ -72,7 +72,14 @@ final class LogRecovery {
     identity.createFile();
     Manifest manifest =
         new Manifest(
-            0, identity.computeFingerprint(), disk.createNonce(), 0, 0, condition, List.of());
+            Manifest.FIRST_VERSION,
+            0,
+            identity.computeFingerprint(),
+            disk.createNonce(),
+            0,
+            0,
+            condition,
+            List.of());
     manifestStore.write(manifest);
     return manifest;
   }
@@ -99,6 +106,11 @@ final class LogRecovery {
     head.file.handle().sync();
     identity.createFile();
     boolean isCopy = !identity.matchesManifest(manifest);
+    // The upgrade from the first release cannot be rolled back.
+    int version =
+        !isCopy && identity.isFromFirstRelease(manifest)
+            ? Manifest.FORMAT_VERSION
+            : manifest.version();
     identity.prepareLink(isCopy);
     if (condition == Condition.INTACT && isCopy) {
       LOGGER.warn("The write-ahead log in {} is a copy", disk);
@@ -106,6 +118,7 @@ final class LogRecovery {
     }
     Manifest newManifest =
         new Manifest(
+            version,
             manifest.generation() + 1,
             identity.computeFingerprint(),
             disk.createNonce(),

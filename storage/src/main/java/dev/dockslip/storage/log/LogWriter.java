@@ -30,6 +30,7 @@ final class LogWriter {
   private record Batch(
       List<LogRecord> records, Segment segment, long address, int paddedBytes, Manifest seal) {}
 
+  private final DirectoryIdentity identity;
   private final IoScheduler scheduler;
   private final SegmentChain segments;
   private final ManifestStore manifestStore;
@@ -61,11 +62,13 @@ final class LogWriter {
 
   LogWriter(
       RecoveredLog log,
+      DirectoryIdentity identity,
       IoScheduler scheduler,
       SegmentChain segments,
       EntryCache cache,
       int blockBytes,
       int segmentBytes) {
+    this.identity = identity;
     this.scheduler = scheduler;
     this.segments = segments;
     this.cache = cache;
@@ -114,6 +117,10 @@ final class LogWriter {
     addedCount++;
   }
 
+  void raiseFormatVersion() {
+    manifest = manifest.withNewestVersion();
+  }
+
   void flush() {
     flushedCount = addedCount;
     startNextWrite();
@@ -137,7 +144,7 @@ final class LogWriter {
   }
 
   /** Records on the calling thread, if no write is in flight, that the manifest is the last one. */
-  void recordCloseIfIdle(DirectoryIdentity identity) throws IOException {
+  void recordCloseIfIdle() throws IOException {
     if (!isWriting && manifest.generation() != openedGeneration) {
       identity.recordGeneration(manifest.generation());
     }
@@ -238,6 +245,7 @@ final class LogWriter {
           file.sync();
           batchSyncCount.incrementAndGet();
           manifestStore.write(batch.seal());
+          identity.recordProgress(openedGeneration, batch.seal().generation());
           scheduler.runOnEventLoop(() -> completeBatch(batch));
         });
   }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * The first three fields are the same in every format version. Their own checksum tells an unknown
  * version from a damaged one.
  *
+ * @param version {@link #FIRST_VERSION} or {@link #FORMAT_VERSION}
  * @param generation grows with each manifest
  * @param fingerprint the identity of the directory's files, which a copy does not share
  * @param nonce the nonce of every batch from {@code sealedAddress} on
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param segments in address order; each ends where the next starts
  */
 record Manifest(
+    int version,
     long generation,
     long fingerprint,
     long nonce,
@@ -35,8 +37,14 @@ record Manifest(
     long position,
     Condition condition,
     List<SegmentReference> segments) {
-  /** The version of the manifest, batch and record layouts. */
-  static final int FORMAT_VERSION = 1;
+  /** The version that all releases open. */
+  static final int FIRST_VERSION = 1;
+
+  /**
+   * The newest version of the manifest, batch and record layouts. They equal those of version 1. It
+   * locks out the first release, which would mark today's fingerprint as that of a copy.
+   */
+  static final int FORMAT_VERSION = 2;
 
   private static final int MAGIC = 0x44_57_41_4c; // "DWAL"
   private static final int VERSION_OFFSET = 4;
@@ -55,7 +63,19 @@ record Manifest(
   Manifest createSuccessor(
       long sealedAddress, long position, Condition condition, List<SegmentReference> segments) {
     return new Manifest(
-        generation + 1, fingerprint, nonce, sealedAddress, position, condition, segments);
+        version, generation + 1, fingerprint, nonce, sealedAddress, position, condition, segments);
+  }
+
+  Manifest withNewestVersion() {
+    return new Manifest(
+        FORMAT_VERSION,
+        generation,
+        fingerprint,
+        nonce,
+        sealedAddress,
+        position,
+        condition,
+        segments);
   }
 
   int getEncodedBytes() {
@@ -64,7 +84,7 @@ record Manifest(
 
   /** Writes this manifest at the start of {@code buffer}. */
   void encode(ByteBuffer buffer) {
-    buffer.putInt(MAGIC).putInt(FORMAT_VERSION);
+    buffer.putInt(MAGIC).putInt(version);
     buffer.putInt(Blocks.computeChecksum(buffer, 0, PREAMBLE_CHECKSUM_OFFSET));
     buffer.putInt(getEncodedBytes()).putLong(generation).putLong(fingerprint).putLong(nonce);
     buffer.putLong(sealedAddress).putLong(position).put((byte) CONDITIONS.indexOf(condition));
@@ -87,9 +107,9 @@ record Manifest(
       return null;
     }
     int version = buffer.getInt(VERSION_OFFSET);
-    if (version != FORMAT_VERSION) {
+    if (version < FIRST_VERSION || version > FORMAT_VERSION) {
       throw new IOException(
-          "%s has log format version %d, but this release reads only version %d"
+          "%s has log format version %d, but this release reads versions up to %d"
               .formatted(source, version, FORMAT_VERSION));
     }
     int length = buffer.position(LENGTH_OFFSET).getInt();
@@ -99,6 +119,7 @@ record Manifest(
       return null;
     }
     return new Manifest(
+        version,
         buffer.getLong(),
         buffer.getLong(),
         buffer.getLong(),

@@ -75,7 +75,15 @@ public final class WriteAheadLog implements LogStore {
     segments = new SegmentChain(disk, scheduler, settings.segmentBytes(), log.segments());
     // A cache larger than the log would only retain entries that the log has discarded.
     cache = new EntryCache(contents, Math.min(settings.cacheBytes(), settings.retentionBytes()));
-    writer = new LogWriter(log, scheduler, segments, cache, blockBytes, settings.segmentBytes());
+    writer =
+        new LogWriter(
+            log,
+            new DirectoryIdentity(disk),
+            scheduler,
+            segments,
+            cache,
+            blockBytes,
+            settings.segmentBytes());
     reader = new EntryReader(segments, scheduler, blockBytes);
     reclaimer = new SpaceReclaimer(contents, segments, writer, reader, scheduler, settings);
     log.unlistedFiles().forEach(segments::recycleFile);
@@ -130,6 +138,11 @@ public final class WriteAheadLog implements LogStore {
   @Override
   public void markIntact() {
     writer.addWrite(LogRecord.createMarker(LogRecord.Kind.INTACT, 0, 0, 0));
+  }
+
+  @Override
+  public void raiseFormatVersion() {
+    writer.raiseFormatVersion();
   }
 
   @Override
@@ -213,7 +226,7 @@ public final class WriteAheadLog implements LogStore {
     scheduler.stop();
     try (disk) {
       if (isHealthy) {
-        writer.recordCloseIfIdle(new DirectoryIdentity(disk));
+        writer.recordCloseIfIdle();
       }
     } catch (IOException e) {
       throw new UncheckedIOException("cannot close the write-ahead log in " + disk, e);

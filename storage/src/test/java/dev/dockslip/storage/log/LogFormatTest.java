@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 final class LogFormatTest {
   private static final Manifest MANIFEST =
       new Manifest(
+          Manifest.FORMAT_VERSION,
           9,
           -1,
           77,

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.dockslip.raft.Entry;
 import dev.dockslip.storage.disk.FileDisk;
 import dev.dockslip.storage.log.LogStore.Condition;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -27,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The log on real files and threads. The test's thread is the event loop. */
@@ -76,13 +76,39 @@ final class WriteAheadLogFileTest implements LogStore.Listener {
 
   /** The first release opens version 1, and marks a log with today's fingerprint as a copy. */
   @Test
-  @ExpectedFailure(bugs = "UPGRADE-F2", message = "stored log format version")
-  void manifestHasAVersionThatTheFirstReleaseRefuses() throws Exception {
+  void raisedVersionLocksOutTheFirstReleaseAndSurvivesAReopening() throws Exception {
+    assertThat(readManifestVersion()).isOne();
+
+    store.raiseFormatVersion();
+    store.getLog(0).append(createEntry(2, 100));
+    flushAndWait();
     store.close();
 
-    ByteBuffer manifest = ByteBuffer.wrap(Files.readAllBytes(directory.resolve("manifest-0")));
+    assertThat(openLog()).isEqualTo(Condition.INTACT);
+    assertThat(readManifestVersion()).isEqualTo(2);
+  }
 
-    assertThat(manifest.getInt(Integer.BYTES)).as("stored log format version").isGreaterThan(1);
+  @ParameterizedTest
+  @CsvSource({
+    "cp -p backup/manifest-? backup/segment-* data/log, COPIED",
+    "touch -h data/log/*, INTACT",
+    "true, INTACT"
+  })
+  void detectsABackupOfAnOpenLogThatIsRestoredAfterACrash(String command, Condition expected)
+      throws Exception {
+    runShell("mkdir backup; cp -p data/log/manifest-? data/log/segment-* backup");
+    store.getLog(0).append(createEntry(2, 100));
+    flushAndWait();
+    store.close();
+    // A crash does not rename the link.
+    runShell("mv data/log/generation-* data/log/generation-1; " + command);
+
+    assertThat(openLog()).isEqualTo(expected);
+  }
+
+  private int readManifestVersion() throws IOException {
+    return ByteBuffer.wrap(Files.readAllBytes(directory.resolve("manifest-0")))
+        .getInt(Integer.BYTES);
   }
 
   private Condition openLog() throws IOException {
@@ -262,12 +288,12 @@ final class WriteAheadLogFileTest implements LogStore.Listener {
     store.close();
     Path manifest = directory.resolve("manifest-0");
     byte[] original = Files.readAllBytes(manifest);
-    ByteBuffer newer = ByteBuffer.wrap(original.clone()).putInt(4, 2);
+    ByteBuffer newer = ByteBuffer.wrap(original.clone()).putInt(4, 3);
     Files.write(manifest, newer.putInt(8, Blocks.computeChecksum(newer, 0, 8)).array());
 
     assertThatThrownBy(this::openLog)
         .isInstanceOf(IOException.class)
-        .hasMessageContainingAll("manifest-0", "format version 2", "only version 1");
+        .hasMessageContainingAll("manifest-0", "format version 3", "versions up to 2");
 
     assertThat(manifest).hasBinaryContent(newer.array());
     Files.write(manifest, original);

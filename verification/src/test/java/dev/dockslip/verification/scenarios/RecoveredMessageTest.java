@@ -1,10 +1,13 @@
 package dev.dockslip.verification.scenarios;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,6 +78,25 @@ class RecoveredMessageTest extends RecoveryScenario {
     sendMessage("new");
 
     assertThat(receivedMessages).as("messages after the restore").hasSize(3);
+  }
+
+  @Test
+  void receiverLogsTheMessagesThatItLost() {
+    List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
+    sendMessage("lost");
+    restoreNodes(copies, 4, 5, 6);
+    PrintStream standardError = System.err;
+    ByteArrayOutputStream log = new ByteArrayOutputStream();
+    System.setErr(new PrintStream(log, true, UTF_8));
+    try {
+      sendMessage("new");
+    } finally {
+      System.setErr(standardError);
+    }
+
+    int senderPartition = cluster.getPlacement().findPartition(senderKey).id();
+    assertThat(log.toString(UTF_8))
+        .contains("has lost 1 messages from partition " + senderPartition);
   }
 
   private void sendMessage(String message) {

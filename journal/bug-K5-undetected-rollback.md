@@ -1,0 +1,9 @@
+# K5: old data that looks intact
+
+- **Known from** [restored copies](restored-copies.md). Old data served with calls enabled, and reused call ids.
+- **Cause:** the link that exposes an in-place restore was renamed only when the log opened or closed. A backup of a running node that was restored after a crash, without links, matched it. A block-level snapshot, and a directory that is moved aside and back, change nothing that a node can see.
+- **Fix:** after each batch, the link's modification time gets the manifest's generation, with a checksum in the microseconds so that `touch` is ignored. Since [CORE-F3](bug-CORE-F3-call-id-after-restore.md), even an undetected rollback reuses no call id for another request.
+- **Rejected:** renaming or replacing the link would make a running backup fail on a file that has vanished. New id ranges in every term would turn each repeated timer's call into a second effect, and would not suspend calls either.
+- **What cannot be fixed:** snapshots of all disks at one instant are bit for bit what a power loss at that instant leaves, and after a power loss the cluster must serve without an operator. The same holds for a directory that was moved back, since `mv` must leave it intact. Only a witness outside the rolled-back disks can tell: a peer, or a producer or consumer with a later position, and those already fail.
+- **Tests:** `WriteAheadLogFileTest.detectsABackupOfAnOpenLogThatIsRestoredAfterACrash` and `StaleCopyTest.blockLevelRollbackOfAllNodesReusesNoCallId`. `blockLevelRollbackOfAllNodesSuspendsCalls` is the expected failure for the rest.
+- **Cost:** one `utimensat` per batch, without a sync; not measured.
