@@ -23,10 +23,7 @@ final class BootHistory {
     this.metadata = metadata;
     this.startTimeMillis = startTimeMillis;
     starts = new ArrayList<>(metadata.getBootStarts());
-    long bootNumber =
-        starts.isEmpty()
-            ? createBootNumber(starts, startTimeMillis)
-            : starts.getLast().bootNumber() + 1;
+    long bootNumber = starts.isEmpty() ? 1 : starts.getLast().bootNumber() + 1;
     starts.add(new DiskPosition(bootNumber, bootId, startPosition));
     if (starts.size() > MAX_BOOT_COUNT) {
       starts.removeFirst();

@@ -84,8 +84,10 @@ public final class LogTrust {
             .listGroups(host.nodeId)
             .forEach(group -> host.metadata.setRecovering(group.id(), true));
         forgetPeerPositions(host.metadata, host.placement);
-        host.bootHistory.restartAfter(DiskPosition.UNKNOWN);
       }
+    }
+    if (host.logStore.getCondition() != LogStore.Condition.INTACT) {
+      host.bootHistory.restartAfter(DiskPosition.UNKNOWN);
     }
     host.logStore.markIntact();
   }

@@ -200,6 +200,27 @@ final class DiskLossTest extends ClusterScenario {
   }
 
   @Test
+  void rollbackToBeforeTheFirstBootIsDetected() {
+    createCluster(3, 1);
+    nodes.forEach(node -> LogTrust.bootstrap(node.logStore, node.id, placement));
+    TestNode node = getNode(2);
+    node.logStore.syncUpTo(node.logStore.getWrittenPosition());
+    FakeLogStore unusedLog = node.logStore.reopen();
+    nodes.forEach(TestNode::start);
+    commitCommand(1, 10);
+    clock.runFor(2_500);
+    getNode(3).crash();
+    node.crash();
+    node.logStore = unusedLog;
+
+    node.start();
+    getNode(1).host.offerPlacement(placement.withVersion(2));
+    clock.runFor(3_000);
+
+    assertThat(node.host.isRecovering()).isTrue();
+  }
+
+  @Test
   void emptyNodesNeverFormCluster() {
     createCluster(3, 1);
     nodes.forEach(TestNode::start);
