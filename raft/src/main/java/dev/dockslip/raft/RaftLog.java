@@ -2,6 +2,7 @@ package dev.dockslip.raft;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** A replica's log, with its commit index, durable index and current membership. */
 final class RaftLog {
@@ -9,13 +10,15 @@ final class RaftLog {
   private record PendingWrite(long position, long index) {}
 
   private final RaftStorage storage;
+  private final UnaryOperator<Membership> membershipFilter;
   private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
   private long commitIndex;
   private long durableIndex;
   private Membership membership;
   private long membershipIndex;
 
-  RaftLog(RaftStorage storage) {
+  RaftLog(RaftStorage storage, UnaryOperator<Membership> membershipFilter) {
+    this.membershipFilter = membershipFilter;
     this.storage = storage;
     this.durableIndex = storage.getLastIndex();
     this.membership = storage.getBaseMembership();
@@ -102,9 +105,16 @@ final class RaftLog {
     commitIndex = Math.max(commitIndex, index);
   }
 
-  /** Returns the latest membership in the log, which takes effect before it commits. */
+  /**
+   * Returns the latest membership in the log, which takes effect before it commits. The first
+   * election of a recovery excludes lost nodes and former replicas from it.
+   */
   Membership getMembership() {
-    return membership;
+    return membershipFilter.apply(membership);
+  }
+
+  boolean hasFilteredMembership() {
+    return !getMembership().equals(membership);
   }
 
   boolean isMembershipCommitted() {

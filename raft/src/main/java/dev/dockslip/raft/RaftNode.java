@@ -59,6 +59,10 @@ public final class RaftNode {
     context.setHostHealth(health);
     context.getRole().tick();
     context.newestLogPoll.tick();
+    HardState state = context.getHardState();
+    if (!state.lostIds().isEmpty() && context.hasCurrentCommit()) {
+      context.saveHardState(state.withLostIds(List.of()));
+    }
     if (recovery != null && context.getHardState().recovering()) {
       recovery.tick();
     }
@@ -161,6 +165,20 @@ public final class RaftNode {
     if (context.getRole() instanceof Leader leader) {
       new Reconfiguration(context, leader).takeStep(target, generation);
     }
+  }
+
+  /**
+   * Sets the nodes that hold a replica as of {@code generation}. The first election of a recovery
+   * polls them too, and excludes the members of a log that they have replaced.
+   */
+  public void setReplicas(List<Integer> nodeIds, int generation) {
+    context.replicaIds = nodeIds;
+    context.replicaGeneration = generation;
+  }
+
+  /** Returns whether a recovery has begun, and this replica knows no leader of it. */
+  public boolean isAwaitingFirstElection() {
+    return context.isFirstElection() && getLeaderId() == 0;
   }
 
   /** Sets the node that should lead whenever it can, and how much longer than usual it waits. */
@@ -302,6 +320,9 @@ public final class RaftNode {
                   "nodes %d and %d both lead in term %d"
                       .formatted(context.nodeId, senderId, getTerm()));
         };
+    if (context.getHardState().restoreId() != 0) {
+      context.saveHardState(context.getHardState().withRestoreId(0));
+    }
     follower.handleAppend(senderId, append);
   }
 
@@ -319,7 +340,25 @@ public final class RaftNode {
     };
   }
 
+  /**
+   * Makes the first election after a restore use a recovery id that the candidate's log lacks. The
+   * id that the operator's clock chose can be below that of an earlier recovery.
+   */
+  private void ensureNewRecoveryId(VoteRequest request) {
+    int restoreId = context.getHardState().restoreId();
+    if (restoreId == 0 || Terms.isBeforeRecovery(request.term(), getTerm())) {
+      return;
+    }
+    if (Terms.isBeforeRecovery(request.last().term(), request.term())) {
+      context.saveHardState(context.getHardState().withRestoreId(0));
+    } else {
+      context.becomeFollower(
+          Terms.getFirstTerm(Math.toIntExact(Terms.advanceRecoveryId(restoreId, request.term()))));
+    }
+  }
+
   private void handleVoteRequest(int senderId, VoteRequest request) {
+    ensureNewRecoveryId(request);
     boolean isPreVote = request.kind() == VoteKind.PRE_VOTE;
     int votedFor = context.getHardState().votedFor();
     boolean isVoteAvailable =

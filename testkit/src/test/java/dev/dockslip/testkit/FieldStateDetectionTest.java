@@ -21,7 +21,6 @@ class FieldStateDetectionTest {
   private static final AtomicLong STATIC_AMOUNT = new AtomicLong();
 
   @Test
-  @ExpectedFailure(bugs = "APP-F7", message = "Expecting code to raise a throwable")
   void detectsFieldInInvocationThatDeletesItsKey() {
     assertCheckFails(
         () -> createApplication(new AtomicLong(), /* deletesKey= */ true),
