@@ -1,8 +1,10 @@
 package dev.dockslip.verification.scenarios;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.client.Outcome;
+import dev.dockslip.protocol.message.Input;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.testsupport.ExpectedFailure;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -152,6 +155,32 @@ class TimerTest extends SimulatedScenario {
     var _ = submitEvent("driver", "cancel");
 
     assertEmits("driver", "result answer 0", "cancelled");
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "K8", message = "answer to the ping")
+  void largeBatchesLeaveRoomInTheQueueForAPing() {
+    startCluster();
+    processEvent("driver", "ping");
+    RawConnection connection = connectToLeader();
+    connection.exchangeRequest(new Request.OpenProducer(0, "bulk", 0, 1, /* ephemeral= */ false));
+    runUntilDueTime("driver", Duration.ofMillis(-100));
+
+    long lastBatchId = 0;
+    for (long position = 0; position < 48_000; position += 4_000) {
+      List<Input> inputs =
+          LongStream.rangeClosed(position + 1, position + 4_000)
+              .mapToObj(next -> new Input(next, "item", "other", "cancel".getBytes(UTF_8), null))
+              .toList();
+      lastBatchId = connection.sendRequest(new Request.Produce(0, "bulk", 1, position, 0, inputs));
+    }
+    Response answer =
+        connection.exchangeRequest(
+            new Request.SubmitEvent(0, "item", "driver", "id", "cancel".getBytes(UTF_8), 0));
+
+    assertThat(connection.awaitResponse(lastBatchId)).isInstanceOf(Response.Failure.class);
+    assertThat(answer).as("answer to the ping").isNotInstanceOf(Response.Failure.class);
+    assertEmits("driver");
   }
 
   @Test
