@@ -9,7 +9,10 @@
 **Fix.** Once a request has waited 250 ms in a grace period, inputs are spilled into the inboxes without running until it ends.
 The resend then takes only as long as storing it.
 
-**Test.** `TimerOrderTest.slowHandlersDoNotKeepAResendFromEndingInTheGracePeriod`. The open part has an expected failure,
+Overload had the same effect: producers that were behind kept the queue full, and 290 of 600 pings of another client did not get
+through in 30 s. Large requests are now refused at three quarters of the limit.
+
+**Test.** `TimerTest.largeBatchesLeaveRoomInTheQueueForAPing` and `TimerOrderTest.slowHandlersDoNotKeepAResendFromEndingInTheGracePeriod`. The open part has an expected failure,
 `TimerTest.inputOfAProducerThatReconnectsAfterTheGracePeriodCancelsItsTimer`.
 
 **Still open.** An input that reaches the partition after the grace period, or that overload keeps out until the due time.

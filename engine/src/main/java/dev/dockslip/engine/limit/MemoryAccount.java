@@ -45,6 +45,11 @@ public final class MemoryAccount {
     return reachesLimit(2);
   }
 
+  /** Like {@link #isHalfExhausted}, for work of the lowest priority. */
+  public boolean isThirdExhausted() {
+    return reachesLimit(3);
+  }
+
   /** Returns all bytes to the budget, and ignores later changes. */
   public synchronized void close() {
     if (!isClosed) {

@@ -26,6 +26,12 @@ public final class Partition implements ReplicaListener {
   /** Room beyond the input queue, so that other requests and messages pass under overload. */
   private static final int RESERVED_QUEUE_BYTES = 8 << 20;
 
+  /**
+   * Larger input is refused earlier. Producers that are behind send large batches, and would
+   * otherwise keep out the timely pings of all other clients.
+   */
+  private static final int MAX_SMALL_INPUT_BYTES = 16 << 10;
+
   /** What a request occupies beyond its encoded size. */
   private static final int REQUEST_OVERHEAD_BYTES = 256;
 
@@ -102,10 +108,14 @@ public final class Partition implements ReplicaListener {
     boolean isExternalInput =
         (request instanceof Request.Produce || request instanceof Request.SubmitEvent)
             && !caller.session().isPeer();
+    int heapBytes =
+        request instanceof Request.Produce batch
+            ? Math.max(byteCount, batch.inputs().size() * MIN_INPUT_BYTES)
+            : byteCount;
 
     if (!isElected) {
       refuseAsFollower(caller);
-    } else if (isQueueFull(isExternalInput)) {
+    } else if (isQueueFull(isExternalInput, heapBytes)) {
       services.metrics().countRefusal(ErrorCode.OVERLOADED);
       caller.respond(
           new Response.Failure(
@@ -115,10 +125,6 @@ public final class Partition implements ReplicaListener {
               0,
               RETRY_AFTER_MILLIS));
     } else {
-      int heapBytes =
-          request instanceof Request.Produce batch
-              ? Math.max(byteCount, batch.inputs().size() * MIN_INPUT_BYTES)
-              : byteCount;
       long nowNanos = services.environment().eventLoop().getNanoTime();
       detectPause(nowNanos);
       engine.postRequest(caller, request, nowNanos, heapBytes + REQUEST_OVERHEAD_BYTES);
@@ -349,10 +355,13 @@ public final class Partition implements ReplicaListener {
     }
   }
 
-  private boolean isQueueFull(boolean isExternalInput) {
+  private boolean isQueueFull(boolean isExternalInput, int heapBytes) {
     long queuedBytes = engine.getQueuedBytes();
     long maxInputBytes = services.settings().maxQueuedInputBytes();
     requestMemory.setUsedBytes(queuedBytes);
+    if (isExternalInput && heapBytes > MAX_SMALL_INPUT_BYTES) {
+      return queuedBytes >= maxInputBytes - maxInputBytes / 4 || requestMemory.isThirdExhausted();
+    }
     return isExternalInput
         ? queuedBytes >= maxInputBytes || requestMemory.isHalfExhausted()
         : queuedBytes - RESERVED_QUEUE_BYTES >= maxInputBytes || requestMemory.isExhausted();

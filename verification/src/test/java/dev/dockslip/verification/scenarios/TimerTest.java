@@ -158,7 +158,6 @@ class TimerTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "K8", message = "answer to the ping")
   void largeBatchesLeaveRoomInTheQueueForAPing() {
     startCluster();
     processEvent("driver", "ping");
