@@ -79,4 +79,15 @@ public record NodeSettings(
         handlerTimeout,
         limits);
   }
+
+  public NodeSettings withLimits(EngineLimits newLimits) {
+    return new NodeSettings(
+        maxDirtyBytes,
+        maxQueuedInputBytes,
+        maxBufferBytes,
+        maxBacklogBytes,
+        timerGracePeriod,
+        handlerTimeout,
+        newLimits);
+  }
 }

@@ -3,7 +3,6 @@ package dev.dockslip.testkit;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.leader.WholeLogReader;
 import dev.dockslip.engine.replay.Aspect;
-import dev.dockslip.protocol.message.Emit;
 import dev.dockslip.protocol.message.JournalRecord;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
@@ -17,8 +16,8 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Everything that a finished scenario committed, as lines of text for each key and each output. It
- * leaves out what a crash may change in a correct application: attempt counts and previews.
+ * Everything that a finished scenario committed, as lines of text for each key. It leaves out what
+ * a crash may change in a correct application: attempt counts and previews.
  */
 record History(SortedMap<String, List<String>> linesBySubject) {
   static final String PAUSE_PREFIX = "paused: ";
@@ -35,14 +34,6 @@ record History(SortedMap<String, List<String>> linesBySubject) {
         cluster.runRequest(listing, Response.Failures.class).failures()) {
       history.addLine(
           "key " + new KeyId(paused.keyType(), paused.key()), PAUSE_PREFIX + paused.error());
-    }
-    // An invocation that deletes its key has no record, but may emit.
-    for (String output : cluster.getOutputNames()) {
-      for (Emit emit : new TestRuntime(cluster).fetchEmits(output)) {
-        history.addLine(
-            "output " + output + " of key " + new KeyId(emit.keyType(), emit.key()),
-            "emit" + Aspect.formatSuffix(emit.payload()));
-      }
     }
     return history;
   }
@@ -63,6 +54,17 @@ record History(SortedMap<String, List<String>> linesBySubject) {
     return null;
   }
 
+  /** Returns this history as far as {@code other}, which may have ended early, has come. */
+  History truncateTo(History other) {
+    History prefix = new History(new TreeMap<>());
+    linesBySubject.forEach(
+        (subject, lines) -> {
+          int lineCount = other.linesBySubject.getOrDefault(subject, List.of()).size();
+          prefix.linesBySubject.put(subject, lines.stream().limit(lineCount).toList());
+        });
+    return prefix;
+  }
+
   private void addRecord(KeyId keyId, JournalRecord record) {
     String input = Aspect.describeTrigger(record.trigger());
     addLine("key " + keyId, input);
@@ -71,6 +73,8 @@ record History(SortedMap<String, List<String>> linesBySubject) {
           .describeElements(record)
           .forEach(line -> addLine("key " + keyId, line + ", after " + input));
     }
+    // Keeps a record that lacks its last effect from being a prefix of the complete one.
+    addLine("key " + keyId, "nothing more, after " + input);
   }
 
   private void addLine(String subject, String line) {

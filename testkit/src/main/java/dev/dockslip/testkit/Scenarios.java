@@ -2,6 +2,9 @@ package dev.dockslip.testkit;
 
 import dev.dockslip.api.Application;
 import dev.dockslip.engine.invocation.InvocationContext;
+import java.time.Instant;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -20,14 +23,15 @@ public final class Scenarios {
 
   /**
    * Runs {@code scenario} without a crash, and then once for each point at which it can crash: just
-   * before and just after the commit of each log entry.
+   * before and just after the commit of each record or other log entry.
    *
    * @return the number of crash points
    * @throws AssertionError naming the first crash that changes the outcome, and the difference
    */
   public static int assertSameOutcomeAfterAnyCrash(
       Supplier<Application> applicationFactory, Consumer<TestRuntime> scenario) {
-    VirtualCluster baseline = runScenario(applicationFactory, scenario, CrashPlan.NONE);
+    StaticStateCheck staticCheck = new StaticStateCheck(applicationFactory, scenario);
+    VirtualCluster baseline = staticCheck.runBaseline();
     int pointCount = baseline.getCrashPointCount();
     History expected = captureBaseline(baseline);
     runAtEachCrashPoint(
@@ -35,6 +39,7 @@ public final class Scenarios {
         scenario,
         pointCount,
         run -> expected.describeDifference(History.capture(run)));
+    staticCheck.runCheck("a crash that resets the static fields changes the outcome");
     return pointCount;
   }
 
@@ -60,7 +65,8 @@ public final class Scenarios {
    */
   public static void assertDeterministic(
       Supplier<Application> applicationFactory, Consumer<TestRuntime> scenario) {
-    History expected = captureBaseline(runScenario(applicationFactory, scenario, CrashPlan.NONE));
+    StaticStateCheck staticCheck = new StaticStateCheck(applicationFactory, scenario);
+    History expected = captureBaseline(staticCheck.runBaseline());
     waitUntilSystemClockAdvances();
     assertNoDifference(
         () ->
@@ -68,6 +74,7 @@ public final class Scenarios {
                 History.capture(
                     runScenario(applicationFactory, scenario, CrashPlan.AFTER_EACH_RECORD))),
         "a handler is nondeterministic, since a second run with restarts has another outcome");
+    staticCheck.runCheck("a handler is nondeterministic, since it depends on static fields");
   }
 
   private static void runAtEachCrashPoint(
@@ -89,7 +96,9 @@ public final class Scenarios {
       Supplier<Application> applicationFactory,
       Consumer<TestRuntime> scenario,
       CrashPlan crashPlan) {
-    VirtualCluster cluster = new VirtualCluster(applicationFactory, crashPlan);
+    VirtualCluster cluster =
+        new VirtualCluster(
+            applicationFactory, crashPlan, VirtualNode.SINGLE_RECORD_SETTINGS, Runnable::run);
     scenario.accept(new TestRuntime(cluster));
     return cluster;
   }
@@ -128,11 +137,11 @@ public final class Scenarios {
     }
   }
 
-  /** Two runs can fit into one millisecond, which would hide a use of the system clock. */
+  /** Two runs can fit into one second, which would hide a use of the system clock in that unit. */
   private static void waitUntilSystemClockAdvances() {
-    long startMillis = System.currentTimeMillis();
-    while (System.currentTimeMillis() == startMillis) {
-      Thread.onSpinWait();
+    long startSecond = Instant.now().getEpochSecond();
+    while (Instant.now().getEpochSecond() == startSecond) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
     }
   }
 }

@@ -68,7 +68,14 @@ public final class TestRuntime {
 
   /** Starts an application. {@code applicationFactory} runs again after each crash. */
   public static TestRuntime start(Supplier<Application> applicationFactory) {
-    return new TestRuntime(new VirtualCluster(applicationFactory, CrashPlan.NONE));
+    Supplier<Application> factory =
+        () -> {
+          Application application = applicationFactory.get();
+          var _ = StaticState.listCells(application); // A later check needs the initial contents.
+          return application;
+        };
+    return new TestRuntime(
+        new VirtualCluster(factory, CrashPlan.NONE, VirtualNode.SETTINGS, Runnable::run));
   }
 
   /**
@@ -213,7 +220,7 @@ public final class TestRuntime {
     controlKey(letter.keyType(), letter.key(), Request.KeyAction.REDRIVE, letter.invocationId());
   }
 
-  List<Emit> fetchEmits(String output) {
+  private List<Emit> fetchEmits(String output) {
     long epoch =
         cluster
             .runRequest(new Request.Claim(PARTITION, output, SUBSCRIPTION), Response.Claimed.class)

@@ -1,6 +1,7 @@
 package dev.dockslip.testkit;
 
 import dev.dockslip.api.Application;
+import dev.dockslip.engine.NodeSettings;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Request;
@@ -14,7 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,8 @@ final class VirtualCluster implements InvocationEnvironment.PreviewSink {
 
   private final Supplier<Application> applicationFactory;
   private final CrashPlan crashPlan;
+  private final NodeSettings settings;
+  private final Executor handlerExecutor;
   private final List<Entry> log = new ArrayList<>();
 
   /** The inputs that a client would send again after a crash. */
@@ -44,7 +47,13 @@ final class VirtualCluster implements InvocationEnvironment.PreviewSink {
   private boolean isRequestOpen;
   private int crashPointCount;
 
-  VirtualCluster(Supplier<Application> applicationFactory, CrashPlan crashPlan) {
+  VirtualCluster(
+      Supplier<Application> applicationFactory,
+      CrashPlan crashPlan,
+      NodeSettings settings,
+      Executor handlerExecutor) {
+    this.settings = settings;
+    this.handlerExecutor = handlerExecutor;
     this.applicationFactory = applicationFactory;
     this.crashPlan = crashPlan;
     node = startNode();
@@ -115,10 +124,6 @@ final class VirtualCluster implements InvocationEnvironment.PreviewSink {
     return Collections.unmodifiableList(log);
   }
 
-  Set<String> getOutputNames() {
-    return node.getApplication().outputs().keySet();
-  }
-
   int getCrashPointCount() {
     return crashPointCount;
   }
@@ -165,7 +170,13 @@ final class VirtualCluster implements InvocationEnvironment.PreviewSink {
   }
 
   private VirtualNode startNode() {
-    return new VirtualNode(applicationFactory.get(), log, () -> epochNanos, services, this);
+    return new VirtualNode(
+        applicationFactory.get(),
+        log,
+        new VirtualProcess(() -> epochNanos, handlerExecutor),
+        settings,
+        services,
+        this);
   }
 
   private static <R extends Response> R castResponse(Response response, Class<R> type) {

@@ -8,6 +8,7 @@ import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.engine.leader.Caller;
 import dev.dockslip.engine.leader.OutboxRoute;
 import dev.dockslip.engine.leader.Session;
+import dev.dockslip.engine.limit.EngineLimits;
 import dev.dockslip.engine.limit.MemoryBudgets;
 import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.partition.NodeServices;
@@ -35,7 +36,6 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,8 +51,11 @@ final class VirtualNode {
           new UUID(0, 1), List.of(new Placement.Member(NODE_ID, "test:1", "test:2")), 1, 1);
 
   /** A restart takes no time, so there is no outage that timers should wait out. */
-  private static final NodeSettings SETTINGS =
-      NodeSettings.DEFAULT.withTimerGracePeriod(Duration.ZERO);
+  static final NodeSettings SETTINGS = NodeSettings.DEFAULT.withTimerGracePeriod(Duration.ZERO);
+
+  /** Ends each log entry at its first record, so that a crash can separate any two. */
+  static final NodeSettings SINGLE_RECORD_SETTINGS =
+      SETTINGS.withLimits(EngineLimits.DEFAULT.withFullEntryBytes(1));
 
   /** How often calls without a result are checked for the end of their backoff. */
   private static final long CALL_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -97,7 +100,6 @@ final class VirtualNode {
     }
   }
 
-  private final Application application;
   private final VirtualProcess process;
   private final MemoryReplica replica;
   private final FakeServices services;
@@ -106,16 +108,16 @@ final class VirtualNode {
   private final Queue<byte[]> messageBatches = new ArrayDeque<>();
   private final SortedMap<String, Queue<Attempt>> attemptsByService = new TreeMap<>();
 
-  /** Recovers from {@code log}. {@code clock} returns nanoseconds since the Unix epoch. */
+  /** Recovers from {@code log}. */
   VirtualNode(
       Application application,
       List<Entry> log,
-      LongSupplier clock,
+      VirtualProcess process,
+      NodeSettings settings,
       FakeServices services,
       InvocationEnvironment.PreviewSink previews) {
-    this.application = application;
     this.services = services;
-    process = new VirtualProcess(clock);
+    this.process = process;
     replica = new MemoryReplica(log);
     EngineMetrics metrics = new EngineMetrics();
     callScheduler =
@@ -134,9 +136,9 @@ final class VirtualNode {
             new NodeServices(
                 NODE_ID,
                 () -> PLACEMENT,
-                SETTINGS,
-                SETTINGS.maxDirtyBytes(),
-                new MemoryBudgets(SETTINGS.maxBufferBytes()),
+                settings,
+                settings.maxDirtyBytes(),
+                new MemoryBudgets(settings.maxBufferBytes()),
                 process,
                 process,
                 new AtomicInteger(),
@@ -150,10 +152,6 @@ final class VirtualNode {
     partition.onElected(replica.getTerm());
     partition.onClockUpdated(new ClockBounds(0, 0));
     partition.onCommitted(List.copyOf(log));
-  }
-
-  Application getApplication() {
-    return application;
   }
 
   void sendRequest(Request.ToPartition request, Consumer<Response> receiver) {

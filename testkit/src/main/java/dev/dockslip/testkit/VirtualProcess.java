@@ -20,9 +20,11 @@ final class VirtualProcess implements EventLoop, PartitionEnvironment {
       new PriorityQueue<>(
           Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::sequence));
   private final LongSupplier clock;
+  private final Executor handlerExecutor;
   private long nextSequence;
 
-  VirtualProcess(LongSupplier clock) {
+  VirtualProcess(LongSupplier clock, Executor handlerExecutor) {
+    this.handlerExecutor = handlerExecutor;
     this.clock = clock;
   }
 
@@ -82,9 +84,9 @@ final class VirtualProcess implements EventLoop, PartitionEnvironment {
     };
   }
 
-  private static void runRound(PartitionWorker worker) {
+  private void runRound(PartitionWorker worker) {
     for (HandlerRun run = worker.poll(); run != null; run = worker.poll()) {
-      run.execute();
+      handlerExecutor.execute(run::execute);
       worker.complete(run);
     }
   }

@@ -1,22 +1,21 @@
 package dev.dockslip.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.dockslip.api.Output;
-import dev.dockslip.api.KeyedHandler;
-import java.time.Instant;
-import java.util.List;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Set;
-import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dockslip.api.Application;
 import dev.dockslip.api.KeyType;
+import dev.dockslip.api.KeyedHandler;
+import dev.dockslip.api.Output;
 import dev.dockslip.api.Service;
 import dev.dockslip.api.ValueState;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.net.URI;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -32,6 +31,7 @@ class FieldStateDetectionTest {
   private static final Map<Long, Long> FEES = new HashMap<>();
   private static final Set<Long> SEEN_AMOUNTS = new HashSet<>();
   private static long feeFactor;
+  private static boolean isBooked;
 
   private static final class Registry {
     static final Registry INSTANCE = new Registry();
@@ -44,7 +44,6 @@ class FieldStateDetectionTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "APP-F7", message = "Expecting code to raise a throwable")
   void detectsFieldInInvocationThatDeletesItsKey() {
     assertCheckFails(
         () -> createApplication(new AtomicLong(), /* deletesKey= */ true),
@@ -52,7 +51,6 @@ class FieldStateDetectionTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "APP-F8", message = "Expecting code to raise a throwable")
   void detectsStaticField() {
     assertCheckFails(
         () -> createApplication(STATIC_AMOUNT, /* deletesKey= */ false),
@@ -60,7 +58,6 @@ class FieldStateDetectionTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "APP-F7", message = "Expecting code to raise a throwable")
   void detectsFieldInReplyOfInvocationThatDeletesItsKey() {
     Supplier<Application> factory =
         () -> {
@@ -77,7 +74,6 @@ class FieldStateDetectionTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "APP-F8", message = "Expecting code to raise a throwable")
   void detectsInstanceFieldWithinBatch() {
     assertCheckFails(
         () -> createApplication(new AtomicLong(), /* deletesKey= */ false),
@@ -88,7 +84,6 @@ class FieldStateDetectionTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "APP-F8", message = "Expecting code to raise a throwable")
   void detectsStaticFieldThatAnEarlierTestHasFilled() {
     Supplier<Application> factory =
         () ->
@@ -100,14 +95,34 @@ class FieldStateDetectionTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "APP-F8", message = "Expecting code to raise a throwable")
   void detectsSystemClockInSeconds() {
     Supplier<Application> factory =
-        () -> createApplication((context, _) -> context.emit(TOTALS, Instant.now().getEpochSecond()));
+        () ->
+            createApplication((context, _) -> context.emit(TOTALS, Instant.now().getEpochSecond()));
 
     assertThatThrownBy(
             () -> Scenarios.assertDeterministic(factory, FieldStateDetectionTest::submitEvents))
         .hasMessageContaining("nondeterministic");
+  }
+
+  @Test
+  void detectsStaticFieldWhoseLossFailsTheScenario() {
+    Supplier<Application> factory =
+        () ->
+            createApplication(
+                (context, cents) -> {
+                  if (cents == 0 && isBooked) {
+                    context.emit(TOTALS, 1L);
+                  }
+                  isBooked |= cents > 0;
+                });
+
+    assertCheckFails(
+        factory,
+        runtime -> {
+          submitEvents(runtime);
+          assertThat(runtime.getEmits(TOTALS)).hasSize(1);
+        });
   }
 
   @Test

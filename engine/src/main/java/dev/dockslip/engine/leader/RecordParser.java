@@ -13,6 +13,7 @@ import dev.dockslip.engine.journal.Table;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.message.Emit;
+import dev.dockslip.storage.state.RowReader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -67,6 +68,29 @@ public final class RecordParser {
       }
     }
     return records;
+  }
+
+  /** Returns the key's records in {@code command} that {@link #parseRecords} omits as deletions. */
+  List<StoredRecord> parseDeletions(byte[] command, long estimatedIndex) {
+    List<StoredRecord> deletions = new ArrayList<>();
+    Map<Long, Effects> effectsByInvocationId = new HashMap<>();
+    byte[] emptyData = new KeyRow(keyId, null, RowReader.EMPTY).data.encodeInlinePart();
+    for (EntryCursor cursor = EntryFormat.openCursor(command); cursor.advance(); ) {
+      if (cursor.isRecordStart() && cursor.hasValuePrefix(descriptionPrefix)) {
+        ByteReader description = cursor.readValue();
+        description.skip(descriptionPrefix.length);
+        description.readVarint();
+        Invocation invocation = Invocation.readFrom(description);
+        if (parseRecord(cursor, estimatedIndex, effectsByInvocationId) == null) {
+          Effects effects = requireNonNull(effectsByInvocationId.get(invocation.id()));
+          deletions.add(
+              new StoredRecord(0, invocation, "", emptyData, List.of(), List.of(), effects));
+        }
+      } else {
+        collectEmits(cursor, effectsByInvocationId);
+      }
+    }
+    return deletions;
   }
 
   /** Returns null if the record is of another entry, or ended the key's journal by deleting it. */

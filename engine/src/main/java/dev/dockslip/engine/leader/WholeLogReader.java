@@ -16,14 +16,20 @@ import java.util.function.BiConsumer;
 public final class WholeLogReader {
   private WholeLogReader() {}
 
-  /** Passes each key's records to {@code visitor}, oldest first, also those of deleted keys. */
+  /**
+   * Passes each key's records to {@code visitor}, oldest first, also those of deleted keys. The
+   * record of a deletion has no state changes, and must be the only one of its key in its entry.
+   */
   public static void visitRecords(List<Entry> log, BiConsumer<KeyId, JournalRecord> visitor) {
     Map<KeyId, KeyHistory> histories = new HashMap<>();
     Map<KeyId, StoredRecord> previousRecords = new HashMap<>();
     for (Entry entry : log.stream().filter(entry -> entry.type() == Entry.Type.COMMAND).toList()) {
       for (KeyId keyId : new LinkedHashSet<>(RecordParser.listKeys(entry.payload()))) {
-        for (LoggedRecord logged :
-            new RecordParser(keyId).parseRecords(entry.payload(), entry.index())) {
+        RecordParser parser = new RecordParser(keyId);
+        for (StoredRecord deletion : parser.parseDeletions(entry.payload(), entry.index())) {
+          visitor.accept(keyId, deletion.describe(keyId, /* previous= */ null));
+        }
+        for (LoggedRecord logged : parser.parseRecords(entry.payload(), entry.index())) {
           if (logged.previousIndex() == 0) {
             histories.put(keyId, new KeyHistory(new KeyRow(keyId, null, RowReader.EMPTY)));
             previousRecords.remove(keyId);

@@ -42,4 +42,18 @@ public record EngineLimits(
           /* maxDetailBytes= */ 8 << 20,
           /* maxCallWindowCount= */ 2048,
           /* maxUndeliveredBytesPerKey= */ 2 << 20);
+
+  public EngineLimits withFullEntryBytes(int byteCount) {
+    return new EngineLimits(
+        byteCount,
+        maxEntryBytes,
+        maxUncommittedEntryCount,
+        maxRoundStepCount,
+        maxDetachedRunCount,
+        pageRowCount,
+        maxBlockBytes,
+        maxDetailBytes,
+        maxCallWindowCount,
+        maxUndeliveredBytesPerKey);
+  }
 }

@@ -115,14 +115,8 @@ final class PoisonClient {
     var _ = admin.purgeInbox(KEY_TYPE.name(), key).join();
   }
 
-  /** Waits for as long as the inbox grows, because a message loop is paused only at its quota. */
   void awaitPaused(String key, String expectedError) {
-    for (Response.KeyState state = readKey(key); !state.paused(); state = readKey(key)) {
-      long inboxSize = state.inboxSize();
-      waitUntil(
-          "key " + key + " is paused",
-          () -> readKey(key).paused() || readKey(key).inboxSize() > inboxSize);
-    }
+    waitUntil("key " + key + " is paused", () -> readKey(key).paused());
     String error = readKey(key).error();
     if (!error.contains(expectedError)) {
       throw new IllegalStateException(
