@@ -1,5 +1,7 @@
 package dev.dockslip.server.containment;
 
+import java.lang.management.ThreadInfo;
+import java.util.concurrent.TimeUnit;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -13,10 +15,14 @@ final class HeapPolicy {
   /** From here on, callbacks that retain little each are stopped too. */
   private static final long CONTENDED_BYTES = HeapUsage.MAX_BYTES / 8 * 5;
 
+  /** How long a collection waits for the suspects to reach a poll. */
+  private static final long SUSPENSION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final HeapUsage heap = new HeapUsage();
   private final OldGenerationCollector collector = new OldGenerationCollector(heap);
   private final UnguardedThreads unguardedThreads;
   private boolean hasCollected;
+  private long suspensionNanos = System.nanoTime();
   private long retainedBytes;
 
   /** Whether a collection has confirmed that such callbacks fill the heap, and they still do. */
@@ -49,21 +55,32 @@ final class HeapPolicy {
     Set<Long> suspendedIds = new HashSet<>();
     if (hasCollected) {
       suspects.forEach(suspect -> suspect.stopAllocation(retainedBytes));
+      suspensionNanos = nowNanos;
     } else if (suspects.isEmpty() && !isContended) {
       collector.cancelRequest();
+      suspensionNanos = nowNanos;
     } else {
-      collector.requestCollection();
+      // A collection counts whatever is alive at its start, such as the result of a JDK call.
+      if (nowNanos - suspensionNanos >= SUSPENSION_TIMEOUT_NANOS
+          || suspects.stream().noneMatch(HeapPolicy::isRunnable)) {
+        collector.requestCollection();
+      }
       suspects.forEach(suspect -> suspendedIds.add(suspect.getThreadId()));
       if (isContended && !isShedding) {
         callbacks.forEach(callback -> suspendedIds.add(callback.getThreadId()));
       }
     }
     for (ObservedCallback callback : callbacks) {
-      callback.checkSuspension(!hasCollected && suspects.contains(callback), retainedBytes);
+      callback.checkUnpolledAllocation(!hasCollected && suspects.contains(callback), retainedBytes);
       if (isShedding) {
         callback.requestShedding(() -> isShedding);
       }
     }
     StopRequest.setSuspendedThreads(suspendedIds);
+  }
+
+  private static boolean isRunnable(AllocationWindow window) {
+    ThreadInfo info = ResourceGuard.THREADS.getThreadInfo(window.getThreadId());
+    return info != null && info.getThreadState() == Thread.State.RUNNABLE;
   }
 }

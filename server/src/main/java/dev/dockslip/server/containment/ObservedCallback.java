@@ -15,8 +15,8 @@ final class ObservedCallback extends AllocationWindow {
   /** The CPU time that a callback may use after its timeout. One that only waits is not stopped. */
   private static final long OVERTIME_CPU_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** The share of the free heap that a thread may allocate while it misses its suspension. */
-  private static final int UNSUSPENDED_DIVISOR = 4;
+  /** The share of the free heap that a suspended or stopped thread may allocate without a poll. */
+  private static final int UNPOLLED_DIVISOR = 4;
 
   private final GuardedThread guarded;
   private final Thread thread;
@@ -26,10 +26,8 @@ final class ObservedCallback extends AllocationWindow {
   private @Nullable Long cpuNanosAtTimeout;
   private @Nullable Violation heapViolation;
 
-  /**
-   * While the thread should be suspended, the allocated bytes at which it counts as unstoppable.
-   */
-  private @Nullable Long maxUnsuspendedBytes;
+  /** The allocated bytes at which the thread counts as unstoppable, unless it polls first. */
+  private @Nullable Long maxUnpolledBytes;
 
   ObservedCallback(GuardedThread guarded, long callbackId, long nowNanos, long retainedBytes) {
     this.guarded = guarded;
@@ -55,7 +53,6 @@ final class ObservedCallback extends AllocationWindow {
 
   void takeSample(long nowNanos, long retainedBytes) {
     guarded.heapGrowthBytes = getHeapGrowthBytes(retainedBytes);
-    escalateIfStillAllocating();
     long ageNanos = nowNanos - startNanos - guarded.getTimeoutExtensionNanos();
     if (ageNanos >= nextCpuCheckAgeNanos) {
       nextCpuCheckAgeNanos = ageNanos + OVERTIME_CPU_NANOS;
@@ -80,20 +77,26 @@ final class ObservedCallback extends AllocationWindow {
   }
 
   private void stopAllocation(long retainedBytes, boolean isConclusive) {
-    heapViolation = new Violation(createError(), isConclusive);
+    heapViolation =
+        new Violation(heapViolation == null ? createError() : heapViolation.error(), isConclusive);
     requestStop(heapViolation);
     restartWindow(retainedBytes);
   }
 
-  /** A thread that reaches no poll could exhaust the heap before a collection has ended. */
-  void checkSuspension(boolean isSuspended, long retainedBytes) {
-    if (!isSuspended) {
-      maxUnsuspendedBytes = null;
-    } else if (maxUnsuspendedBytes == null) {
+  /**
+   * A thread that reaches no poll cannot be suspended or stopped, and may exhaust the heap. Its
+   * verdict cannot wait for a collection, or for that: each further pause may cost the leadership.
+   */
+  void checkUnpolledAllocation(boolean isSuspended, long retainedBytes) {
+    if ((!isSuspended && heapViolation == null) || hasConclusiveHeapViolation()) {
+      maxUnpolledBytes = null;
+    } else if (maxUnpolledBytes == null || StopRequest.checkAndClearPoll(getThreadId())) {
       long freeBytes = HeapUsage.MAX_BYTES - retainedBytes;
-      maxUnsuspendedBytes =
-          getAllocatedBytes() + Math.max(MIN_LIMIT_BYTES, freeBytes / UNSUSPENDED_DIVISOR);
-    } else if (getAllocatedBytes() > maxUnsuspendedBytes && isRunning()) {
+      maxUnpolledBytes =
+          getAllocatedBytes() + Math.max(MIN_LIMIT_BYTES, freeBytes / UNPOLLED_DIVISOR);
+    } else if (getAllocatedBytes() > maxUnpolledBytes
+        && retainedBytes >= HeapUsage.MAX_BYTES / 2
+        && isRunning()) {
       stopAllocation(retainedBytes, /* isConclusive= */ true);
     }
   }
@@ -120,17 +123,6 @@ final class ObservedCallback extends AllocationWindow {
       Error error =
           new Error("the application crashed the JVM of process " + ProcessHandle.current().pid());
       guarded.reportViolation(callbackId, new Violation(error, /* isConclusive= */ true));
-    }
-  }
-
-  /** Does not wait for the heap to grow again, since each further pause may cost the leadership. */
-  private void escalateIfStillAllocating() {
-    if (heapViolation != null
-        && !heapViolation.isConclusive()
-        && getBytesAllocatedInWindow() > MIN_LIMIT_BYTES
-        && isRunning()) {
-      heapViolation = new Violation(heapViolation.error(), /* isConclusive= */ true);
-      guarded.reportViolation(callbackId, heapViolation);
     }
   }
 

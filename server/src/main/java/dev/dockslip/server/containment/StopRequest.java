@@ -31,6 +31,7 @@ final class StopRequest {
   private final StopPointSelector selector;
   private final BooleanSupplier isValid;
   private final Supplier<Error> errorSupplier;
+  private volatile boolean hasPolled;
 
   /** Creates a request. The stopped thread calls {@code errorSupplier} for each error. */
   StopRequest(
@@ -47,6 +48,16 @@ final class StopRequest {
 
   static boolean hasRequest(long threadId) {
     return REQUESTS_BY_THREAD_ID.containsKey(threadId);
+  }
+
+  /** Returns whether the thread has a request, and has polled since the previous call. */
+  static boolean checkAndClearPoll(long threadId) {
+    StopRequest request = REQUESTS_BY_THREAD_ID.get(threadId);
+    if (request == null || !request.hasPolled) {
+      return false;
+    }
+    request.hasPolled = false;
+    return true;
   }
 
   /** Makes exactly the threads with {@code threadIds} wait at their polls. */
@@ -85,8 +96,11 @@ final class StopRequest {
       awaitResumption(threadId);
     }
     StopRequest request = REQUESTS_BY_THREAD_ID.get(threadId);
-    if (request != null && request.isValid.getAsBoolean() && request.selector.isStopPoint()) {
-      throw request.errorSupplier.get();
+    if (request != null && request.isValid.getAsBoolean()) {
+      request.hasPolled = true;
+      if (request.selector.isStopPoint()) {
+        throw request.errorSupplier.get();
+      }
     }
   }
 

@@ -32,6 +32,18 @@ public enum StopScenario implements Function<CompletableFuture<?>, String> {
     }
   },
 
+  /** Each list is built in one call of the JDK, which reaches no poll. */
+  DROP_LISTS_OF_JDK {
+    @Override
+    public String apply(CompletableFuture<?> violation) {
+      long elementCount = 0;
+      for (int pass = 0; pass < 30; pass++) {
+        elementCount += LongStream.range(0, HEAP_BYTES / 250).boxed().toList().size();
+      }
+      return "has elements: " + (elementCount > 0);
+    }
+  },
+
   /** The stop is requested while the thread is inside the JDK, and its next poll is in close. */
   CLOSE_AFTER_JDK_CALL {
     @Override

@@ -58,6 +58,13 @@ class StopTest {
   }
 
   @Test
+  void garbageOfLongJdkCallsCausesNoStop() {
+    assertThat(runScenario(StopScenario.DROP_LISTS_OF_JDK, "-Xmn8m"))
+        .content()
+        .contains("has elements: true", "violation: null");
+  }
+
+  @Test
   void stopDuringJdkCallLetsResourceClose() {
     assertThat(runScenario(StopScenario.CLOSE_AFTER_JDK_CALL, "-Xmn8m"))
         .content()
