@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.engine.spi.HeapContentionError;
 import dev.dockslip.engine.spi.Violation;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
@@ -31,6 +32,22 @@ class QuarantineTest {
 
     assertThat(handlerRunCount).isEqualTo(3);
     assertKeyIsPaused();
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "K3", message = "runs of the input")
+  void inputThatEndsEachLeaderAtOnceIsQuarantined() {
+    for (int count = 0; count < 3; count++) {
+      Execution run = startRunAfter(Duration.ofMinutes(1));
+      leader.detachRun(run);
+      fixture.finishRound(leader);
+      run.execute();
+      replaceLeader();
+    }
+
+    completeRun(startRunAfter(Duration.ofMinutes(1)));
+
+    assertThat(handlerRunCount).as("runs of the input").isEqualTo(3);
   }
 
   @Test

@@ -1,11 +1,11 @@
 package dev.dockslip.server.containment;
 
 import java.lang.management.ThreadInfo;
-import java.util.concurrent.TimeUnit;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Decides which threads are stopped for the heap's growth. The estimate of that growth includes

@@ -16,6 +16,10 @@ import dev.dockslip.server.cluster.LocalCluster;
 import dev.dockslip.server.cluster.LocalNode;
 import dev.dockslip.server.containment.FaultyApplication.Action;
 import dev.dockslip.server.containment.FaultyApplication.EntryPoint;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -113,9 +117,13 @@ class ContainmentTest {
     assertThat(countCrashReports() - earlierCrashCount)
         .isEqualTo(action == Action.CRASH_IN_NATIVE_CODE ? 1 : 0);
     if (action == Action.RETAIN_IN_JDK_LOOP) {
-      // The run is still filling its node's heap, which would be a second fault in the next case.
-      cluster.getNodes().forEach(LocalNode::kill);
-      restartLostNodes();
+      // The fault lasts until the JVM throws its error, to the run or to a thread of the node.
+      waitUntil(
+          "the run has ended",
+          () -> cluster.getNodes().stream().anyMatch(ContainmentTest::hasJdkLoopEnded));
+      assertThat(awaitCount(submitEvent(key + "-later", EntryPoint.HANDLER, Action.RETURN)))
+          .isOne();
+      assertThat(countLostNodes()).isLessThanOrEqualTo(maxLostNodeCount);
       assertThat(isPaused(key)).isTrue();
     }
   }
@@ -176,6 +184,16 @@ class ContainmentTest {
 
   private static Response.KeyState readKey(String key) {
     return awaitResult(client.getStateReader().readKey(KEYS.name(), key));
+  }
+
+  private static boolean hasJdkLoopEnded(LocalNode node) {
+    try {
+      return !node.isAlive()
+          || Files.readString(node.getLogFile(), StandardCharsets.ISO_8859_1)
+              .contains(FaultyApplication.JDK_LOOP_END);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   private static int countCrashReports() {

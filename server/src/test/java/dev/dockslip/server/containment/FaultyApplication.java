@@ -34,6 +34,7 @@ public final class FaultyApplication implements ApplicationProvider {
   private static final Service<String, String> SERVICE =
       new Service<>("local", Codec.utf8(), Codec.utf8());
 
+  static final String JDK_LOOP_END = "The loop inside the JDK has ended";
   private static final MethodType EXIT_TYPE = MethodType.methodType(void.class, int.class);
 
   /** Keeps the compiler from removing allocations. */
@@ -125,12 +126,17 @@ public final class FaultyApplication implements ApplicationProvider {
           CompletableFuture.runAsync(
                   () -> retainArrays(new ArrayList<>(), 1024), Thread.ofPlatform()::start)
               .join();
-      case RETAIN_IN_JDK_LOOP ->
+      case RETAIN_IN_JDK_LOOP -> {
+        try {
           garbage =
               LongStream.range(0, Long.MAX_VALUE)
                   .mapToObj(Long::toBinaryString)
                   .distinct()
                   .toList();
+        } finally {
+          System.out.println(JDK_LOOP_END);
+        }
+      }
       case ALLOCATE_MAX_ARRAY -> garbage = new byte[Integer.MAX_VALUE];
       case ALLOCATE_ARRAY_IN_JDK -> garbage = new ArrayList<>(2_000_000_000);
       case EXIT -> System.exit(1);
