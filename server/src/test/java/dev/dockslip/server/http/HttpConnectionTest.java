@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -26,6 +27,7 @@ class HttpConnectionTest {
   private static final int MAX_BODY_BYTES = 100 << 20;
 
   private final List<CompletableFuture<ApiResponse>> pendingResponses = new ArrayList<>();
+  private final List<MemoryReservation> reservations = new ArrayList<>();
   private final List<Consumer<Object>> eventSinks = new ArrayList<>();
   private final AtomicLong nanoTime = new AtomicLong();
   private final BufferBudget budget = new BufferBudget(128 << 20, nanoTime::get);
@@ -216,6 +218,38 @@ class HttpConnectionTest {
   }
 
   @Test
+  void readWaitsUntilAStalledClientCanBeClosed() {
+    ApiResponse large = ApiResponse.ofBytes("text/plain", new byte[30 << 20]);
+    uploadPartially(channel);
+    EmbeddedChannel reader = openChannel();
+    reader.freezeTime();
+    sendText(reader, createHead("HEAD /deferred", ""));
+    pendingResponses.getLast().complete(large);
+    assertThat(sendText(reader, "")).isEmpty();
+
+    nanoTime.addAndGet(BufferBudget.STALL_TIMEOUT.toNanos());
+    reader.advanceTimeBy(BufferBudget.STALL_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+    reader.runPendingTasks();
+    pendingResponses.getLast().complete(large);
+
+    assertThat(sendText(reader, "")).startsWith("HTTP/1.1 200");
+    assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void runningRequestReservesMemoryUntilItIsAnswered() {
+    sendText(channel, createHead("POST /deferred", ""));
+    MemoryReservation memory = reservations.getFirst();
+    assertThat(memory.tryReserveBytes(100 << 20)).isTrue();
+    assertThat(memory.tryReserveBytes(100 << 20)).isFalse();
+
+    completeResponses(ApiResponse.ofJson(List.of()));
+
+    assertThat(memory.tryReserveBytes(1)).isFalse();
+    assertThat(budget.ensureCapacity(128 << 20, 128 << 20)).as("all memory is released").isTrue();
+  }
+
+  @Test
   void requestThatWaitsForTheNodeIsNotClosed() {
     uploadPartially(channel);
     channel.writeInbound(Unpooled.wrappedBuffer(new byte[1 << 20]));
@@ -381,7 +415,8 @@ class HttpConnectionTest {
     public void addChunk(ByteBuf chunk) {}
 
     @Override
-    public CompletableFuture<ApiResponse> finishRequest() {
+    public CompletableFuture<ApiResponse> finishRequest(MemoryReservation memory) {
+      reservations.add(memory);
       pendingResponses.add(new CompletableFuture<>());
       return pendingResponses.getLast();
     }
