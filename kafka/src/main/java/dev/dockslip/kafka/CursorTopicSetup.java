@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongBinaryOperator;
-import org.apache.kafka.clients.admin.AdminClient;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -41,9 +41,9 @@ final class CursorTopicSetup {
   private final String cursorTopic;
   private final String outputTopic;
   private final int outputReplicaCount;
-  private final AdminClient admin;
+  private final Admin admin;
 
-  CursorTopicSetup(String cursorTopic, TopicDescription output, AdminClient admin) {
+  CursorTopicSetup(String cursorTopic, TopicDescription output, Admin admin) {
     this.cursorTopic = cursorTopic;
     outputTopic = output.name();
     outputReplicaCount =

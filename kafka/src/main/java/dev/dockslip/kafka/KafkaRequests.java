@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import org.apache.kafka.clients.admin.AdminClient;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
@@ -72,8 +72,7 @@ final class KafkaRequests {
   }
 
   /** Throws {@link IllegalStateException} if {@code topic} does not exist. */
-  static TopicDescription describeTopic(AdminClient admin, String topic)
-      throws InterruptedException {
+  static TopicDescription describeTopic(Admin admin, String topic) throws InterruptedException {
     try {
       return requireNonNull(
           awaitResult(admin.describeTopics(List.of(topic)).allTopicNames()).get(topic));
@@ -82,7 +81,7 @@ final class KafkaRequests {
     }
   }
 
-  static Config readTopicConfig(AdminClient admin, String topic) throws InterruptedException {
+  static Config readTopicConfig(Admin admin, String topic) throws InterruptedException {
     var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
     try {
       return awaitResult(

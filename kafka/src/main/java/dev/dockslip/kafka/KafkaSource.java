@@ -377,7 +377,7 @@ final class KafkaSource implements Connector {
   }
 
   /** Returns a positive number, with 62 bits of the topic's random id. */
-  private static long computeFingerprint(Uuid id) {
+  static long computeFingerprint(Uuid id) {
     return ((id.getMostSignificantBits() ^ id.getLeastSignificantBits()) >>> 1) | 1;
   }
 

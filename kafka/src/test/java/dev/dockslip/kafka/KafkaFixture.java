@@ -7,6 +7,7 @@ import dev.dockslip.examples.freight.FreightApplication;
 import dev.dockslip.examples.freight.ShipmentUpdate;
 import dev.dockslip.kafka.local.LocalBroker;
 import dev.dockslip.server.cluster.LocalCluster;
+import dev.dockslip.server.cluster.LocalClusterBuilder;
 import dev.dockslip.server.cluster.LoopbackPorts;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -60,20 +61,21 @@ final class KafkaFixture implements AutoCloseable {
 
   KafkaFixture() throws IOException, InterruptedException {
     broker = new LocalBroker(directory.resolve("broker"), JVM_OPTIONS);
-    cluster =
-        LocalCluster.builder(directory.resolve("cluster"))
-            .partitionCount(3)
-            .applicationProvider(FreightApplication.class)
-            // Pings call no service.
-            .applicationProperty(
-                FreightApplication.SERVICES_URL,
-                "http://127.0.0.1:" + LoopbackPorts.reserveRange(1))
-            .setting("log.retention", "8MiB")
-            .setting("limits.min-free-disk", "16MiB")
-            .jvmOptions(JVM_OPTIONS)
-            .start();
+    cluster = configureCluster(directory).start();
     client = DockslipClient.connect(cluster.getClientAddresses());
     admin = broker.getClients().createAdmin();
+  }
+
+  static LocalClusterBuilder configureCluster(Path directory) {
+    return LocalCluster.builder(directory.resolve("cluster"))
+        .partitionCount(3)
+        .applicationProvider(FreightApplication.class)
+        // Pings call no service.
+        .applicationProperty(
+            FreightApplication.SERVICES_URL, "http://127.0.0.1:" + LoopbackPorts.reserveRange(1))
+        .setting("log.retention", "8MiB")
+        .setting("limits.min-free-disk", "16MiB")
+        .jvmOptions(JVM_OPTIONS);
   }
 
   static ProducerRecord<byte[], byte[]> createPing(String topic, String key, String eventId) {
@@ -108,6 +110,10 @@ final class KafkaFixture implements AutoCloseable {
   }
 
   long readEventCount(String key) {
+    return readEventCount(client, key);
+  }
+
+  static long readEventCount(DockslipClient client, String key) {
     return client
         .getStateReader()
         .readKey(FreightApplication.SHIPMENTS.name(), key)

@@ -27,6 +27,10 @@ final class RunningConnector implements AutoCloseable {
     return new RunningConnector(stop -> new KafkaSource(settings, false, client, clients, stop));
   }
 
+  CompletableFuture<Void> getTermination() {
+    return termination;
+  }
+
   /** Asserts that {@code condition} becomes true before the connector ends. */
   void expectWhileRunning(String description, BooleanSupplier condition)
       throws InterruptedException {

@@ -1,6 +1,7 @@
 package dev.dockslip.kafka;
 
 import static dev.dockslip.kafka.KafkaFixture.sendPings;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.dockslip.client.ClientSettings;
@@ -8,13 +9,20 @@ import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.server.cluster.LocalNode;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -49,6 +57,29 @@ class SourceRecoveryTest {
       source.expectFailure("FENCED", () -> fixture.readEventCount(topic) > 1);
       assertThatCode(() -> successor.advancePosition(1).join()).doesNotThrowAnyException();
     }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CONNECT-F2", message = "stored offset")
+  void supersededFirstRunDoesNotStoreEndOfTopic() throws Exception {
+    // Like a paused process, it has opened the partition's producer after its successor's claim.
+    try (var source = startAtEnd(() -> openProducer("topic-id"))) {
+      source.expectFailure("FENCED", () -> false);
+    }
+
+    assertThat(openProducer("0").getHighestPosition()).as("stored offset").isZero();
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CONNECT-F2", type = CompletionException.class, message = "FENCED")
+  void firstRunReopensPartitionThatPredecessorHasOpenedLate() throws Exception {
+    CompletableFuture<Void> termination;
+    try (var source = startAtEnd(() -> openProducer("0"))) {
+      termination = source.getTermination();
+    }
+
+    termination.join();
+    assertThat(openProducer("0").getResumePosition()).isEqualTo(1);
   }
 
   @Test
@@ -109,6 +140,31 @@ class SourceRecoveryTest {
         new SourceSettings(
             topic, topic, "shipment", SourceSettings.Start.EARLIEST, deadLetterTopic);
     return new KafkaSource(settings, false, fixture.client, clients, stopRequest);
+  }
+
+  /** Runs {@code afterOpening} once, when the source has opened the producers of its partitions. */
+  private RunningConnector startAtEnd(Runnable afterOpening) {
+    Map<String, String> properties = Map.of("bootstrap.servers", fixture.broker.getAddress());
+    var hasRun = new AtomicBoolean();
+    var interceptingClients =
+        new KafkaClients(properties) {
+          @Override
+          public KafkaConsumer<byte[], byte[]> createConsumer() {
+            var deserializer = new ByteArrayDeserializer();
+            return new KafkaConsumer<>(Map.copyOf(properties), deserializer, deserializer) {
+              @Override
+              public void assign(Collection<TopicPartition> partitions) {
+                if (!hasRun.getAndSet(true)) {
+                  afterOpening.run();
+                }
+                super.assign(partitions);
+              }
+            };
+          }
+        };
+    var settings = new SourceSettings(topic, topic, "shipment", SourceSettings.Start.LATEST, null);
+    return new RunningConnector(
+        stop -> new KafkaSource(settings, false, fixture.client, interceptingClients, stop));
   }
 
   private Producer openProducer(String suffix) {

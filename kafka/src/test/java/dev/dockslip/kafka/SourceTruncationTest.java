@@ -5,6 +5,7 @@ import static dev.dockslip.kafka.KafkaFixture.sendPings;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -13,6 +14,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -30,6 +32,7 @@ class SourceTruncationTest {
   private static final String STOPPED_TOPIC = "truncated-stopped";
   private static final String KILLED_TOPIC = "truncated-killed";
   private static final String INTACT_TOPIC = "truncated-not";
+  private static final String ROLLED_BACK_TOPIC = "truncated-not-rolled-back";
 
   private final KafkaFixture fixture;
 
@@ -40,7 +43,7 @@ class SourceTruncationTest {
   @BeforeAll
   @Timeout(300)
   void truncateLogs() throws IOException, InterruptedException {
-    List<String> topics = List.of(STOPPED_TOPIC, KILLED_TOPIC, INTACT_TOPIC);
+    List<String> topics = List.of(STOPPED_TOPIC, KILLED_TOPIC, INTACT_TOPIC, ROLLED_BACK_TOPIC);
     Map<String, Long> flushedSizes = new HashMap<>();
     for (String topic : topics) {
       fixture.broker.createTopic(topic, 1);
@@ -84,6 +87,21 @@ class SourceTruncationTest {
     expectEventCount(INTACT_TOPIC, 8);
     sendPings(fixture.broker, INTACT_TOPIC, 0, 1);
     expectEventCount(INTACT_TOPIC, 9);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "MIXED-F13", type = CompletionException.class, message = "was truncated")
+  void continuesAfterReleaseWithoutLeaderEpochsHasReadNewEpoch() throws InterruptedException {
+    String topic = ROLLED_BACK_TOPIC;
+    fixture
+        .client
+        .openProducer(ProducerSettings.named("kafka/" + topic + "/" + topic + "/topic-id"))
+        .close();
+    submitWithoutResumePosition(topic, 5);
+
+    expectEventCount(topic, 8);
+    sendPings(fixture.broker, topic, 0, 1);
+    expectEventCount(topic, 9);
   }
 
   /** Leaves the positions of a source that was killed right after it had submitted a record. */

@@ -8,15 +8,27 @@ import dev.dockslip.client.Cursor;
 import dev.dockslip.client.EmitBatch;
 import dev.dockslip.client.Emitted;
 import dev.dockslip.examples.freight.FreightApplication;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ForwardingAdmin;
+import org.apache.kafka.clients.admin.ListPartitionReassignmentsOptions;
+import org.apache.kafka.clients.admin.ListPartitionReassignmentsResult;
+import org.apache.kafka.clients.admin.PartitionReassignment;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
@@ -55,6 +67,58 @@ class TransactionWriterTest {
       second.writeBatches(List.of(createBatch(2, "two")));
     }
     assertThat(fixture.readValuesUntil(topic, "two")).containsExactly("one", "two");
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CONNECT-F4", message = "Expecting code to raise a throwable")
+  void fencedInstanceStopsBeforeItsSuccessorHasCommitted() throws InterruptedException {
+    String cursorTopic = topic + "-cursors";
+    try (TransactionWriter first = createWriter(cursorTopic)) {
+      first.claimSink();
+      var slowClients =
+          new KafkaClients(Map.of("bootstrap.servers", fixture.broker.getAddress())) {
+            /** Runs between the successor's initialization and its first commit. */
+            @Override
+            public KafkaConsumer<byte[], byte[]> createConsumer() {
+              assertThatThrownBy(() -> first.writeBatches(List.of(createBatch(1, "stale"))))
+                  .hasMessageContaining("superseded");
+              return super.createConsumer();
+            }
+          };
+
+      try (TransactionWriter second = createWriter(cursorTopic, slowClients)) {
+        assertThat(second.claimSink()).isEmpty();
+        second.writeBatches(List.of(createBatch(1, "one")));
+      }
+    }
+    assertThat(fixture.readValuesUntil(topic, "one")).containsExactly("one");
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CONNECT-F5", type = KafkaException.class, message = "eplication factor")
+  void doesNotCountReplicasThatReassignmentRemoves() throws Exception {
+    var move = new PartitionReassignment(List.of(1, 2, 3), List.of(1), List.of(2, 3));
+    var constructor =
+        ListPartitionReassignmentsResult.class.getDeclaredConstructor(KafkaFuture.class);
+    constructor.setAccessible(true);
+    var result =
+        constructor.newInstance(
+            KafkaFuture.completedFuture(Map.of(new TopicPartition(topic, 0), move)));
+    var admin =
+        new ForwardingAdmin(Map.of("bootstrap.servers", fixture.broker.getAddress())) {
+          @Override
+          public ListPartitionReassignmentsResult listPartitionReassignments(
+              Optional<Set<TopicPartition>> partitions, ListPartitionReassignmentsOptions options) {
+            return result;
+          }
+        };
+
+    try (admin) {
+      prepareCursorTopicForThreeReplicas(topic + "-cursors", admin);
+    }
+
+    assertThat(fixture.readTopicSettings(topic + "-cursors"))
+        .containsEntry("cleanup.policy", "compact");
   }
 
   @Test
@@ -197,17 +261,26 @@ class TransactionWriterTest {
   }
 
   private void prepareCursorTopicForThreeReplicas(String cursorTopic) throws InterruptedException {
+    prepareCursorTopicForThreeReplicas(cursorTopic, fixture.admin);
+  }
+
+  private void prepareCursorTopicForThreeReplicas(String cursorTopic, Admin admin)
+      throws InterruptedException {
     List<Node> replicas = Collections.nCopies(3, Node.noNode());
     var partition = new TopicPartitionInfo(0, Node.noNode(), replicas, replicas);
     var output = new TopicDescription(topic, false, List.of(partition));
-    new CursorTopicSetup(cursorTopic, output, fixture.admin).prepareTopic();
+    new CursorTopicSetup(cursorTopic, output, admin).prepareTopic();
   }
 
   private TransactionWriter createWriter(String cursorTopic) {
+    return createWriter(cursorTopic, fixture.broker.getClients());
+  }
+
+  private TransactionWriter createWriter(String cursorTopic, KafkaClients clients) {
     return new TransactionWriter(
         new SinkSettings("name", "output", topic, cursorTopic),
         clusterId,
-        fixture.broker.getClients(),
+        clients,
         new CompletableFuture<>());
   }
 

@@ -19,6 +19,7 @@ import dev.dockslip.examples.freight.ShipmentUpdate.Cause;
 import dev.dockslip.testkit.EventResult;
 import dev.dockslip.testkit.Scenarios;
 import dev.dockslip.testkit.TestRuntime;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -117,6 +118,49 @@ class FreightRulesTest {
 
     assertThat(runtime.getCalls(Services.PAYMENTS)).hasSize(2);
     assertThat(getShipment().contract.carrierId()).isEqualTo("CAR-2");
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CONNECT-F1", message = "Expected size: 1")
+  void approachDuringOpenHoldBooksDockOnceItIsPlaced() {
+    submitDuringPaymentOutage(
+        createMessage(CarrierMessage.APPROACHING),
+        createMessage(CarrierMessage.APPROACHING),
+        createMessage("delayed"));
+
+    assertThat(runtime.getCalls(Services.DOCKS)).hasSize(1);
+    assertThat(getShipment().dockBookingId).isEqualTo("booking-1");
+  }
+
+  @Test
+  void shipmentThatIsDeliveredDuringOpenHoldBooksNoDock() {
+    submitDuringPaymentOutage(
+        createMessage(CarrierMessage.APPROACHING), createMessage(CarrierMessage.DELIVERED));
+
+    assertThat(runtime.getCalls(Services.DOCKS)).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CONNECT-F1", message = "\\+15550100")
+  void checkInWithoutDeviceTextsDriverOfOpenHold() {
+    submitDuringPaymentOutage(new GpsPing("ping", 1, 0, 0, 0, null, 0));
+
+    assertThat(runtime.getCalls(Services.TEXTS))
+        .extracting(call -> call.request().recipient())
+        .containsExactly("+15550100");
+  }
+
+  private void submitDuringPaymentOutage(ShipmentEvent... events) {
+    runtime.fakeService(Services.PAYMENTS, FreightRulesTest::failAttempt);
+    runtime.submitBatch(SHIPMENTS, KEY, List.of(createTender("CAR-1")));
+    runtime.advanceTime(Duration.ofMinutes(2));
+    List.of(events).forEach(this::submit);
+    runtime.advanceTime(Duration.ofMinutes(121));
+    assertThat(getShipment().contract).isNull();
+
+    fakeServices(runtime);
+    runtime.advanceTime(Duration.ofMinutes(20));
+    assertThat(getShipment().contract).isNotNull();
   }
 
   @Test

@@ -1,0 +1,156 @@
+package dev.dockslip.kafka;
+
+import static dev.dockslip.kafka.KafkaFixture.sendPings;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.client.DockslipClient;
+import dev.dockslip.client.Producer;
+import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.client.Submission;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.server.cluster.LocalCluster;
+import dev.dockslip.server.cluster.LocalNode;
+import dev.dockslip.testsupport.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A source with {@code start = latest} follows 3 old records, and then the cluster is restored. */
+@ExtendWith(KafkaFixture.Resolver.class)
+@Timeout(300)
+class SourceRestoreTest {
+  private static final int OLD_RECORD_COUNT = 3;
+
+  private final KafkaFixture fixture;
+  private final String topic = "restore-" + UUID.randomUUID();
+
+  SourceRestoreTest(KafkaFixture fixture) throws InterruptedException {
+    this.fixture = fixture;
+    fixture.broker.createTopic(topic, 1);
+    sendPings(fixture.broker, topic, 0, OLD_RECORD_COUNT);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CONNECT-F3", message = "event count")
+  void skipsOldRecordsAfterRestoreOfBackupWithoutStartOffset(@TempDir Path directory)
+      throws Exception {
+    try (LocalCluster cluster = KafkaFixture.configureCluster(directory).nodeCount(1).start()) {
+      String otherKey;
+      try (var client = connectClient(cluster)) {
+        storeFingerprint(client);
+        otherKey = storePositionsOnOtherPartition(client);
+      }
+      restoreNode(cluster.getNodes().getFirst(), directory.resolve("original"));
+      cluster.awaitReady(LocalCluster.START_TIMEOUT);
+
+      try (var client = connectClient(cluster)) {
+        sendPingsWithKey(otherKey, 2);
+        sendPings(fixture.broker, topic, 0, 1);
+        expectOneEvent(client);
+      }
+    }
+  }
+
+  /** Models the restore of the partitions that knew the offset, to a time before the first run. */
+  @Test
+  @ExpectedFailure(bugs = "CONNECT-F3", message = "stored start offset")
+  void startOffsetIsStoredApartFromResumePosition() throws Exception {
+    startSource(fixture.client, "first").close();
+    long position = openProducer(fixture.client, "first", "0/start-offset").getHighestPosition();
+    assertThat(position).as("stored start offset").isPositive();
+
+    openProducer(fixture.client, "test", "0/start-offset").advancePosition(position).join();
+    storeFingerprint(fixture.client);
+    sendPings(fixture.broker, topic, 0, 1);
+
+    expectOneEvent(fixture.client);
+  }
+
+  /** Waits for the cluster format with which a recovery lowers resume positions. */
+  private static DockslipClient connectClient(LocalCluster cluster) throws InterruptedException {
+    while (true) {
+      var client = DockslipClient.connect(cluster.getClientAddresses());
+      if (client.getPlacement().formatVersion() >= Request.OpenNamedProducer.MIN_FORMAT_VERSION) {
+        return client;
+      }
+      client.close();
+      Thread.sleep(100);
+    }
+  }
+
+  private void storeFingerprint(DockslipClient client) throws InterruptedException {
+    long fingerprint =
+        KafkaSource.computeFingerprint(KafkaRequests.describeTopic(fixture.admin, topic).topicId());
+    openProducer(client, "test", "topic-id").advancePosition(fingerprint).join();
+  }
+
+  /**
+   * Applies offsets 3 and 4 to a key of another partition than that of the topic's records. As in
+   * the release with cluster format 2, only a partition with inputs learns the settled position.
+   */
+  private String storePositionsOnOtherPartition(DockslipClient client) {
+    var placement = client.getPlacement();
+    String key =
+        Stream.iterate("a", previous -> previous + "a")
+            .filter(other -> !placement.findPartition(other).equals(placement.findPartition(topic)))
+            .findFirst()
+            .orElseThrow();
+    Submission ping =
+        Submission.ofBytes("shipment", key, KafkaFixture.createPing(topic, key, "ping").value());
+    Producer producer = openProducer(client, "test", "0");
+    for (int position = OLD_RECORD_COUNT + 1; position <= OLD_RECORD_COUNT + 2; position++) {
+      var _ = producer.submit(ping.withPosition(position));
+      producer.flush();
+    }
+    return key;
+  }
+
+  private void sendPingsWithKey(String key, int count) throws InterruptedException {
+    try (var producer = fixture.broker.getClients().createProducer(null)) {
+      for (int index = 0; index < count; index++) {
+        KafkaRequests.awaitResult(producer.send(KafkaFixture.createPing(topic, key, "ping")));
+      }
+    }
+  }
+
+  private static void restoreNode(LocalNode node, Path originalDirectory) throws IOException {
+    node.stop();
+    Files.move(node.getDataDirectory(), originalDirectory);
+    try (Stream<Path> paths = Files.walk(originalDirectory)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, node.getDataDirectory().resolve(originalDirectory.relativize(path)));
+      }
+    }
+    String configuration = node.getConfigurationFile().toString();
+    assertThat(
+            KafkaCommand.createCommandLine()
+                .execute("trust-data-directory", "--config", configuration))
+        .as("exit status")
+        .isZero();
+    node.start();
+  }
+
+  private void expectOneEvent(DockslipClient client) throws InterruptedException {
+    try (var source = startSource(client, "test")) {
+      source.expectWhileRunning("an event", () -> KafkaFixture.readEventCount(client, topic) > 0);
+    }
+    assertThat(KafkaFixture.readEventCount(client, topic)).as("event count").isEqualTo(1);
+  }
+
+  private RunningConnector startSource(DockslipClient client, String name) {
+    var settings = new SourceSettings(name, topic, "shipment", SourceSettings.Start.LATEST, null);
+    return new RunningConnector(
+        stop -> new KafkaSource(settings, false, client, fixture.broker.getClients(), stop));
+  }
+
+  private Producer openProducer(DockslipClient client, String sourceName, String suffix) {
+    return client.openProducer(
+        ProducerSettings.named("kafka/" + sourceName + "/" + topic + "/" + suffix));
+  }
+}
