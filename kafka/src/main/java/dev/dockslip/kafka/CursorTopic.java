@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -17,7 +18,10 @@ import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
-/** One sink's entry in partition 0 of a compacted topic. */
+/**
+ * One sink's records in partition 0 of a compacted topic: its checkpoint, and the announcement of
+ * the instance that started last.
+ */
 final class CursorTopic {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
@@ -26,14 +30,45 @@ final class CursorTopic {
   /** Differs from every sink's key, which starts with {@code dockslip/}. */
   private static final String BARRIER_KEY = "dockslip-barrier";
 
+  private static final String ANNOUNCEMENT_KEY_PREFIX = "dockslip-instance/";
+
+  /** Bounds the search for an announcement. A successor repeats it with each of its attempts. */
+  private static final long ANNOUNCEMENT_WINDOW_OFFSET_COUNT = 8 * FIRST_WINDOW_OFFSET_COUNT;
+
+  /** What the topic holds for the sink. */
+  record Contents(SinkCheckpoint checkpoint, boolean hasLaterInstance) {}
+
   private final TopicPartition partition;
   private final byte[] key;
+  private final byte[] announcementKey;
+  private final byte[] instanceId = UUID.randomUUID().toString().getBytes(UTF_8);
   private final KafkaClients clients;
+
+  /** The offset of this instance's latest announcement, or -1. */
+  private long announcementOffset = -1;
 
   CursorTopic(String topic, String key, KafkaClients clients) {
     partition = new TopicPartition(topic, 0);
     this.key = key.getBytes(UTF_8);
+    announcementKey = (ANNOUNCEMENT_KEY_PREFIX + key).getBytes(UTF_8);
     this.clients = clients;
+  }
+
+  /** Announces this instance outside a transaction, which a predecessor could abort. */
+  void announceInstance() throws InterruptedException {
+    KafkaProducer<byte[], byte[]> producer = clients.createProducer(null);
+    try {
+      var record =
+          new ProducerRecord<>(
+              partition.topic(), partition.partition(), announcementKey, instanceId);
+      announcementOffset = KafkaRequests.awaitResult(producer.send(record)).offset();
+    } finally {
+      producer.close(Duration.ZERO);
+    }
+  }
+
+  boolean hasAnnouncedInstance() {
+    return announcementOffset >= 0;
   }
 
   ProducerRecord<byte[], byte[]> createRecord(SinkCheckpoint checkpoint) {
@@ -46,8 +81,7 @@ final class CursorTopic {
    * the log is the offset of a barrier record, which {@code producer} writes and aborts. The read
    * waits until every sink's transaction before that record is decided.
    */
-  SinkCheckpoint readLatestCheckpoint(KafkaProducer<byte[], byte[]> producer)
-      throws InterruptedException {
+  Contents readLatestContents(KafkaProducer<byte[], byte[]> producer) throws InterruptedException {
     var barrier =
         new ProducerRecord<>(
             partition.topic(), partition.partition(), BARRIER_KEY.getBytes(UTF_8), new byte[0]);
@@ -55,29 +89,42 @@ final class CursorTopic {
     long barrierOffset = KafkaRequests.awaitResult(producer.send(barrier)).offset();
     producer.abortTransaction();
     try (KafkaConsumer<byte[], byte[]> consumer = clients.createConsumer()) {
-      return readCheckpoint(consumer, barrierOffset + 1);
+      return readContents(consumer, barrierOffset + 1);
     }
   }
 
   /** Returns a committed checkpoint, possibly an earlier one, without waiting for transactions. */
-  SinkCheckpoint readStableCheckpoint() {
+  Contents readStableContents() {
     try (KafkaConsumer<byte[], byte[]> consumer = clients.createConsumer()) {
-      return readCheckpoint(
+      return readContents(
           consumer, requireNonNull(consumer.endOffsets(List.of(partition)).get(partition)));
     }
+  }
+
+  private Contents readContents(KafkaConsumer<byte[], byte[]> consumer, long endOffset) {
+    consumer.assign(List.of(partition));
+    long firstOffset = requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition));
+    long windowStart =
+        Math.max(
+            Math.max(firstOffset, announcementOffset + 1),
+            endOffset - ANNOUNCEMENT_WINDOW_OFFSET_COUNT);
+    ConsumerRecord<byte[], byte[]> announcement =
+        findLastRecord(consumer, announcementKey, windowStart, endOffset);
+    return new Contents(
+        readCheckpoint(consumer, firstOffset, endOffset),
+        announcement != null && !Arrays.equals(announcement.value(), instanceId));
   }
 
   /**
    * Searches backwards, in windows of doubling size. Compaction leaves a day of commit markers in
    * the log, and an active sink's record is near its end.
    */
-  private SinkCheckpoint readCheckpoint(KafkaConsumer<byte[], byte[]> consumer, long endOffset) {
-    consumer.assign(List.of(partition));
-    long firstOffset = requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition));
+  private SinkCheckpoint readCheckpoint(
+      KafkaConsumer<byte[], byte[]> consumer, long firstOffset, long endOffset) {
     long windowEnd = endOffset;
     for (long size = FIRST_WINDOW_OFFSET_COUNT; windowEnd > firstOffset; size *= 2) {
       long windowStart = Math.max(firstOffset, windowEnd - size);
-      ConsumerRecord<byte[], byte[]> record = findLastRecord(consumer, windowStart, windowEnd);
+      ConsumerRecord<byte[], byte[]> record = findLastRecord(consumer, key, windowStart, windowEnd);
       if (record != null) {
         return record.value() == null
             ? SinkCheckpoint.ABSENT
@@ -89,14 +136,14 @@ final class CursorTopic {
   }
 
   private @Nullable ConsumerRecord<byte[], byte[]> findLastRecord(
-      KafkaConsumer<byte[], byte[]> consumer, long startOffset, long endOffset) {
+      KafkaConsumer<byte[], byte[]> consumer, byte[] recordKey, long startOffset, long endOffset) {
     consumer.seek(partition, startOffset);
     ConsumerRecord<byte[], byte[]> lastRecord = null;
     long offset = startOffset;
     long progressTimeNanos = System.nanoTime();
     while (offset < endOffset) {
       for (ConsumerRecord<byte[], byte[]> record : pollRecords(consumer)) {
-        if (Arrays.equals(record.key(), key)) {
+        if (Arrays.equals(record.key(), recordKey)) {
           lastRecord = record;
         }
       }

@@ -2,8 +2,11 @@ package dev.dockslip.kafka;
 
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongBinaryOperator;
 import org.apache.kafka.clients.admin.Admin;
@@ -12,10 +15,14 @@ import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,28 +46,25 @@ final class CursorTopicSetup {
           TopicConfig.FLUSH_MS_CONFIG, Math::min);
 
   private final String cursorTopic;
+  private final TopicDescription output;
   private final String outputTopic;
-  private final int outputReplicaCount;
   private final Admin admin;
 
   CursorTopicSetup(String cursorTopic, TopicDescription output, Admin admin) {
     this.cursorTopic = cursorTopic;
+    this.output = output;
     outputTopic = output.name();
-    outputReplicaCount =
-        output.partitions().stream()
-            .mapToInt(partition -> partition.replicas().size())
-            .max()
-            .orElseThrow();
     this.admin = admin;
   }
 
   /** Creates the cursor topic, or raises its settings. It never lowers one: sinks share it. */
   void prepareTopic() throws InterruptedException {
     Config outputConfig = readConfig(outputTopic);
+    int outputReplicaCount = Collections.max(readReplicaCounts(output));
     if (!topicExists()) {
-      createTopic(selectDurableSettings(outputConfig, outputConfig));
+      createTopic(selectDurableSettings(outputConfig, outputConfig), outputReplicaCount);
     }
-    checkReplicaCount();
+    checkReplicaCount(outputReplicaCount);
     while (true) {
       Config cursorConfig = readConfig(cursorTopic);
       checkCompacted(cursorConfig);
@@ -74,9 +78,33 @@ final class CursorTopicSetup {
     }
   }
 
-  private void checkReplicaCount() throws InterruptedException {
+  /** Returns each partition's number of replicas, without those that a reassignment removes. */
+  private List<Integer> readReplicaCounts(TopicDescription topic) throws InterruptedException {
+    Map<TopicPartition, Integer> replicaCounts = new LinkedHashMap<>();
+    for (TopicPartitionInfo info : topic.partitions()) {
+      replicaCounts.put(new TopicPartition(topic.name(), info.partition()), info.replicas().size());
+    }
+    try {
+      KafkaRequests.awaitResult(
+              admin.listPartitionReassignments(Set.copyOf(replicaCounts.keySet())).reassignments())
+          .forEach(
+              (partition, move) ->
+                  replicaCounts.replace(
+                      partition, move.replicas().size() - move.removingReplicas().size()));
+    } catch (RetriableException exception) {
+      throw exception;
+    } catch (ApiException refusal) {
+      LOGGER.info(
+          "Replicas that move between brokers count twice for topic {}, because Kafka does not list its reassignments: {}",
+          topic.name(),
+          refusal.toString());
+    }
+    return List.copyOf(replicaCounts.values());
+  }
+
+  private void checkReplicaCount(int outputReplicaCount) throws InterruptedException {
     int replicaCount =
-        KafkaRequests.describeTopic(admin, cursorTopic).partitions().getFirst().replicas().size();
+        readReplicaCounts(KafkaRequests.describeTopic(admin, cursorTopic)).getFirst();
     if (replicaCount < outputReplicaCount) {
       throw new IllegalStateException(
           "cursor topic %s has %d replicas, fewer than the %d of topic %s; add replicas with kafka-reassign-partitions"
@@ -109,13 +137,14 @@ final class CursorTopicSetup {
   }
 
   /** Returns once a broker knows the topic. */
-  private void createTopic(Map<String, String> durableSettings) throws InterruptedException {
+  private void createTopic(Map<String, String> durableSettings, int replicaCount)
+      throws InterruptedException {
     Map<String, String> settings = new TreeMap<>(durableSettings);
     // This is the default of the flush intervals, which hosted services do not let users set.
     settings.values().removeIf(Long.toString(Long.MAX_VALUE)::equals);
     settings.put(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_COMPACT);
     settings.put(TopicConfig.SEGMENT_BYTES_CONFIG, Integer.toString(SEGMENT_BYTES));
-    NewTopic topic = new NewTopic(cursorTopic, 1, (short) outputReplicaCount).configs(settings);
+    NewTopic topic = new NewTopic(cursorTopic, 1, (short) replicaCount).configs(settings);
     try {
       KafkaRequests.awaitResult(admin.createTopics(List.of(topic)).all());
     } catch (TopicExistsException _) {

@@ -53,8 +53,17 @@ final class KafkaSource implements Connector {
 
   /** This instance's hold on the source: the producer of the topic's fingerprint. */
   private record Claim(Producer producer, long fingerprint) {
-    /** Stores the fingerprint, which fails if a later instance has started. */
+    boolean isFirstRun() {
+      return producer.getHighestPosition() == 0;
+    }
+
+    /** Fails if a later instance has started. */
     void checkCurrent() {
+      producer.advancePosition(0).join();
+    }
+
+    /** Ends the source's first run, and fails if a later instance has started. */
+    void storeFingerprint() {
       producer.advancePosition(fingerprint).join();
     }
   }
@@ -112,10 +121,19 @@ final class KafkaSource implements Connector {
     TopicDescription topic = describeTopic();
     var claim =
         new Claim(openProducer("topic-id", 1, () -> {}), computeFingerprint(topic.topicId()));
-    restorePositions(topic, claim);
-    while (!stopRequest.isDone()) {
+    if (!claim.isFirstRun()) {
+      checkFingerprint(topic.topicId(), claim.producer().getHighestPosition());
+    }
+    boolean hasStarted = false;
+    while (true) {
       try {
+        addPartitions(topic, claim);
+        if (!hasStarted) {
+          restorePositions(claim);
+          hasStarted = true;
+        }
         copyUntilStopped(claim);
+        return;
       } catch (CompletionException | DockslipException exception) {
         if (!ClusterRequests.hasReason(exception, DockslipException.Reason.FENCED)) {
           throw exception;
@@ -125,7 +143,8 @@ final class KafkaSource implements Connector {
         LOGGER.warn(
             "Source {} opens its producers again: {}", settings.name(), exception.getMessage());
         partitions.clear();
-        addPartitions(describeTopic(), claim::checkCurrent);
+        topic = describeTopic();
+        checkFingerprint(topic.topicId(), claim.fingerprint());
       }
     }
   }
@@ -157,22 +176,15 @@ final class KafkaSource implements Connector {
     }
   }
 
-  /** Fences the producers of earlier instances, and positions the consumer. */
-  private void restorePositions(TopicDescription topic, Claim claim) throws InterruptedException {
-    boolean isFirstRun = claim.producer().getHighestPosition() == 0;
-    if (!isFirstRun) {
-      checkFingerprint(topic.topicId(), claim.producer().getHighestPosition());
-    }
-    // A first run must not store the fingerprint yet.
-    addPartitions(topic, isFirstRun ? () -> {} : claim::checkCurrent);
-    if (isFirstRun || skipsDeletedRecords) {
-      skipToStartOffsets(isFirstRun);
+  /** Chooses the offsets and leader epochs with which this instance starts. */
+  private void restorePositions(Claim claim) throws InterruptedException {
+    if (claim.isFirstRun() || skipsDeletedRecords) {
+      skipToStartOffsets(claim.isFirstRun());
       storePositions().join();
     }
-    // Stores the fingerprint after the start offsets, so that from now on even position 0 is
-    // binding.
-    claim.checkCurrent();
     adoptLeaderEpochs();
+    // Follows the start offsets, so that from now on even position 0 is binding.
+    claim.storeFingerprint();
     partitions.forEach(this::seekPartition);
   }
 
@@ -239,7 +251,7 @@ final class KafkaSource implements Connector {
     TopicDescription topic = describeTopic();
     checkFingerprint(topic.topicId(), claim.fingerprint());
     if (topic.partitions().size() > partitions.size()) {
-      addPartitions(topic, claim::checkCurrent);
+      addPartitions(topic, claim);
     }
     return records;
   }
@@ -295,8 +307,12 @@ final class KafkaSource implements Connector {
     assignPartitions(0);
   }
 
-  /** Opens the producers of the new partitions, each after {@code checkClaim} has passed. */
-  private void addPartitions(TopicDescription topic, Runnable checkClaim) {
+  /**
+   * Opens the producers of the new partitions. The claim is checked before each, to spare a
+   * successor's producers, and after the last, so that any successor fences all of them.
+   */
+  private void addPartitions(TopicDescription topic, Claim claim) {
+    Runnable checkClaim = claim::checkCurrent;
     int partitionCount = topic.partitions().size();
     int previousCount = partitions.size();
     for (int index = previousCount; index < partitionCount; index++) {
@@ -313,6 +329,7 @@ final class KafkaSource implements Connector {
               invalidRecordPolicy));
     }
     assignPartitions(previousCount);
+    claim.checkCurrent();
   }
 
   private Producer openProducer(String suffix, int partitionCount, Runnable checkClaim) {

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * completes its transaction. The checkpoint that is read afterwards is therefore final, and stays
  * current for as long as this producer can commit. Any failure discards the producer, so the
  * outcome of an unanswered commit is learned in the same way.
+ *
+ * <p>Kafka also fences a producer whose transaction has timed out. So that a fenced instance can
+ * tell that from a successor, each one announces itself before it initializes.
  */
 final class TransactionWriter implements AutoCloseable {
   private final SinkSettings settings;
@@ -79,32 +82,38 @@ final class TransactionWriter implements AutoCloseable {
 
   /** Throws {@link IllegalStateException} if a later instance is known to have claimed the sink. */
   void checkNotSuperseded() {
-    checkEpoch(cursorTopic.readStableCheckpoint());
+    checkNotSuperseded(cursorTopic.readStableContents());
   }
 
-  private void checkEpoch(SinkCheckpoint stored) {
-    if (stored.epoch() > checkpoint.epoch()) {
+  private void checkNotSuperseded(CursorTopic.Contents contents) {
+    // A successor of an earlier release does not announce itself.
+    if (contents.hasLaterInstance()
+        || (hasCommitted && contents.checkpoint().epoch() > checkpoint.epoch())) {
       throw new IllegalStateException(
           "superseded by a later instance with transactional id " + transactionalId);
     }
   }
 
   private KafkaProducer<byte[], byte[]> openProducer() throws InterruptedException {
-    if (hasCommitted) {
+    if (cursorTopic.hasAnnouncedInstance()) {
       // Initializing would abort the successor's transaction.
       checkNotSuperseded();
+    }
+    if (!hasCommitted) {
+      cursorTopic.announceInstance();
     }
     KafkaProducer<byte[], byte[]> newProducer = clients.createProducer(transactionalId);
     producer = newProducer;
     newProducer.initTransactions();
-    SinkCheckpoint stored = cursorTopic.readLatestCheckpoint(newProducer);
+    CursorTopic.Contents contents = cursorTopic.readLatestContents(newProducer);
+    checkNotSuperseded(contents);
+    SinkCheckpoint stored = contents.checkpoint();
     if (!hasCommitted) {
       checkpoint = new SinkCheckpoint(stored.epoch() + 1, stored.positions());
     } else if (stored.epoch() < checkpoint.epoch()) {
       throw new IllegalStateException(
           "topic " + settings.cursorTopic() + " has lost the record with key " + transactionalId);
     } else {
-      checkEpoch(stored);
       checkpoint = stored;
     }
     return newProducer;

@@ -166,6 +166,9 @@ class KafkaSinkTest {
     return new KafkaClients(Map.of("bootstrap.servers", address)) {
       @Override
       public KafkaProducer<byte[], byte[]> createProducer(String transactionalId) {
+        if (transactionalId == null) {
+          return super.createProducer(null);
+        }
         return new KafkaProducer<>(
             Map.of("bootstrap.servers", address, "transactional.id", transactionalId),
             new ByteArraySerializer(),

@@ -9,14 +9,12 @@ import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.server.cluster.LocalNode;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -60,7 +58,6 @@ class SourceRecoveryTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CONNECT-F2", message = "stored offset")
   void supersededFirstRunDoesNotStoreEndOfTopic() throws Exception {
     // Like a paused process, it has opened the partition's producer after its successor's claim.
     try (var source = startAtEnd(() -> openProducer("topic-id"))) {
@@ -71,7 +68,6 @@ class SourceRecoveryTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CONNECT-F2", type = CompletionException.class, message = "FENCED")
   void firstRunReopensPartitionThatPredecessorHasOpenedLate() throws Exception {
     CompletableFuture<Void> termination;
     try (var source = startAtEnd(() -> openProducer("0"))) {

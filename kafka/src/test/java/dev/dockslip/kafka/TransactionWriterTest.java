@@ -8,7 +8,6 @@ import dev.dockslip.client.Cursor;
 import dev.dockslip.client.EmitBatch;
 import dev.dockslip.client.Emitted;
 import dev.dockslip.examples.freight.FreightApplication;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +24,6 @@ import org.apache.kafka.clients.admin.PartitionReassignment;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -70,7 +68,6 @@ class TransactionWriterTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CONNECT-F4", message = "Expecting code to raise a throwable")
   void fencedInstanceStopsBeforeItsSuccessorHasCommitted() throws InterruptedException {
     String cursorTopic = topic + "-cursors";
     try (TransactionWriter first = createWriter(cursorTopic)) {
@@ -95,7 +92,6 @@ class TransactionWriterTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CONNECT-F5", type = KafkaException.class, message = "eplication factor")
   void doesNotCountReplicasThatReassignmentRemoves() throws Exception {
     var move = new PartitionReassignment(List.of(1, 2, 3), List.of(1), List.of(2, 3));
     var constructor =

@@ -46,6 +46,10 @@ final class ShipmentHandler implements KeyedHandler<ShipmentEvent> {
   private static final ValueState<String> BOOKING_CALL_ID =
       ValueState.of("booking-call-id", String.class);
 
+  /** Set if the shipment has approached while its hold had no result. */
+  private static final ValueState<Boolean> DEFERRED_BOOKING =
+      ValueState.of("deferred-booking", Boolean.class);
+
   /** The first tender's hold has no result yet. The others follow if it is refused. */
   record TenderQueue(List<TenderAccepted> tenders) {}
 
@@ -150,14 +154,22 @@ final class ShipmentHandler implements KeyedHandler<ShipmentEvent> {
     try {
       shipment.contract = createContract(tender, result.decodeResponse(Services.PAYMENTS));
       saveShipment(context, shipment, Cause.HOLD_PLACED, tender.eventId());
+      if (context.state(DEFERRED_BOOKING).get().isPresent() && !isDelivered(shipment)) {
+        BookingRequest request = createBookingRequest(context, shipment.contract);
+        context
+            .state(BOOKING_CALL_ID)
+            .set(context.callAsync(BOOKING_CALL, Services.DOCKS, request));
+      }
     } catch (CallRefusedException refusal) {
       saveShipment(context, shipment, Cause.HOLD_REFUSED, tender.eventId());
       if (!tenders.isEmpty() && !isDelivered(shipment)) {
         context.state(TENDER_QUEUE).set(new TenderQueue(tenders));
         context.callAsync(
             HOLD_CALL, Services.PAYMENTS, createHoldRequest(context, tenders.getFirst()));
+        return;
       }
     }
+    context.state(DEFERRED_BOOKING).clear();
   }
 
   private static HoldRequest createHoldRequest(Context context, TenderAccepted tender) {
@@ -211,15 +223,16 @@ final class ShipmentHandler implements KeyedHandler<ShipmentEvent> {
   }
 
   private static void bookDock(Context context, Shipment shipment) {
-    if (shipment.contract == null
-        || shipment.dockBookingId != null
-        || context.state(BOOKING_CALL_ID).get().isPresent()) {
+    if (shipment.contract == null) {
+      if (context.state(TENDER_QUEUE).get().isPresent()) {
+        context.state(DEFERRED_BOOKING).set(true);
+      }
       return;
     }
-    // context.now() is the same in every replay, so the request is too.
-    long arrivalTime = context.now().plus(APPROACH_DURATION).toEpochMilli();
-    BookingRequest request =
-        new BookingRequest(context.key(), shipment.contract.hubId(), arrivalTime);
+    if (shipment.dockBookingId != null || context.state(BOOKING_CALL_ID).get().isPresent()) {
+      return;
+    }
+    BookingRequest request = createBookingRequest(context, shipment.contract);
     try {
       shipment.dockBookingId =
           context.call(BOOKING_CALL, Services.DOCKS, request, computeCallTimeout(context)).id();
@@ -228,6 +241,12 @@ final class ShipmentHandler implements KeyedHandler<ShipmentEvent> {
     } catch (CallTimeoutException timeout) {
       context.state(BOOKING_CALL_ID).set(timeout.getCallId());
     }
+  }
+
+  private static BookingRequest createBookingRequest(Context context, Shipment.Contract contract) {
+    // context.now() is the same in every replay, so the request is too.
+    long arrivalTime = context.now().plus(APPROACH_DURATION).toEpochMilli();
+    return new BookingRequest(context.key(), contract.hubId(), arrivalTime);
   }
 
   private static void applyBookingResult(Context context, Shipment shipment, CallResult result) {
@@ -268,8 +287,7 @@ final class ShipmentHandler implements KeyedHandler<ShipmentEvent> {
     Shipment shipment = loadShipment(context);
     shipment.missedCheckInCount++;
     saveShipment(context, shipment, Cause.CHECK_IN_MISSED, null);
-    String recipient =
-        shipment.contract != null ? shipment.contract.driverPhone() : shipment.deviceId;
+    String recipient = findRecipient(context, shipment);
     if (recipient == null) {
       saveShipment(context, shipment, Cause.DRIVER_UNREACHABLE, null);
       return;
@@ -278,6 +296,16 @@ final class ShipmentHandler implements KeyedHandler<ShipmentEvent> {
     String text = "Please check in for shipment " + context.key() + ".";
     context.callAsync(
         "text-driver", Services.TEXTS, new TextRequest(context.key(), recipient, text));
+  }
+
+  /** A tender whose hold is open comes last, because it may still be refused. */
+  private static @Nullable String findRecipient(Context context, Shipment shipment) {
+    if (shipment.contract != null) {
+      return shipment.contract.driverPhone();
+    }
+    return shipment.deviceId != null
+        ? shipment.deviceId
+        : loadTenders(context).stream().findFirst().map(TenderAccepted::driverPhone).orElse(null);
   }
 
   /** Delivery is final: events that arrive after it are counted, but change no status. */

@@ -19,7 +19,6 @@ import dev.dockslip.examples.freight.ShipmentUpdate.Cause;
 import dev.dockslip.testkit.EventResult;
 import dev.dockslip.testkit.Scenarios;
 import dev.dockslip.testkit.TestRuntime;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -121,7 +120,6 @@ class FreightRulesTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CONNECT-F1", message = "Expected size: 1")
   void approachDuringOpenHoldBooksDockOnceItIsPlaced() {
     submitDuringPaymentOutage(
         createMessage(CarrierMessage.APPROACHING),
@@ -141,7 +139,6 @@ class FreightRulesTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CONNECT-F1", message = "\\+15550100")
   void checkInWithoutDeviceTextsDriverOfOpenHold() {
     submitDuringPaymentOutage(new GpsPing("ping", 1, 0, 0, 0, null, 0));
 
