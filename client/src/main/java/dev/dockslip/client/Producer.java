@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.api.KeyType;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,25 @@ public final class Producer implements AutoCloseable {
    */
   public long getHighestPosition() {
     return session.getIdentity().getHighestPosition();
+  }
+
+  /**
+   * Like {@link #getResumePosition}, for a source that cannot resend from 0. If a recovery has
+   * lowered the position to 0, this takes the recovered partitions without a position to be as
+   * recent as the other recovered ones. It is empty if there is no other.
+   */
+  public OptionalLong findResumePositionOfBackup() {
+    return session.getIdentity().findResumePositionOfBackup();
+  }
+
+  /** Returns this instance's epoch. Each opening of a name adds 1, or more after a recovery. */
+  public long getEpoch() {
+    return session.getIdentity().epoch();
+  }
+
+  /** Returns whether this instance is its name's first since a restore or a forced recovery. */
+  public boolean isFirstSinceRecovery() {
+    return session.getIdentity().isFirstSinceRecovery();
   }
 
   /**

@@ -4,6 +4,7 @@ import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response.ProducerState;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /**
  * What a producer instance knows once it is open.
@@ -53,6 +54,20 @@ record ProducerIdentity(
 
   boolean hasRecoveredPartition() {
     return partitionStates.values().stream().anyMatch(state -> state.firstEpoch() != 0);
+  }
+
+  boolean isFirstSinceRecovery() {
+    return partitionStates.values().stream().anyMatch(state -> state.firstEpoch() == epoch);
+  }
+
+  OptionalLong findResumePositionOfBackup() {
+    if (resumePosition > 0 || getHighestSettledPosition() == 0) {
+      return OptionalLong.of(resumePosition);
+    }
+    return partitionStates.values().stream()
+        .filter(state -> state.firstEpoch() != 0 && getConsumedPosition(state) > 0)
+        .mapToLong(ProducerState::settledPosition)
+        .min();
   }
 
   private static long getConsumedPosition(ProducerState state) {

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -36,9 +37,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Submits the committed records of one topic exactly once. All progress is stored in the cluster,
- * as the positions of named producers: for each topic partition one with its offset and one with
- * its leader epoch, and one whose position is the fingerprint of the topic's id. A later instance
- * fences this one by opening the same producers, the last of these first.
+ * as the positions of named producers: for each topic partition one with its offset, one with its
+ * leader epoch and one with its start offset, and one whose position is the fingerprint of the
+ * topic's id. A later instance fences this one by opening the same producers, the last of these
+ * first.
  */
 final class KafkaSource implements Connector {
   private static final Logger LOGGER = LoggerFactory.getLogger(KafkaSource.class);
@@ -119,8 +121,12 @@ final class KafkaSource implements Connector {
   public void copyRecords() throws InterruptedException {
     invalidRecordPolicy.checkTopic();
     TopicDescription topic = describeTopic();
+    var rollbackDetector = new RollbackDetector(openProducer("opening-count", 1, () -> {}));
     var claim =
-        new Claim(openProducer("topic-id", 1, () -> {}), computeFingerprint(topic.topicId()));
+        new Claim(
+            openProducer("topic-id", 1, rollbackDetector::countOpening),
+            computeFingerprint(topic.topicId()));
+    rollbackDetector.recordClaimEpoch(claim.producer().getEpoch());
     if (!claim.isFirstRun()) {
       checkFingerprint(topic.topicId(), claim.producer().getHighestPosition());
     }
@@ -129,7 +135,7 @@ final class KafkaSource implements Connector {
       try {
         addPartitions(topic, claim);
         if (!hasStarted) {
-          restorePositions(claim);
+          restorePositions(claim, rollbackDetector);
           hasStarted = true;
         }
         copyUntilStopped(claim);
@@ -177,22 +183,29 @@ final class KafkaSource implements Connector {
   }
 
   /** Chooses the offsets and leader epochs with which this instance starts. */
-  private void restorePositions(Claim claim) throws InterruptedException {
+  private void restorePositions(Claim claim, RollbackDetector rollbackDetector)
+      throws InterruptedException {
     if (claim.isFirstRun() || skipsDeletedRecords) {
       skipToStartOffsets(claim.isFirstRun());
       storePositions().join();
     }
-    adoptLeaderEpochs();
+    if (claim.isFirstRun()) {
+      for (SourcePartition partition : partitions) {
+        storeStartOffset(partition, claim);
+      }
+    }
+    adoptLeaderEpochs(rollbackDetector.hasUncountedOpening());
+    rollbackDetector.acceptOpenings();
     // Follows the start offsets, so that from now on even position 0 is binding.
     claim.storeFingerprint();
     partitions.forEach(this::seekPartition);
   }
 
   /** Starts to track the partitions whose offsets were not reached by reading with an epoch. */
-  private void adoptLeaderEpochs() throws InterruptedException {
+  private void adoptLeaderEpochs(boolean followsRollback) throws InterruptedException {
     Map<TopicPartition, OffsetSpec> request = new HashMap<>();
     for (SourcePartition partition : partitions) {
-      if (skipsTruncationCheck || partition.lacksLeaderEpoch()) {
+      if (skipsTruncationCheck || partition.lacksLeaderEpoch(followsRollback)) {
         request.put(partition.getTopicPartition(), OffsetSpec.latest());
       }
     }
@@ -320,19 +333,60 @@ final class KafkaSource implements Connector {
       Producer producer = openProducer(Integer.toString(index), partitionCount, checkClaim);
       // Opened second, so that its epoch covers every record that a predecessor has submitted.
       Producer epochProducer = openProducer(index + "/leader-epoch", partitionCount, checkClaim);
-      partitions.add(
+      var partition =
           new SourcePartition(
               topicPartition,
               settings.keyType(),
               producer,
               new LeaderEpochTracker(topicPartition, epochProducer),
-              invalidRecordPolicy));
+              invalidRecordPolicy);
+      if (!claim.isFirstRun() && partition.getNextOffset() == 0) {
+        restoreStartOffset(partition, producer, claim);
+      }
+      partitions.add(partition);
     }
     assignPartitions(previousCount);
     claim.checkCurrent();
   }
 
-  private Producer openProducer(String suffix, int partitionCount, Runnable checkClaim) {
+  /** Stores the next offset, plus 1, in a position that no recovery of other partitions lowers. */
+  private void storeStartOffset(SourcePartition partition, Claim claim) {
+    try (Producer marker = openStartOffsetProducer(partition, claim)) {
+      marker.advancePosition(partition.getNextOffset() + 1).join();
+    }
+  }
+
+  /** A recovery lowers the resume position to 0 if some recovered partition had no position. */
+  private void restoreStartOffset(SourcePartition partition, Producer producer, Claim claim) {
+    try (Producer marker = openStartOffsetProducer(partition, claim)) {
+      if (marker.getHighestPosition() > 0) {
+        partition.skipTo(marker.getHighestPosition() - 1);
+        return;
+      }
+      // The topic partition was added later, or an earlier release has made the first run.
+      OptionalLong offset = producer.findResumePositionOfBackup();
+      if (offset.equals(OptionalLong.of(0))) {
+        marker.advancePosition(1).join();
+      } else if (settings.start() == SourceSettings.Start.LATEST) {
+        partition.skipTo(offset.orElseThrow(() -> createUnknownStartException(partition)));
+      }
+    }
+  }
+
+  private IllegalStateException createUnknownStartException(SourcePartition partition) {
+    return new IllegalStateException(
+        "the restored partitions hold no offset of %s, and the release that first ran the source did not store where it started; set source.%s.start = earliest to send them all records from offset 0, or rename the source to continue at the topic's end"
+            .formatted(partition.getTopicPartition(), settings.name()));
+  }
+
+  private Producer openStartOffsetProducer(SourcePartition partition, Claim claim) {
+    String suffix = partition.getTopicPartition().partition() + "/start-offset";
+    Producer marker = openProducer(suffix, 1, claim::checkCurrent);
+    claim.checkCurrent();
+    return marker;
+  }
+
+  private Producer openProducer(String suffix, int partitionCount, Runnable beforeAttempt) {
     ProducerSettings producerSettings =
         ProducerSettings.named(settings.getProducerPrefix() + suffix)
             .withAcknowledgement(ProducerSettings.Acknowledgement.ACCEPTED)
@@ -343,7 +397,7 @@ final class KafkaSource implements Connector {
         "open producer " + producerSettings.name(),
         stopRequest,
         () -> {
-          checkClaim.run();
+          beforeAttempt.run();
           return client.openProducerAsync(producerSettings);
         });
   }

@@ -68,8 +68,8 @@ final class SourcePartition {
   }
 
   /** Returns whether the source has passed offsets without knowing their leader epoch. */
-  boolean lacksLeaderEpoch() {
-    return epochTracker.getEpoch().isEmpty() && getReadEndOffset() > 0;
+  boolean lacksLeaderEpoch(boolean followsRollback) {
+    return (followsRollback || epochTracker.getEpoch().isEmpty()) && getReadEndOffset() > 0;
   }
 
   /** Takes the offsets that were read to belong to the log that currently has {@code end}. */

@@ -10,7 +10,6 @@ import dev.dockslip.client.Submission;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.server.cluster.LocalCluster;
 import dev.dockslip.server.cluster.LocalNode;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,7 +36,6 @@ class SourceRestoreTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CONNECT-F3", message = "event count")
   void skipsOldRecordsAfterRestoreOfBackupWithoutStartOffset(@TempDir Path directory)
       throws Exception {
     try (LocalCluster cluster = KafkaFixture.configureCluster(directory).nodeCount(1).start()) {
@@ -59,7 +57,6 @@ class SourceRestoreTest {
 
   /** Models the restore of the partitions that knew the offset, to a time before the first run. */
   @Test
-  @ExpectedFailure(bugs = "CONNECT-F3", message = "stored start offset")
   void startOffsetIsStoredApartFromResumePosition() throws Exception {
     startSource(fixture.client, "first").close();
     long position = openProducer(fixture.client, "first", "0/start-offset").getHighestPosition();

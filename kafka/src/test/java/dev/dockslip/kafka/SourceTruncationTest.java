@@ -5,7 +5,6 @@ import static dev.dockslip.kafka.KafkaFixture.sendPings;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -14,7 +13,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -90,7 +88,6 @@ class SourceTruncationTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "MIXED-F13", type = CompletionException.class, message = "was truncated")
   void continuesAfterReleaseWithoutLeaderEpochsHasReadNewEpoch() throws InterruptedException {
     String topic = ROLLED_BACK_TOPIC;
     fixture
