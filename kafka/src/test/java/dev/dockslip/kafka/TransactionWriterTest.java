@@ -74,7 +74,7 @@ class TransactionWriterTest {
       first.claimSink();
       var slowClients =
           new KafkaClients(Map.of("bootstrap.servers", fixture.broker.getAddress())) {
-            /** Runs between the successor's initialization and its first commit. */
+            // Runs between the successor's initialization and its first commit.
             @Override
             public KafkaConsumer<byte[], byte[]> createConsumer() {
               assertThatThrownBy(() -> first.writeBatches(List.of(createBatch(1, "stale"))))
