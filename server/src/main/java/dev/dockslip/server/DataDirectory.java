@@ -14,6 +14,7 @@ import dev.dockslip.storage.state.RocksDbStateStore;
 import dev.dockslip.storage.state.StoreDirectory;
 import dev.dockslip.storage.state.StoreRepair;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -23,7 +24,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -84,6 +84,8 @@ final class DataDirectory {
             results.add(
                 ForcedRecovery.recoverGroups(
                     log, stateStore, configuration.nodeId(), lostIds, Instant.now()));
+          } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
           }
         });
     return results.getFirst();
@@ -168,14 +170,14 @@ final class DataDirectory {
     }
   }
 
-  private RocksDbStateStore openRocksDb() {
+  private RocksDbStateStore openRocksDb() throws IOException {
     return RocksDbStateStore.open(
         path.resolve("state"), configuration.stateSettings(), getHashSeed());
   }
 
-  private long getHashSeed() {
-    UUID clusterId = configuration.placement().clusterId();
-    return clusterId.getMostSignificantBits() ^ clusterId.getLeastSignificantBits();
+  private long getHashSeed() throws IOException {
+    return HashSeedFile.readOrCreateSeed(
+        path.resolve("hash-seed"), path.resolve("state"), configuration.placement().clusterId());
   }
 
   private List<String> describePlacement() {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.server.cluster.LocalCluster;
 import dev.dockslip.server.cluster.LocalNode;
 import dev.dockslip.server.config.ServerConfiguration;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,7 +41,6 @@ class ClusterBootstrapTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "K12", message = "hash seed derives from the cluster id")
   void hashSeedIsIndependentOfTheClusterId() throws IOException {
     try (LocalCluster cluster = createCluster(1)) {
       cluster.start();

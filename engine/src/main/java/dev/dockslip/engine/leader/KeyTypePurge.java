@@ -35,6 +35,9 @@ final class KeyTypePurge {
   private final InboxPurge inboxes;
   private final DeadLetters deadLetters;
 
+  /** Tells this leader's page tokens from those of others. */
+  private final long leaderStartNanos;
+
   KeyTypePurge(
       LeaderContext context,
       KeyStore keys,
@@ -50,6 +53,7 @@ final class KeyTypePurge {
     this.calls = calls;
     this.inboxes = inboxes;
     this.deadLetters = deadLetters;
+    leaderStartNanos = context.host().getNanoTime();
   }
 
   /** Counts the deleted keys in {@code page}, and returns the next page's cursor or null. */
@@ -113,13 +117,24 @@ final class KeyTypePurge {
     return rowKeys.nextPosition() == 0
         ? Phase.DELETE_DEAD_LETTERS.createCursor()
         : cursor.withPosition(
-            new ByteWriter().writeInt((int) rowKeys.nextPosition()).toByteArray());
+            new ByteWriter()
+                .writeInt(0)
+                .writeLong(leaderStartNanos)
+                .writeInt((int) rowKeys.nextPosition())
+                .toByteArray());
   }
 
-  private static long readPointPosition(PurgeCursor cursor) {
-    return cursor.position().length < Integer.BYTES
-        ? 0
-        : Integer.toUnsignedLong(new ByteReader(cursor.position()).readInt());
+  /**
+   * Each node lists its rows in an order of its own, so another leader starts again. One of an
+   * earlier release reads the leading 0 as its position.
+   */
+  private long readPointPosition(PurgeCursor cursor) {
+    if (cursor.position().length != 2 * Integer.BYTES + Long.BYTES) {
+      return 0;
+    }
+    ByteReader reader = new ByteReader(cursor.position());
+    reader.skip(Integer.BYTES);
+    return reader.readLong() == leaderStartNanos ? Integer.toUnsignedLong(reader.readInt()) : 0;
   }
 
   /** Returns false if the page is full before the key is gone. The key is then still consistent. */

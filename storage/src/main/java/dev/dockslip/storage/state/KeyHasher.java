@@ -5,8 +5,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 
 /**
  * Hashes the keys of point rows. Outsiders may choose the keys, so this is a universal hash with a
- * seed that only the cluster and its clients know. Stores with the same seed list their point rows
- * in the same order.
+ * secret seed. Stores with the same seed list their point rows in the same order.
  */
 public final class KeyHasher {
   private final Hasher64 hasher;

@@ -40,7 +40,7 @@ public final class RocksDbStateStore implements StateStore {
   /**
    * Opens the store in {@code directory}, or creates it. A store of format 1 is migrated.
    *
-   * @param hashSeed that of the {@link KeyHasher}: the same on all nodes of a cluster
+   * @param hashSeed that of the {@link KeyHasher}; rows with another one are migrated
    * @throws CorruptStateStoreException if its files are damaged or some are missing
    * @throws StateStoreException if it is in use, has an unknown format version or cannot be read
    */
