@@ -29,9 +29,11 @@ final class DeadLetters {
   }
 
   void add(KeyId keyId, Invocation invocation, String error) {
+    EmitStream output = streams.getOutput(Output.DEAD_LETTERS.name());
+    int version = (int) output.getLastSequence() & Integer.MAX_VALUE;
     journal.putBacklog(
         createKey(keyId, invocation.id()),
-        invocation.writeRowTo(new ByteWriter().writeString(error)));
+        invocation.withFailureCount(version).writeRowTo(new ByteWriter().writeString(error)));
     Trigger trigger = invocation.trigger();
     List<String> callIds =
         invocation.calls().stream().map(call -> call.request().callId()).toList();
@@ -44,25 +46,41 @@ final class DeadLetters {
             trigger.payload(),
             error,
             callIds);
-    streams
-        .getOutput(Output.DEAD_LETTERS.name())
-        .append(
-            new Emit(
-                keyId.getKeyType(),
-                keyId.getKey(),
-                invocation.id(),
-                Output.DEAD_LETTERS.codec().encode(letter),
-                trigger.traceContext()));
+    output.append(
+        new Emit(
+            keyId.getKeyType(),
+            keyId.getKey(),
+            invocation.id(),
+            Output.DEAD_LETTERS.codec().encode(letter),
+            trigger.traceContext()));
+  }
+
+  /**
+   * Returns a number that changes when the letter fails again. The row holds it in place of the
+   * failure count, which a redrive resets.
+   */
+  long getVersion(KeyId keyId, long invocationId) {
+    return decodeInvocation(getRow(keyId, invocationId)).failureCount();
   }
 
   Invocation remove(KeyId keyId, long invocationId) {
-    byte[] key = createKey(keyId, invocationId);
-    if (journal.get(key) == null) {
+    Invocation invocation = decodeInvocation(getRow(keyId, invocationId));
+    journal.removeBacklog(createKey(keyId, invocationId));
+    return invocation;
+  }
+
+  private byte[] getRow(KeyId keyId, long invocationId) {
+    byte[] row = journal.get(createKey(keyId, invocationId));
+    if (row == null) {
       throw new RequestException(
           ErrorCode.CONFLICT,
           "key " + keyId + " has no dead letter with invocation id " + invocationId);
     }
-    ByteReader reader = new ByteReader(journal.removeBacklog(key));
+    return row;
+  }
+
+  private static Invocation decodeInvocation(byte[] row) {
+    ByteReader reader = new ByteReader(row);
     reader.skip(reader.readVarintAsInt());
     return Invocation.readRowFrom(reader);
   }

@@ -38,6 +38,9 @@ final class IdempotencyTable implements InputOutcomes {
   /** Replaces the producer id in the row key of a command's id. No event has it. */
   private static final String COMMAND_PRODUCER_ID = "";
 
+  /** Precedes the id of a redrive or discard, in place of the producer id. No event has it. */
+  private static final String LETTER_COMMAND_PREFIX = "d";
+
   /** The day in the row keys of events that are accepted and not processed. It is never dropped. */
   private static final long WAITING_DAY = 0;
 
@@ -160,6 +163,17 @@ final class IdempotencyTable implements InputOutcomes {
     journal.put(
         createKey(getToday(), keyId, COMMAND_PRODUCER_ID),
         new ByteWriter().writeLong(commandId).toByteArray());
+  }
+
+  /** Returns whether the redrive or discard with {@code commandId} has taken effect. */
+  boolean hasLetterCommand(KeyId keyId, long commandId) {
+    return findRow(keyId, LETTER_COMMAND_PREFIX + commandId, /* mayBeWaiting= */ false) != null;
+  }
+
+  void putLetterCommand(KeyId keyId, long commandId) {
+    initializeFirstDay();
+    journal.put(
+        createKey(getToday(), keyId, LETTER_COMMAND_PREFIX + commandId), RowWriter.EMPTY_VALUE);
   }
 
   /** Answers the senders that have waited long enough, and drops the rows of expired days. */

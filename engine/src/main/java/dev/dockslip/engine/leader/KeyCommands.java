@@ -38,17 +38,21 @@ final class KeyCommands {
   CommandResult controlKey(KeyId keyId, Request.ControlKey request) {
     checkCommandId(request.commandId());
     KeyRow row = keys.load(keyId);
-    boolean isConditional =
-        request.action() != Request.KeyAction.REDRIVE
-            && request.action() != Request.KeyAction.DISCARD;
-    if (isConditional) {
-      long version = idempotencyKeys.findLastCommandId(row);
-      if (version == request.commandId()) {
-        return CommandResult.APPLIED;
-      }
-      if (version != request.expectedVersion()) {
-        return new CommandResult(/* applied= */ false, version);
-      }
+    boolean isForLetter =
+        request.action() == Request.KeyAction.REDRIVE
+            || request.action() == Request.KeyAction.DISCARD;
+    if (isForLetter && idempotencyKeys.hasLetterCommand(keyId, request.commandId())) {
+      return CommandResult.APPLIED;
+    }
+    long version =
+        isForLetter
+            ? deadLetters.getVersion(keyId, request.invocationId())
+            : idempotencyKeys.findLastCommandId(row);
+    if (!isForLetter && version == request.commandId()) {
+      return CommandResult.APPLIED;
+    }
+    if (version != request.expectedVersion()) {
+      return new CommandResult(/* applied= */ false, version);
     }
     switch (request.action()) {
       case PAUSE -> pauseKey(row);
@@ -57,7 +61,9 @@ final class KeyCommands {
       case REDRIVE -> redriveDeadLetter(row, request.invocationId());
       case DISCARD -> deadLetters.remove(keyId, request.invocationId());
     }
-    if (isConditional) {
+    if (isForLetter) {
+      idempotencyKeys.putLetterCommand(keyId, request.commandId());
+    } else {
       idempotencyKeys.putLastCommandId(keyId, request.commandId());
     }
     return CommandResult.APPLIED;

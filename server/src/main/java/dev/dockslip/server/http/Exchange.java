@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -32,10 +33,12 @@ final class Exchange {
   /** Tells whether the response of an earlier request has yet to be written. */
   private final Predicate<Exchange> isQueued;
 
+  private final BooleanSupplier isConnected;
   private final Runnable responseListener;
   private Concurrency concurrency = new Concurrency.Exclusive();
   private boolean keepAlive;
   private boolean isHead;
+  private boolean isCommand;
   private int maxBodyBytes;
   private long bodyBytes;
 
@@ -49,7 +52,9 @@ final class Exchange {
       ScheduledExecutorService loop,
       RequestSequencer sequencer,
       Predicate<Exchange> isQueued,
+      BooleanSupplier isConnected,
       Runnable responseListener) {
+    this.isConnected = isConnected;
     this.isQueued = isQueued;
     this.sequencer = sequencer;
     this.memory = memory;
@@ -64,6 +69,7 @@ final class Exchange {
     keepAlive = HttpUtil.isKeepAlive(head) && !HttpUtil.is100ContinueExpected(head);
     try {
       RouteTable.Match match = routes.matchRequest(head);
+      isCommand = match.route().role() == Role.ADMIN;
       maxBodyBytes = match.route().maxBodyBytes();
       checkBodySize(HttpUtil.getContentLength(head, 0L));
       memory.reserveBytes(Math.max(OVERHEAD_BYTES, estimateHeadBytes(head)));
@@ -103,7 +109,29 @@ final class Exchange {
   void runRequest() {
     BodyHandler handler = requireNonNull(bodyHandler);
     bodyHandler = null;
-    startAttempt(handler, MAX_READ_ATTEMPT_COUNT);
+    if (isCommand) {
+      // The first task may run in this iteration of the loop. The second follows a poll of the
+      // socket.
+      scheduleTask(() -> scheduleTask(() -> startCommand(handler)));
+    } else {
+      startAttempt(handler, MAX_READ_ATTEMPT_COUNT);
+    }
+  }
+
+  /**
+   * Drops a command whose sender has given up, as during a pause of this node. It could otherwise
+   * undo a later one.
+   */
+  private void startCommand(BodyHandler handler) {
+    if (isConnected.getAsBoolean()) {
+      startAttempt(handler, MAX_READ_ATTEMPT_COUNT);
+    } else {
+      abortRequest("the connection is closed");
+    }
+  }
+
+  private void scheduleTask(Runnable task) {
+    var _ = loop.schedule(task, 0, TimeUnit.NANOSECONDS);
   }
 
   private void startAttempt(BodyHandler handler, int remainingAttemptCount) {

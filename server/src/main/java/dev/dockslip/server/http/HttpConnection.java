@@ -82,6 +82,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
               channel.eventLoop(),
               sequencer,
               exchange -> !exchange.equals(exchanges.peek()),
+              channel::isActive,
               this::writeResponses);
       exchanges.add(incoming);
     }

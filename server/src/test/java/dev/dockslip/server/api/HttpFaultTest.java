@@ -6,11 +6,16 @@ import static dev.dockslip.server.Step.Action.CALL;
 import static dev.dockslip.server.Step.Action.INCREMENT;
 import static dev.dockslip.server.Step.Action.RECORD;
 import static dev.dockslip.server.api.ApiClient.createLine;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.server.ScriptedCluster;
 import dev.dockslip.server.cluster.LocalNode;
+import dev.dockslip.server.cluster.LoopbackPorts;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,6 +72,38 @@ class HttpFaultTest {
       assertThat(cluster.readHistory(key)).isEmpty();
       node.submitScript(key, "2", RECORD.with("x")).expectStatus(200);
     }
+  }
+
+  @Test
+  void commandThatItsSenderHasAbandonedDoesNotStart() throws IOException {
+    LocalNode node = cluster.nodes.getNode(1);
+    ApiClient api = new ApiClient(node.getHttpUrl());
+    sendUntilDefinite(() -> api.post("/v1/keys/script/abandoned/retry", "")).expectStatus(200);
+
+    node.pause();
+    Path statusFile = Path.of("/proc", Long.toString(node.getPid()), "status");
+    while (Files.exists(statusFile) && !Files.readString(statusFile).contains("stopped")) {
+      Thread.onSpinWait();
+    }
+    try (Socket socket =
+        new Socket(InetAddress.ofLiteral(LoopbackPorts.HOST), node.getHttpUrl().getPort())) {
+      socket
+          .getOutputStream()
+          .write(
+              "POST /v1/keys/script/abandoned/pause HTTP/1.1\r\nHost: localhost\r\n\r\n"
+                  .getBytes(UTF_8));
+      socket.shutdownOutput();
+      node.resume();
+      assertThat(socket.getInputStream().readAllBytes()).isEmpty();
+    } finally {
+      node.resume();
+    }
+    // These take at least as long as the abandoned command would have.
+    for (int count = 0; count < 3; count++) {
+      sendUntilDefinite(() -> api.submitScript("abandoned?wait_ms=0", "1", RECORD.with("x")));
+    }
+
+    assertThat(cluster.readKey("abandoned").paused()).isFalse();
   }
 
   private static void fillInbox(ApiClient node, String key) {

@@ -53,7 +53,7 @@ class HttpConnectionTest {
                               List.of(request.getParameter("name")),
                               request.headers().contains("Previous")))
                   .handleChunks(_ -> new DeferredHandler()),
-              Route.post("/deferred", Role.ADMIN)
+              Route.post("/deferred", Role.PRODUCE)
                   .acceptBody(MAX_BODY_BYTES, Json.MEDIA_TYPE)
                   .handleChunks(_ -> new DeferredHandler())),
           new LoopbackAuthorizer());

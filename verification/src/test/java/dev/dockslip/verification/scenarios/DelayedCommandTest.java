@@ -3,12 +3,14 @@ package dev.dockslip.verification.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.dockslip.api.TerminalException;
 import dev.dockslip.client.Admin;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -72,6 +74,51 @@ class DelayedCommandTest extends SimulatedScenario {
     assertThatThrownBy(() -> awaitResult(pause))
         .hasMessageContainingAll("superseded", "may have taken effect");
     assertThat(readKey("key").paused()).isFalse();
+  }
+
+  @Test
+  void discardThatTimedOutKeepsALetterThatFailedAgain() {
+    eventHandler =
+        (_, _) -> {
+          throw new TerminalException("rejected");
+        };
+    processEvent("key", "event");
+    long invocationId = awaitResult(operator.listDeadLetters(1)).getFirst().invocationId();
+    var discard = operator.discardDeadLetter("item", "key", invocationId);
+    delayRequest(0);
+    String leaderHost = findLeader().getHost();
+    cluster.getNetwork().blockLink(OPERATOR_HOST, leaderHost);
+    assertThatThrownBy(() -> awaitResult(discard)).hasMessageContaining("did not succeed within");
+    awaitResult(client.getAdmin().redriveDeadLetter("item", "key", invocationId));
+
+    cluster.getNetwork().unblockLink(OPERATOR_HOST, leaderHost);
+    runFor(DELAY);
+
+    assertThat(awaitResult(client.getAdmin().listDeadLetters(1)))
+        .as("dead letters after the delayed discard")
+        .hasSize(1);
+  }
+
+  @Test
+  void repeatedRedriveRunsALetterOnceAcrossAFailover() {
+    AtomicInteger runCount = new AtomicInteger();
+    eventHandler =
+        (_, _) -> {
+          runCount.incrementAndGet();
+          throw new TerminalException("rejected");
+        };
+    processEvent("key", "event");
+    long invocationId = awaitResult(operator.listDeadLetters(1)).getFirst().invocationId();
+    var redrive = operator.redriveDeadLetter("item", "key", invocationId);
+    delayResponseOfSecondRequest();
+    runFor(Duration.ofSeconds(1));
+    assertThat(redrive).as("redrive, with %d runs of the handler", runCount.get()).isNotDone();
+
+    failOver();
+    awaitResult(redrive);
+    runFor(Duration.ofSeconds(10));
+
+    assertThat(runCount).as("runs of the handler").hasValue(2);
   }
 
   @Test
