@@ -16,3 +16,4 @@ disk, when a node may be down.
 
 **Cost and limits.** Two more round trips, and 2 s while a node is down. A node that starts with a declaring
 jar between the check and the deletion can still refuse a part.
+The error then says that a part may have taken effect.

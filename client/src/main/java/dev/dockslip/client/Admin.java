@@ -214,7 +214,10 @@ public final class Admin {
                     ? deletion.apply(partitions.get(0))
                     : new DeletionCheck(router)
                         .checkSubscription(partitions, output, subscription)
-                        .thenCompose(accepted -> callPartitions(partitions, deletion::apply)));
+                        .thenCompose(
+                            accepted ->
+                                callPartitions(partitions, deletion::apply)
+                                    .exceptionallyCompose(Admin::failAsPartlyApplied)));
   }
 
   /**
@@ -374,6 +377,13 @@ public final class Admin {
               }
               throw new CompletionException(failure);
             });
+  }
+
+  private static CompletableFuture<Void> failAsPartlyApplied(Throwable failure) {
+    return CompletableFuture.failedFuture(
+        failure.getCause() instanceof DockslipException refusal
+            ? refusal.markPartlyApplied()
+            : failure);
   }
 
   private static boolean hasReason(Throwable failure, DockslipException.Reason reason) {

@@ -4,9 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.dockslip.engine.invocation.Invocation;
 import dev.dockslip.engine.invocation.Trigger;
+import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.engine.journal.Table;
+import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.InputResult;
+import java.util.Arrays;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -29,26 +33,36 @@ final class InboxPurge {
 
   /**
    * Returns the next page's cursor, or null. An inbox reuses its sequences once it is empty, so
-   * each page requires the key's version, which resuming the key and the last page both change.
+   * each page requires the key's version, which resuming the key and the last page both change. If
+   * only a call pauses the key, it also requires that call to be unresolved.
    */
   @Nullable PurgeCursor purgeInbox(
-      KeyId keyId, long commandId, @Nullable PurgeCursor cursor, PurgePage page) {
+      Journal journal, KeyId keyId, long commandId, @Nullable PurgeCursor cursor, PurgePage page) {
     KeyRow row = keys.load(keyId);
     long version = idempotencyKeys.findLastCommandId(row);
     if (version == KeyCommands.checkCommandId(commandId)) {
       return null;
     }
-    if (cursor != null && cursor.state() != version) {
+    if (cursor != null
+        && (cursor.state() != version
+            || (cursor.position().length > 0
+                && journal.get(
+                        Table.EXPIRED_CALL
+                            .startKey(keyId)
+                            .writeRaw(cursor.position())
+                            .toByteArray())
+                    == null))) {
       throw new RequestException(
           ErrorCode.CONFLICT,
           "another command on key " + keyId + " has interrupted the purge of its inbox");
     }
-    if (!row.isSuspended) {
+    if (!row.isPaused()) {
       throw new RequestException(
           ErrorCode.CONFLICT, "pause key " + keyId + " before its inbox is purged");
     }
     if (cursor == null) {
-      return PurgeCursor.create(row.inboxTail - 1, version);
+      PurgeCursor start = PurgeCursor.create(row.inboxTail - 1, version);
+      return row.isSuspended ? start : start.withPosition(findUnresolvedCall(journal, keyId));
     }
 
     while (hasInputUpTo(row, cursor.bound()) && !page.isFull()) {
@@ -89,6 +103,20 @@ final class InboxPurge {
           .apply(event)
           .reportFinished(keyId, event, invocation, result, /* wasAccepted= */ true);
     }
+  }
+
+  /** Returns the end of the row key of the key's first unresolved call. */
+  private static byte[] findUnresolvedCall(Journal journal, KeyId keyId) {
+    byte[] prefix = Table.EXPIRED_CALL.startKey(keyId).toByteArray();
+    ByteWriter suffix = new ByteWriter();
+    journal.scan(
+        prefix,
+        prefix,
+        (rowKey, _) -> {
+          suffix.writeRaw(Arrays.copyOfRange(rowKey, prefix.length, rowKey.length));
+          return false;
+        });
+    return suffix.toByteArray();
   }
 
   private static boolean hasInputUpTo(KeyRow row, long sequence) {

@@ -48,6 +48,7 @@ final class Outbox {
   private final EmitStream stream;
   private final Collection<Outbox> allOutboxes;
   private final long maxBytesPerSender;
+  private final long lastInheritedSequence;
   private final SenderSamples senders;
   private int targetNodeId;
   private boolean isWaiting;
@@ -64,6 +65,7 @@ final class Outbox {
     this.id = id;
     this.targetPartition = getPartition(id);
     this.stream = stream;
+    lastInheritedSequence = stream.getLastSequence();
     maxBytesPerSender =
         Math.min(
             context.limits().maxUndeliveredBytesPerKey(),
@@ -98,6 +100,13 @@ final class Outbox {
 
   long countUndeliveredMessages() {
     return stream.getLastSequence() - stream.getTrimmedSequence();
+  }
+
+  /**
+   * Returns whether a message of an earlier leader, which may have had another jar, still waits.
+   */
+  boolean hasInheritedMessages() {
+    return getAcknowledgedSequence() < lastInheritedSequence;
   }
 
   String describeBacklog() {

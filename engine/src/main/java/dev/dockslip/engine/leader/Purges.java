@@ -35,9 +35,18 @@ final class Purges {
           case Request.PurgeInbox purge -> {
             RequestException.validate(() -> context.checkKey(purge.keyType(), purge.key()));
             yield inboxes.purgeInbox(
-                new KeyId(purge.keyType(), purge.key()), purge.commandId(), cursor, page);
+                context.journal(),
+                new KeyId(purge.keyType(), purge.key()),
+                purge.commandId(),
+                cursor,
+                page);
           }
-          case Request.PurgeKeyType purge -> keyTypes.purgeKeyType(purge.keyType(), cursor, page);
+          case Request.PurgeKeyType purge -> {
+            if (cursor == null) {
+              checkMessagesDelivered();
+            }
+            yield keyTypes.purgeKeyType(purge.keyType(), cursor, page);
+          }
           case Request.DiscardDeadLetters discard ->
               cursor == null
                   ? PurgeCursor.create(
@@ -46,6 +55,20 @@ final class Purges {
                       discard.keyType(), discard.errorText(), cursor, page);
           case Request.DiscardEmits discard -> discardEmits(discard.output(), cursor, page);
         });
+  }
+
+  /**
+   * A later message would create its key again. Only earlier leaders can have sent one to a removed
+   * type, and no partition deletes a key until all have accepted their first request.
+   */
+  private void checkMessagesDelivered() {
+    for (Outbox outbox : streams.getOutboxes()) {
+      if (outbox.hasInheritedMessages()) {
+        throw new RequestException(
+            ErrorCode.OVERLOADED,
+            outbox.describeBacklog() + ", and may be for the key type; they must arrive first");
+      }
+    }
   }
 
   private @Nullable PurgeCursor discardEmits(

@@ -105,17 +105,6 @@ final class Subscriptions {
   }
 
   Response.CommandResult deleteSubscription(Request.DeleteSubscription request) {
-    if (context
-        .application()
-        .outputs()
-        .getOrDefault(request.output(), List.of())
-        .contains(request.subscription())) {
-      throw new RequestException(
-          ErrorCode.CONFLICT,
-          "subscription '"
-              + request.subscription()
-              + "' is declared by the application; remove it there first");
-    }
     EmitStream output = streams.getOutput(request.output());
     EmitStream.Cursor cursor = output.getCursors().get(request.subscription());
     if (cursor != null && cursor.epoch() != request.expectedVersion()) {
