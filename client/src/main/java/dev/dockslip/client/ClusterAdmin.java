@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -82,10 +83,11 @@ public final class ClusterAdmin {
   /**
    * Commits a node's new state in the control group. {@code DRAINING} starts to move its replicas
    * away, {@code ACTIVE} cancels that, and {@code REMOVED} ends the membership of a drained node.
-   * Fails with {@code CONFLICT} if the change is not allowed.
+   * Fails with {@code CONFLICT} if the change is not allowed. No delayed attempt undoes a command
+   * that starts after this one has ended.
    */
   public CompletableFuture<Void> setMemberState(int nodeId, Placement.MemberState state) {
-    Request request = new Request.SetMemberState(nodeId, state);
+    AtomicLong knownVersion = new AtomicLong(router.getPlacement().version());
     CompletableFuture<Response> answer =
         loop.startOperation(
             result -> {
@@ -94,8 +96,11 @@ public final class ClusterAdmin {
                   () -> result.completeExceptionally(createTimeoutException()));
               Consumer<Response> callback =
                   response -> {
-                    if (response instanceof Response.Done) {
+                    if (response instanceof Response.Done
+                        || response.equals(Response.CommandResult.APPLIED)) {
                       result.complete(response);
+                    } else if (response instanceof Response.CommandResult refusal) {
+                      knownVersion.set(refusal.version());
                     } else if (!(response instanceof Response.Failure failure
                         && failure.code() == ErrorCode.NOT_LEADER)) {
                       result.completeExceptionally(
@@ -105,12 +110,17 @@ public final class ClusterAdmin {
                   };
               repeatUntilDone(
                   result,
-                  () ->
-                      router
-                          .getPlacement()
-                          .controlGroup()
-                          .replicas()
-                          .forEach(replicaId -> router.sendIfReady(replicaId, request, callback)));
+                  () -> {
+                    Placement placement = router.getPlacement();
+                    Request request =
+                        placement.formatVersion() >= Request.ChangeMemberState.MIN_FORMAT_VERSION
+                            ? new Request.ChangeMemberState(nodeId, state, knownVersion.get())
+                            : new Request.SetMemberState(nodeId, state);
+                    placement
+                        .controlGroup()
+                        .replicas()
+                        .forEach(replicaId -> router.sendIfReady(replicaId, request, callback));
+                  });
             });
     return answer.thenAccept(done -> {});
   }

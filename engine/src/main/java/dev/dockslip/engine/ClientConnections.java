@@ -45,11 +45,15 @@ final class ClientConnections implements ConnectionListener {
   public void onFrame(Connection connection, byte[] bytes) {
     if (partitions.getPlacement().version() == 0) {
       String reason = String.join("; ", controlPlane.getStatus().waitReasons());
-      connection.send(
-          FrameCodec.encode(
-              new Frame(
-                  Frame.NOTIFICATION_ID, new Response.Failure(ErrorCode.NOT_LEADER, reason))));
-      connection.close();
+      refuseConnection(connection, ErrorCode.NOT_LEADER, reason);
+      return;
+    }
+    int certifiedId = connection.getCertifiedNodeId();
+    if (certifiedId != Connection.UNCERTIFIED && partitions.getPlacement().isRemoved(certifiedId)) {
+      refuseConnection(
+          connection,
+          ErrorCode.UNAUTHENTICATED,
+          "node " + certifiedId + " was removed from the cluster");
       return;
     }
     ClientSession session = sessions.computeIfAbsent(connection, ClientSession::new);
@@ -75,7 +79,12 @@ final class ClientConnections implements ConnectionListener {
         case Request.Ping _ -> caller.respond(new Response.Done());
         case Request.GetNodeStatus _ -> caller.respond(controlPlane.getStatus());
         case Request.SetMemberState command ->
-            controlPlane.setMemberState(command, caller::respond);
+            controlPlane.setMemberState(command, /* knownVersion= */ null, caller::respond);
+        case Request.ChangeMemberState command ->
+            controlPlane.setMemberState(
+                new Request.SetMemberState(command.nodeId(), command.state()),
+                command.placementVersion(),
+                caller::respond);
         case Request.GetMetadata _ -> caller.respond(getMetadata());
         case Request.WatchPreviews watch ->
             caller.respond(
@@ -110,6 +119,12 @@ final class ClientConnections implements ConnectionListener {
 
   void close() {
     List.copyOf(sessions.keySet()).forEach(Connection::close);
+  }
+
+  private static void refuseConnection(Connection connection, ErrorCode code, String reason) {
+    connection.send(
+        FrameCodec.encode(new Frame(Frame.NOTIFICATION_ID, new Response.Failure(code, reason))));
+    connection.close();
   }
 
   private Response.Metadata getMetadata() {

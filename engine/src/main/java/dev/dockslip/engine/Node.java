@@ -183,7 +183,7 @@ public final class Node {
     partitions.tick(nowNanos, shortages);
     callScheduler.tick();
     shutdown.tick(nowNanos, partitions.getPlacement());
-    controlPlane.tick(nowNanos);
+    controlPlane.tick(nowNanos, shortages::findLowDiskIds);
     environment.eventLoop().schedule(TICK_NANOS, this::tick);
   }
 

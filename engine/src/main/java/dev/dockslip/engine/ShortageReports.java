@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,15 @@ final class ShortageReports {
     return localShortages.contains(Shortage.DISK_SPACE);
   }
 
+  /** Returns the nodes, among this one and those that report to it, that are low on disk space. */
+  Set<Integer> findLowDiskIds() {
+    Set<Integer> nodeIds = new TreeSet<>(isDiskSpaceLow() ? Set.of(nodeId) : Set.of());
+    expiryNanosByReport.keySet().stream()
+        .filter(report -> report.shortage() == Shortage.DISK_SPACE)
+        .forEach(report -> nodeIds.add(report.peerId()));
+    return nodeIds;
+  }
+
   void onReport(int peerId, Shortage shortage) {
     expiryNanosByReport.put(
         new Report(peerId, shortage),
@@ -94,13 +104,14 @@ final class ShortageReports {
         .toList();
   }
 
-  /** Reports to the nodes that share a partition with this one. */
+  /** Reports to the nodes that share a partition with this one, and to the control group. */
   private void sendReports(Placement placement, Shortage shortage) {
     byte[] report =
         FrameCodec.encode(new Frame(Frame.NOTIFICATION_ID, new Response.ShortageReport(shortage)));
-    placement.partitions().stream()
-        .filter(partition -> partition.replicas().contains(nodeId))
-        .flatMap(partition -> partition.replicas().stream())
+    placement.listGroups().stream()
+        .filter(
+            group -> group.id() == Placement.CONTROL_GROUP_ID || group.replicas().contains(nodeId))
+        .flatMap(group -> group.replicas().stream())
         .filter(peerId -> peerId != nodeId)
         .distinct()
         .forEach(peerId -> peerSender.accept(peerId, report));

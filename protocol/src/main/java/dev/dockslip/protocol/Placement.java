@@ -61,7 +61,8 @@ public record Placement(
    *
    * @param zone the failure domain, or empty
    * @param dead whether the node has been silent for so long that its replicas are replaced
-   * @param replacedAddresses the peer addresses of dead nodes whose id this one has taken over
+   * @param replacedAddresses the peer addresses of dead nodes whose id this one has taken over, and
+   *     the last few of {@link #withFormerAddress}, which have a prefix
    */
   public record Member(
       int id,
@@ -71,6 +72,9 @@ public record Placement(
       MemberState state,
       boolean dead,
       List<String> replacedAddresses) {
+    private static final String FORMER_PREFIX = "former/";
+    private static final int MAX_FORMER_ADDRESS_COUNT = 8;
+
     public Member(int id, String peerAddress, String clientAddress, String zone) {
       this(id, peerAddress, clientAddress, zone, MemberState.ACTIVE, false, List.of());
     }
@@ -110,15 +114,43 @@ public record Placement(
       if (dead) {
         addresses.add(peerAddress);
       }
-      addresses.remove(reported.peerAddress);
-      return new Member(
-          id,
-          reported.peerAddress,
-          reported.clientAddress,
-          reported.zone,
-          state,
-          false,
-          List.copyOf(addresses));
+      addresses.removeAll(List.of(reported.peerAddress, FORMER_PREFIX + reported.peerAddress));
+      Member updated =
+          new Member(
+              id,
+              reported.peerAddress,
+              reported.clientAddress,
+              reported.zone,
+              state,
+              false,
+              List.copyOf(addresses));
+      return peerAddress.equals(reported.peerAddress)
+          ? updated
+          : updated.withFormerAddress(peerAddress);
+    }
+
+    /** Returns whether another process with this id has run at {@code address}. */
+    public boolean hasFormerAddress(String address) {
+      return replacedAddresses.contains(address)
+          || replacedAddresses.contains(FORMER_PREFIX + address);
+    }
+
+    /**
+     * Returns this member after a process with its id has run at {@code address}. Unlike a dead
+     * node's, that address still applies where a file lists it, since all nodes may move back.
+     */
+    public Member withFormerAddress(String address) {
+      if (hasFormerAddress(address)) {
+        return this;
+      }
+      List<String> addresses = new ArrayList<>(replacedAddresses);
+      List<String> former =
+          addresses.stream().filter(other -> other.startsWith(FORMER_PREFIX)).toList();
+      if (former.size() >= MAX_FORMER_ADDRESS_COUNT) {
+        addresses.remove(former.get(0));
+      }
+      addresses.add(FORMER_PREFIX + address);
+      return new Member(id, peerAddress, clientAddress, zone, state, dead, List.copyOf(addresses));
     }
   }
 
@@ -309,6 +341,12 @@ public record Placement(
   /** Returns the groups that have a replica on {@code nodeId}. */
   public List<Partition> listGroups(int nodeId) {
     return listGroups().stream().filter(group -> group.replicas().contains(nodeId)).toList();
+  }
+
+  /** Returns whether {@code nodeId} was a member, and has been removed. */
+  public boolean isRemoved(int nodeId) {
+    Member member = findMember(nodeId);
+    return member != null && member.state() == MemberState.REMOVED;
   }
 
   /** Returns the member with {@code id}, or null if there is none. */

@@ -50,6 +50,11 @@ final class Replicator {
   private long catchUpTime;
   private long notReadyTime;
 
+  /**
+   * Whether the follower has reached {@link #catchUpIndex} late, so that the log has grown since.
+   */
+  private boolean hasBacklog;
+
   Replicator(RaftContext context, Leader leader, int followerId, long nextIndex) {
     this.context = context;
     this.leader = leader;
@@ -107,6 +112,10 @@ final class Replicator {
       inFlightBytes -= inFlightAppends.removeFirst().byteCount();
     }
     if (durableIndex >= catchUpIndex) {
+      hasBacklog =
+          durableIndex < context.log.getLastIndex()
+              && (catchUpIndex == 0
+                  || context.timer.getRunningTime() - catchUpTime > Timeouts.MAX_FOLLOWER_LAG);
       catchUpIndex = context.log.getLastIndex();
       catchUpTime = context.timer.getRunningTime();
     }
@@ -177,6 +186,7 @@ final class Replicator {
   private boolean isReady() {
     return health == Health.HEALTHY
         && !isProbing
+        && !hasBacklog
         && context.timer.getRunningTime() - catchUpTime <= Timeouts.MAX_FOLLOWER_LAG;
   }
 

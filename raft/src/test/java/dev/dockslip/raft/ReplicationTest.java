@@ -69,6 +69,26 @@ final class ReplicationTest extends GroupScenario {
   }
 
   @Test
+  void followerWithABacklogIsNotInSyncAfterItsRestart() {
+    SimulatedNode leader = startGroup(3, 3);
+    SimulatedNode follower = getFollowers().getFirst();
+    group.runFor(200);
+    follower.crash();
+    for (int count = 0; count < 200; count++) {
+      leader.propose(new byte[Replicator.MAX_APPEND_BYTES / 2]);
+    }
+    group.runFor(2_000);
+
+    follower.start();
+    group.runUntil(
+        "the follower is in sync",
+        5_000,
+        () -> leader.raft.listInSyncVoters().contains(follower.id));
+
+    assertThat(follower.storage.getLastIndex()).isEqualTo(leader.storage.getLastIndex());
+  }
+
+  @Test
   void followerBehindLogBaseReceivesSnapshot() {
     SimulatedNode leader = startGroup(3, 3);
     SimulatedNode follower = getFollowers().getFirst();

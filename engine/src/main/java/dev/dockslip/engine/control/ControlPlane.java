@@ -13,6 +13,7 @@ import dev.dockslip.protocol.message.FrameCodec;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -79,7 +80,7 @@ public final class ControlPlane {
   }
 
   /** Reports and decides when either is due. Called more often than that. */
-  public void tick(long nowNanos) {
+  public void tick(long nowNanos, Supplier<Set<Integer>> lowDiskIds) {
     if (nowNanos - nextTickNanos < 0 || !hasPlacement || isRemoved) {
       return;
     }
@@ -102,7 +103,7 @@ public final class ControlPlane {
       }
     }
     if (stateMachine != null) {
-      stateMachine.tick();
+      stateMachine.tick(lowDiskIds.get());
     }
   }
 
@@ -141,9 +142,14 @@ public final class ControlPlane {
     controllerId = hint.leaderId();
   }
 
-  /** Runs an operator's command, or refuses it so that the client tries again. */
-  public void setMemberState(Request.SetMemberState request, Consumer<Response> responder) {
-    if (stateMachine == null || !stateMachine.setMemberState(request, responder)) {
+  /**
+   * Runs an operator's command, or refuses it so that the client tries again. See {@link
+   * Request.ChangeMemberState} for {@code knownVersion}, which is null for an unconditional
+   * command.
+   */
+  public void setMemberState(
+      Request.SetMemberState request, @Nullable Long knownVersion, Consumer<Response> responder) {
+    if (stateMachine == null || !stateMachine.setMemberState(request, knownVersion, responder)) {
       responder.accept(
           new Response.Failure(
               ErrorCode.NOT_LEADER,

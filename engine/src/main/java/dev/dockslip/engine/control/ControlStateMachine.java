@@ -75,7 +75,10 @@ final class ControlStateMachine implements ReplicaListener {
   }
 
   /** Lets the controller decide. Called every {@link Controller#TICK_NANOS}. */
-  void tick() {
+  void tick(Set<Integer> lowDiskIds) {
+    if (controller != null) {
+      controller.setLowDiskIds(lowDiskIds);
+    }
     Placement next =
         controller == null || commitAction != null
             ? null
@@ -86,9 +89,17 @@ final class ControlStateMachine implements ReplicaListener {
   }
 
   /** Starts an operator's command. Returns false if this replica cannot propose now. */
-  boolean setMemberState(Request.SetMemberState request, Consumer<Response> responder) {
+  boolean setMemberState(
+      Request.SetMemberState request, @Nullable Long knownVersion, Consumer<Response> responder) {
     if (controller == null || commitAction != null) {
       return false;
+    }
+    long version = getPlacement().version();
+    if (knownVersion != null
+        && (knownVersion < controller.getCommandVersion(request.nodeId())
+            || knownVersion > version)) {
+      responder.accept(new Response.CommandResult(/* applied= */ false, version));
+      return true;
     }
     Placement next;
     try {
@@ -98,7 +109,9 @@ final class ControlStateMachine implements ReplicaListener {
           new Response.Failure(ErrorCode.CONFLICT, String.valueOf(refusal.getMessage())));
       return true;
     }
-    proposePlacement(next, () -> responder.accept(new Response.Done()));
+    controller.recordCommand(request.nodeId(), next.version());
+    Response success = knownVersion == null ? new Response.Done() : Response.CommandResult.APPLIED;
+    proposePlacement(next, () -> responder.accept(success));
     return true;
   }
 

@@ -5,8 +5,10 @@ import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.Placement.MemberState;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.raft.Terms;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,15 @@ final class Controller {
   private final NodeLatencies latencies = new NodeLatencies();
   private final LeaderBalancer leaderBalancer = new LeaderBalancer(latencies);
   private final MoveScheduler moves;
+  private final AddressChanges addressChanges = new AddressChanges();
+
+  /** For each node, the version in which this controller last set its state for an operator. */
+  private final Map<Integer, Long> commandVersions = new HashMap<>();
+
+  private final long initialVersion;
+  private Placement lastPlacement;
+  private Set<Integer> lowDiskIds = Set.of();
+  private Set<Integer> plannedLowDiskIds = Set.of();
   private long nowNanos;
   private long lastLatencySampleNanos;
   private long lastLeaderBalanceNanos;
@@ -49,6 +60,8 @@ final class Controller {
 
   Controller(ClusterSettings settings, Placement placement) {
     this.settings = settings;
+    initialVersion = placement.version();
+    lastPlacement = placement;
     moves =
         new MoveScheduler(
             reports, placement.version(), settings.rebalanceDelay().toNanos() * 2 / 3);
@@ -81,7 +94,8 @@ final class Controller {
             .filter(other -> other.id() != nodeId && other.isEligible())
             .count();
     int requiredCount = placement.controlGroup().getTarget().size();
-    if (state == MemberState.DRAINING && member.isEligible() && remainingCount < requiredCount) {
+    boolean isNeeded = member.state() == MemberState.ACTIVE && (!member.dead() || groupCount > 0);
+    if (state == MemberState.DRAINING && isNeeded && remainingCount < requiredCount) {
       throw new IllegalStateException(
           "cannot drain node %d: %d active nodes would remain, and the replicas need %d; add a node first"
               .formatted(nodeId, remainingCount, requiredCount));
@@ -91,8 +105,27 @@ final class Controller {
     return draft.createPlacement();
   }
 
+  /** Returns a version after which no command has set the state of {@code nodeId}. */
+  long getCommandVersion(int nodeId) {
+    return commandVersions.getOrDefault(nodeId, initialVersion);
+  }
+
+  void recordCommand(int nodeId, long version) {
+    commandVersions.put(nodeId, version);
+  }
+
+  /** Names the nodes below {@code limits.min-free-disk}, whose new replicas would never vote. */
+  void setLowDiskIds(Set<Integer> nodeIds) {
+    lowDiskIds = nodeIds;
+  }
+
   void handleReport(Response.NodeStatus report) {
-    reports.addReport(report, nowNanos);
+    long maxAgeNanos = MAX_REPORT_AGE_INTERVALS * getReportIntervalNanos(lastPlacement);
+    ReportTable.NodeReport previous =
+        reports.findNodeReport(report.member().id(), nowNanos - maxAgeNanos);
+    if (addressChanges.admitReport(lastPlacement, report, previous, nowNanos, maxAgeNanos)) {
+      reports.addReport(report, nowNanos);
+    }
   }
 
   List<Integer> listSilentMemberIds(Placement placement) {
@@ -110,6 +143,7 @@ final class Controller {
    */
   @Nullable Placement decideNextPlacement(Placement placement) {
     nowNanos += TICK_NANOS;
+    lastPlacement = placement;
     long intervalNanos = getReportIntervalNanos(placement);
     long minTimeNanos = nowNanos - MAX_REPORT_AGE_INTERVALS * intervalNanos;
     PlacementDraft draft = new PlacementDraft(placement);
@@ -123,7 +157,7 @@ final class Controller {
     }
     if (!draft.hasChanges()) {
       updatePlan(placement);
-      moves.scheduleMoves(placement, draft, nowNanos, minTimeNanos);
+      moves.scheduleMoves(placement, lowDiskIds, draft, nowNanos, minTimeNanos);
     }
     if (!draft.hasChanges()) {
       keepHotPartitionLeaders(placement, draft, minTimeNanos);
@@ -139,7 +173,11 @@ final class Controller {
       lastLeaderBalanceNanos = nowNanos;
       balanceLeaders(placement, draft, minTimeNanos);
     }
-    return draft.hasChanges() ? draft.createPlacement() : null;
+    if (!draft.hasChanges()) {
+      return null;
+    }
+    lastPlacement = draft.createPlacement();
+    return lastPlacement;
   }
 
   /** Admits new nodes, takes over changed addresses, and marks nodes as dead or alive. */
@@ -151,7 +189,7 @@ final class Controller {
       Placement.Member updated =
           report == null
               ? member.withState(member.state(), member.dead() || deathTimeNanos > 0)
-              : member.withReport(report.member());
+              : addressChanges.addDuplicateAddress(member.withReport(report.member()));
       if (member.state() != MemberState.REMOVED && !updated.equals(member)) {
         LOGGER.info("Node {} is now {}", member.id(), updated);
         draft.putMember(updated);
@@ -202,10 +240,14 @@ final class Controller {
       membersChangeNanos = nowNanos;
     }
     boolean isBalanceDue = nowNanos - membersChangeNanos >= settings.rebalanceDelay().toNanos();
-    if (hasMembershipChanged || isBalanceDue != isBalancePlanned) {
+    if (hasMembershipChanged
+        || isBalanceDue != isBalancePlanned
+        || !lowDiskIds.equals(plannedLowDiskIds)) {
+      plannedLowDiskIds = lowDiskIds;
       isBalancePlanned = isBalanceDue;
       moves.setPlan(
-          ReplicaPlanner.planMoves(placement, listHotPartitions(placement), isBalanceDue));
+          ReplicaPlanner.planMoves(
+              placement, lowDiskIds, listHotPartitions(placement), isBalanceDue));
     }
   }
 

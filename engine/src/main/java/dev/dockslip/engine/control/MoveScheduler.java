@@ -61,7 +61,12 @@ final class MoveScheduler {
   /**
    * Edits {@code draft}, which must be committed. Reports before {@code minTimeNanos} are ignored.
    */
-  void scheduleMoves(Placement placement, PlacementDraft draft, long nowNanos, long minTimeNanos) {
+  void scheduleMoves(
+      Placement placement,
+      Set<Integer> lowDiskIds,
+      PlacementDraft draft,
+      long nowNanos,
+      long minTimeNanos) {
     List<Integer> senderIds = new ArrayList<>();
     List<Integer> receiverIds = new ArrayList<>();
     for (Placement.Partition group : placement.listGroups()) {
@@ -77,7 +82,8 @@ final class MoveScheduler {
       } else if (group.getTarget().stream()
           .allMatch(
               nodeId ->
-                  reports.findNodeReport(nodeId, minTimeNanos) != null
+                  (reports.findNodeReport(nodeId, minTimeNanos) != null
+                          && !lowDiskIds.contains(nodeId))
                       || !group.joining().contains(nodeId))) {
         senderIds.add(report.leaderId());
         receiverIds.addAll(group.joining());
@@ -94,10 +100,17 @@ final class MoveScheduler {
           || !newIds.stream().allMatch(nodeId -> canReceive(nodeId, group.id(), minTimeNanos))) {
         continue;
       }
-      // A move whose target has died already counts toward the limits, and is redirected at once.
+      // A move whose target has died or lacks disk space already counts toward the limits, and is
+      // redirected at once.
       boolean canStart =
           group.isMoving()
-              ? hasIneligibleTarget(placement, group) && !draft.hasChanged(group)
+              ? (hasIneligibleTarget(placement, group)
+                      || group.getTarget().stream()
+                          .anyMatch(
+                              nodeId ->
+                                  ReplicaPlanner.blocksRepair(
+                                      placement, group, nodeId, lowDiskIds)))
+                  && !draft.hasChanged(group)
               : hasCapacity(senderIds, report.leaderId())
                   && newIds.stream().allMatch(nodeId -> hasCapacity(receiverIds, nodeId))
                   && (hasIneligibleTarget(placement, group)

@@ -41,6 +41,7 @@ final class ReplicaPlanner {
 
   private final Placement placement;
   private final List<Placement.Partition> hotPartitions;
+  private final Set<Integer> lowDiskIds;
   private final ReplicaLayout layout;
 
   /** The eligible nodes, in order of id. */
@@ -53,7 +54,9 @@ final class ReplicaPlanner {
   private final int averageReplicaCount;
   private final int maxReplicaCount;
 
-  private ReplicaPlanner(Placement placement, List<Placement.Partition> hotPartitions) {
+  private ReplicaPlanner(
+      Placement placement, Set<Integer> lowDiskIds, List<Placement.Partition> hotPartitions) {
+    this.lowDiskIds = lowDiskIds;
     this.hotPartitions = hotPartitions;
     this.placement = placement;
     layout = new ReplicaLayout(placement);
@@ -70,10 +73,16 @@ final class ReplicaPlanner {
     maxReplicaCount = (int) Math.ceil(average * (1 + TOLERANCE));
   }
 
-  /** Returns the new target of each group that should move, the most urgent first. */
+  /**
+   * Returns the new target of each group that should move, the most urgent first. The nodes of
+   * {@code lowDiskIds} receive no replica.
+   */
   static Map<Integer, List<Integer>> planMoves(
-      Placement placement, List<Placement.Partition> hotPartitions, boolean isBalancing) {
-    ReplicaPlanner planner = new ReplicaPlanner(placement, hotPartitions);
+      Placement placement,
+      Set<Integer> lowDiskIds,
+      List<Placement.Partition> hotPartitions,
+      boolean isBalancing) {
+    ReplicaPlanner planner = new ReplicaPlanner(placement, lowDiskIds, hotPartitions);
     planner.repairGroup(Placement.CONTROL_GROUP_ID, isBalancing);
     placement.partitions().forEach(partition -> planner.repairGroup(partition.id(), isBalancing));
     if (isBalancing) {
@@ -89,14 +98,30 @@ final class ReplicaPlanner {
     return moves;
   }
 
+  /**
+   * Returns whether a repair or drain of {@code group} waits for disk space on {@code nodeId}. A
+   * move that only balances keeps waiting: the node would get it again once it has deleted its
+   * copy.
+   */
+  static boolean blocksRepair(
+      Placement placement, Placement.Partition group, int nodeId, Set<Integer> lowDiskIds) {
+    return lowDiskIds.contains(nodeId)
+        && group.joining().contains(nodeId)
+        && group.replicas().stream()
+            .anyMatch(id -> !requireNonNull(placement.findMember(id)).isEligible());
+  }
+
   private void repairGroup(int group, boolean isSpreading) {
     List<Integer> sourceIds = new ArrayList<>(layout.getTarget(group));
     sourceIds.sort(Comparator.comparing(zonesByNodeId::containsKey));
     for (int sourceId : sourceIds) {
-      boolean isEligible = zonesByNodeId.containsKey(sourceId);
+      boolean isEligible =
+          zonesByNodeId.containsKey(sourceId)
+              && !blocksRepair(placement, placement.getGroup(group), sourceId, lowDiskIds);
       if (!isEligible || (isSpreading && !fitsZone(group, sourceId, sourceId))) {
         zonesByNodeId.keySet().stream()
-            .filter(nodeId -> !layout.getTarget(group).contains(nodeId))
+            .filter(
+                nodeId -> !layout.getTarget(group).contains(nodeId) && !lowDiskIds.contains(nodeId))
             .filter(nodeId -> !isEligible || fitsZone(group, sourceId, nodeId))
             .min(
                 Comparator.<Integer, Boolean>comparing(nodeId -> !fitsZone(group, sourceId, nodeId))
@@ -169,6 +194,7 @@ final class ReplicaPlanner {
 
   private boolean canMove(int group, int sourceId, int receiverId) {
     return improvesBalance(sourceId, receiverId)
+        && !lowDiskIds.contains(receiverId)
         && !layout.getTarget(group).contains(receiverId)
         && fitsZone(group, sourceId, receiverId);
   }

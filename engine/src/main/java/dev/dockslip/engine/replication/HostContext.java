@@ -19,6 +19,7 @@ import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What the partitions and peer links of one node share. */
@@ -46,6 +47,7 @@ final class HostContext {
   private final Consumer<Placement> placementChangeHandler;
   private final Runnable foundingHandler;
   private Set<Integer> replicationPeerIds = new TreeSet<>();
+  private Set<Integer> removedIds = Set.of();
   private boolean isFlushScheduled;
 
   /** The log position that must be durable before a link is used. */
@@ -161,6 +163,11 @@ final class HostContext {
   /** Derives the local groups and their peers from the placement, and returns the former peers. */
   Set<Integer> updateReplicationPeers() {
     Set<Integer> formerPeerIds = replicationPeerIds;
+    removedIds =
+        placement.members().stream()
+            .filter(member -> member.state() == Placement.MemberState.REMOVED)
+            .map(Placement.Member::id)
+            .collect(Collectors.toSet());
     replicationPeerIds = new TreeSet<>();
     localGroups = placement.listGroups(nodeId);
     localGroups.forEach(group -> replicationPeerIds.addAll(group.replicas()));
@@ -174,6 +181,11 @@ final class HostContext {
   /** Returns whether the placement has a group with replicas on this node and on {@code peerId}. */
   boolean isReplicationPeer(int peerId) {
     return replicationPeerIds.contains(peerId);
+  }
+
+  /** Returns whether {@code peerId} was removed, so that nothing that it sends takes effect. */
+  boolean isRemoved(int peerId) {
+    return removedIds.contains(peerId);
   }
 
   /** Returns whether this node is {@code memberId}, or its link to that node is established. */

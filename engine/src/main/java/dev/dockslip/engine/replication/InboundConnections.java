@@ -21,9 +21,7 @@ final class InboundConnections {
   }
 
   InboundLink getLink(int peerId) {
-    return links.computeIfAbsent(
-        peerId,
-        _ -> new InboundLink(host, peerId, message -> listener.onNodeMessage(peerId, message)));
+    return links.computeIfAbsent(peerId, _ -> new InboundLink(host, peerId, listener));
   }
 
   void savePeerPositions() {
@@ -51,6 +49,10 @@ final class InboundConnections {
     }
     if (!host.isStarted) {
       return null;
+    }
+    if (host.isRemoved(hello.senderId())) {
+      // It may not know of its removal yet.
+      return PlacementFetcher.answerRequest(host, connection, hello);
     }
     if (hello.receiverId() == Hello.ANY_RECEIVER) {
       if (messages.getLast() instanceof PeerMessage.PlacementUpdate proposal) {

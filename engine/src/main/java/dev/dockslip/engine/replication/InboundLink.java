@@ -11,7 +11,6 @@ import dev.dockslip.engine.replication.PeerMessage.Pong;
 import dev.dockslip.engine.replication.PeerMessage.Progress;
 import dev.dockslip.engine.replication.PeerMessage.Raft;
 import dev.dockslip.protocol.transport.Connection;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class InboundLink implements PeerConnections.Handler {
   private final HostContext host;
   private final int peerId;
-  private final Consumer<byte[]> applicationHandler;
+  private final HostListener listener;
   private @Nullable Connection connection;
   private DiskPosition peerPosition;
   private DiskPosition savedPeerPosition;
@@ -30,10 +29,10 @@ final class InboundLink implements PeerConnections.Handler {
   /** The newest version that the peer has, or has been sent on this connection. */
   private long peerPlacementVersion;
 
-  InboundLink(HostContext host, int peerId, Consumer<byte[]> applicationHandler) {
+  InboundLink(HostContext host, int peerId, HostListener listener) {
     this.host = host;
     this.peerId = peerId;
-    this.applicationHandler = applicationHandler;
+    this.listener = listener;
     this.peerPosition = host.metadata.getPeerPosition(peerId);
     this.savedPeerPosition = peerPosition;
   }
@@ -71,6 +70,10 @@ final class InboundLink implements PeerConnections.Handler {
 
   @Override
   public void handleMessage(PeerMessage message) {
+    if (host.isRemoved(peerId)) {
+      host.connections.close(requireNonNull(connection));
+      return;
+    }
     OutboundLink outboundLink = host.outboundLinks.get(peerId);
     if (outboundLink != null) {
       outboundLink.resumeBlockedReplicas();
@@ -83,7 +86,8 @@ final class InboundLink implements PeerConnections.Handler {
           replica.handleMessage(peerId, raft.message());
         }
       }
-      case Application application -> applicationHandler.accept(application.payload());
+      case Application application -> listener.onNodeMessage(peerId, application.payload());
+      case PeerMessage.Relayed relayed -> handleRelayed(relayed);
       case PlacementUpdate update -> host.handlePlacementUpdate(update);
       case Ping ping -> {
         sendReply(new Pong(ping.timestamp(), host.environment.wallClockNanos().getAsLong()));
@@ -96,6 +100,18 @@ final class InboundLink implements PeerConnections.Handler {
   @Override
   public void onClose() {
     connection = null;
+  }
+
+  private void handleRelayed(PeerMessage.Relayed relayed) {
+    if (relayed.receiverId() == host.nodeId) {
+      if (!host.isRemoved(relayed.senderId())) {
+        listener.onNodeMessage(relayed.senderId(), relayed.payload());
+      }
+    } else if (relayed.senderId() == peerId
+        && host.placement.findMember(relayed.receiverId()) != null) {
+      host.getOutboundLink(relayed.receiverId())
+          .sendApplicationMessage(relayed, relayed.payload().length);
+    }
   }
 
   private void sendPlacementIfNewer(long reportedVersion) {

@@ -28,8 +28,8 @@ final class NodeIdFence {
     // Unless one of these holds, the member is this node before a change of its address.
     Placement.Member previous = current.findMember(nodeId);
     boolean isReplaced =
-        member.replacedAddresses().contains(self.peerAddress())
-            && (previous == null || !previous.replacedAddresses().contains(self.peerAddress()));
+        member.hasFormerAddress(self.peerAddress())
+            && (previous == null || !previous.hasFormerAddress(self.peerAddress()));
     boolean isJoiningWithUsedId =
         configured.version() == 0 && (previous == null || previous.dead());
     if (isReplaced || isJoiningWithUsedId) {

@@ -2,7 +2,6 @@ package dev.dockslip.engine.replication;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.dockslip.engine.replication.PeerMessage.Application;
 import dev.dockslip.engine.replication.PeerMessage.HelloResponse;
 import dev.dockslip.engine.replication.PeerMessage.Ping;
 import dev.dockslip.engine.replication.PeerMessage.PlacementUpdate;
@@ -40,6 +39,8 @@ final class OutboundLink implements PeerConnections.Handler {
   private static final int PING_INTERVAL_TICKS = 2;
   private static final int ON_DEMAND_PING_INTERVAL_TICKS = 40;
 
+  private static final int UNREACHABLE_TICKS = 10;
+
   /** Two minutes. */
   private static final int IDLE_TIMEOUT_TICKS = 2_400;
 
@@ -54,7 +55,7 @@ final class OutboundLink implements PeerConnections.Handler {
   private final int peerId;
 
   /** Application messages that wait for the handshake. */
-  private final List<Application> pendingMessages = new ArrayList<>();
+  private final List<PeerMessage> pendingMessages = new ArrayList<>();
 
   private State state = State.DISCONNECTED;
   private @Nullable Connection connection;
@@ -70,6 +71,9 @@ final class OutboundLink implements PeerConnections.Handler {
   private boolean isResponseDue;
   private int silentTicks = RECONNECT_DELAY_TICKS;
   private int ticksSincePing;
+
+  /** The ticks since the first attempt to connect after the last success, from 1, or else 0. */
+  private long connectingTicks;
 
   OutboundLink(HostContext host, int peerId) {
     this.host = host;
@@ -93,6 +97,7 @@ final class OutboundLink implements PeerConnections.Handler {
   void tick() {
     boolean isReplicating = host.isReplicationPeer(peerId);
     ticksSincePing++;
+    connectingTicks += connectingTicks > 0 ? 1 : 0;
     if (connection == null) {
       silentTicks = Math.min(silentTicks + 1, RECONNECT_DELAY_TICKS);
       if (silentTicks == RECONNECT_DELAY_TICKS && (isReplicating || !pendingMessages.isEmpty())) {
@@ -127,6 +132,7 @@ final class OutboundLink implements PeerConnections.Handler {
     if (state == State.AWAITING_FSYNC
         && host.logStore.getDurablePosition() >= host.requiredPosition) {
       state = State.ESTABLISHED;
+      connectingTicks = 0;
       logIfReplicating("Node {} is connected to node {}");
       sendPing();
       pendingMessages.forEach(this::send);
@@ -154,22 +160,31 @@ final class OutboundLink implements PeerConnections.Handler {
     }
   }
 
-  void sendApplicationMessage(byte[] payload) {
+  void sendApplicationMessage(PeerMessage message, int byteCount) {
     if (backlogBytes >= MAX_BACKLOG_BYTES && !isWritable()) {
       return;
     }
     if (isEstablished()) {
-      send(new Application(payload));
+      send(message);
       if (ticksSincePing >= ON_DEMAND_PING_INTERVAL_TICKS) {
         sendPing();
       }
     } else {
-      pendingMessages.add(new Application(payload));
-      backlogBytes += payload.length;
-      if (connection == null && silentTicks >= RECONNECT_DELAY_TICKS) {
-        connect();
-      }
+      pendingMessages.add(message);
+      backlogBytes += byteCount;
+      connectIfDue();
     }
+  }
+
+  void connectIfDue() {
+    if (connection == null && silentTicks >= RECONNECT_DELAY_TICKS) {
+      connect();
+    }
+  }
+
+  /** Returns whether attempts to connect have failed for longer than a handshake takes. */
+  boolean isUnreachable() {
+    return connectingTicks > UNREACHABLE_TICKS;
   }
 
   /** Sends the current placement, unless this connection has carried it. A handshake also does. */
@@ -234,6 +249,7 @@ final class OutboundLink implements PeerConnections.Handler {
           handleHelloResponse(response);
       case Pong pong when now - pong.timestamp() >= 0 ->
           host.clockEstimator.addSample(peerId, pong.timestamp(), pong.wallClockNanos(), now);
+      case PlacementUpdate _ when host.isRemoved(peerId) -> {}
       case PlacementUpdate update -> host.handlePlacementUpdate(update);
       default -> throw message.createUnexpectedError();
     }
@@ -259,6 +275,7 @@ final class OutboundLink implements PeerConnections.Handler {
 
   private void connect() {
     state = State.AWAITING_HELLO_RESPONSE;
+    connectingTicks = Math.max(1, connectingTicks);
     silentTicks = 0;
     ticksSincePing = 0;
     isResponseDue = true;
@@ -269,7 +286,7 @@ final class OutboundLink implements PeerConnections.Handler {
 
   private void handleHelloResponse(HelloResponse response) {
     peerBootId = response.bootId();
-    if (host.bootHistory.isRolledBack(response.rememberedPosition())) {
+    if (!host.isRemoved(peerId) && host.bootHistory.isRolledBack(response.rememberedPosition())) {
       handleRollback(response.rememberedPosition());
     }
     state = State.AWAITING_FSYNC;

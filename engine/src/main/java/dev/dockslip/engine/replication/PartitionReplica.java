@@ -35,6 +35,7 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
   private final CommitQueue commitQueue;
   private final SnapshotTransfers snapshots;
   private final LeaderChoice leaderChoice;
+  private final CatchUpMonitor catchUp = new CatchUpMonitor();
   private final ReplicaListener listener;
   private PartitionStore store;
   private Placement.Partition partition;
@@ -115,7 +116,14 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     if (raft.isLeader() && !isSettled()) {
       raft.reconfigure(target, partition.generation());
     }
-    if (!hasReplayedLog && raft.getLeaderId() != 0 && commitQueue.isKeepingUp()) {
+    if (raft.isLeader()) {
+      catchUp.setLeaderCommitIndex(raft.getCommitIndex());
+    }
+    catchUp.tick(raft.getCommitIndex());
+    if (!hasReplayedLog
+        && raft.getLeaderId() != 0
+        && catchUp.isCaughtUp()
+        && commitQueue.isKeepingUp()) {
       long commitIndex = Math.max(raft.getCommitIndex(), log.getBaseIndex());
       hasReplayedLog = log.getTerm(commitIndex) == raft.getTerm();
     }
@@ -155,6 +163,11 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     return hasReplayedLog;
   }
 
+  /** Returns whether the replica has what its leader had committed a moment ago. */
+  boolean isCaughtUp() {
+    return catchUp.isCaughtUp();
+  }
+
   /** Returns the group's progress, or null unless this replica leads. */
   @Nullable GroupProgress getProgress() {
     if (!raft.isLeader()) {
@@ -178,6 +191,9 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
 
   void handleMessage(int senderId, Message message) {
     raft.handleMessage(host.loop.getNanoTime(), senderId, message);
+    if (message instanceof Message.Append append && append.term() == raft.getTerm()) {
+      catchUp.setLeaderCommitIndex(append.commitIndex());
+    }
     scheduleFlush();
   }
 

@@ -43,7 +43,8 @@ sealed interface PeerMessage {
     SNAPSHOT_END,
     SNAPSHOT_CREDIT,
     PLACEMENT_UPDATE,
-    JOURNAL_CHUNK;
+    JOURNAL_CHUNK,
+    RELAYED;
 
     private static final Tag[] VALUES = values();
   }
@@ -85,6 +86,12 @@ sealed interface PeerMessage {
 
   /** A message of {@link ReplicationHost#sendToNode}. */
   record Application(byte[] payload) implements PeerMessage {}
+
+  /** An {@link Application} message that a third node forwards, because the direct link is down. */
+  record Relayed(int senderId, int receiverId, byte[] payload) implements PeerMessage {
+    /** The first cluster format whose nodes decode this message. */
+    static final int MIN_FORMAT_VERSION = 3;
+  }
 
   /** Carries the sender's monotonic time. */
   record Ping(long timestamp, long placementVersion) implements PeerMessage {}
@@ -163,6 +170,12 @@ sealed interface PeerMessage {
               raft.message(), writer.writeEnum(Tag.RAFT).writeVarint(raft.partition()));
       case Application application ->
           writer.writeEnum(Tag.APPLICATION).writeBytes(application.payload());
+      case Relayed relayed ->
+          writer
+              .writeEnum(Tag.RELAYED)
+              .writeVarint(relayed.senderId())
+              .writeVarint(relayed.receiverId())
+              .writeBytes(relayed.payload());
       case Ping ping ->
           writer
               .writeEnum(Tag.PING)
@@ -197,6 +210,8 @@ sealed interface PeerMessage {
       case PROGRESS -> new Progress(DiskPosition.read(reader));
       case RAFT -> new Raft(reader.readVarintAsInt(), RaftMessageCodec.readMessage(reader));
       case APPLICATION -> new Application(reader.readBytes());
+      case RELAYED ->
+          new Relayed(reader.readVarintAsInt(), reader.readVarintAsInt(), reader.readBytes());
       case PING -> new Ping(reader.readLong(), reader.readVarint());
       case PONG -> new Pong(reader.readLong(), reader.readLong());
       case SNAPSHOT_OFFER -> readOffer(reader);

@@ -47,7 +47,9 @@ final class PlacementFetcher implements PeerConnections.Handler {
       throw message.createUnexpectedError();
     }
     host.connections.close(connection);
-    host.handlePlacementUpdate(update);
+    if (!host.isRemoved(connection.getCertifiedNodeId())) {
+      host.handlePlacementUpdate(update);
+    }
   }
 
   @Override

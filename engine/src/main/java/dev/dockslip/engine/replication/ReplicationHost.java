@@ -10,6 +10,7 @@ import dev.dockslip.raft.Timeouts;
 import dev.dockslip.storage.log.LogStore;
 import dev.dockslip.storage.state.StateStore;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -43,6 +44,7 @@ public final class ReplicationHost {
   private static final int RECOVERY_WARNING_INTERVAL_TICKS = 600;
   private static final int RECOVERY_WARNING_DELAY_TICKS = 40;
   private static final int PLACEMENT_FETCH_INTERVAL_TICKS = 4;
+  private static final int RELAY_TURN_TICKS = 7;
   private static final int PLACEMENT_EXCHANGE_INTERVAL_TICKS = 10;
 
   /**
@@ -191,8 +193,9 @@ public final class ReplicationHost {
   }
 
   /**
-   * Sends {@code message} to any member, including this node. Messages arrive in order, but are
-   * dropped if the connection fails or is backed up, or if the placement lacks the node.
+   * Sends {@code message} to any member, including this node. Messages arrive at most once. They
+   * are dropped if the connection fails or is backed up, or if the placement lacks the node. While
+   * the node is unreachable, other members forward them, and only then can they be reordered.
    */
   public void sendToNode(int nodeId, byte[] message) {
     checkPayloadSize("message", message);
@@ -200,7 +203,15 @@ public final class ReplicationHost {
       host.loop.execute(() -> listener.onNodeMessage(nodeId, message));
     } else if (host.outboundLinks.containsKey(nodeId)
         || host.placement.findMember(nodeId) != null) {
-      host.getOutboundLink(nodeId).sendApplicationMessage(message);
+      OutboundLink link = host.getOutboundLink(nodeId);
+      OutboundLink relay = link.isUnreachable() ? selectRelay() : null;
+      if (relay == null) {
+        link.sendApplicationMessage(new PeerMessage.Application(message), message.length);
+      } else {
+        link.connectIfDue();
+        relay.sendApplicationMessage(
+            new PeerMessage.Relayed(host.nodeId, nodeId, message), message.length);
+      }
     }
   }
 
@@ -232,8 +243,8 @@ public final class ReplicationHost {
   }
 
   /**
-   * Returns whether every local replica votes and has replayed its log, unless a move is still
-   * adding it.
+   * Returns whether every local replica votes, has replayed its log and keeps up with its leader,
+   * unless a move adds or removes it.
    */
   public boolean isCaughtUp() {
     return host.placement.version() > 0
@@ -241,9 +252,10 @@ public final class ReplicationHost {
         && host.replicas.entrySet().stream()
             .allMatch(
                 entry ->
-                    entry.getValue().hasReplayedLog()
+                    (entry.getValue().hasReplayedLog() && entry.getValue().isCaughtUp())
                         || entry.getKey() == Placement.CONTROL_GROUP_ID
-                        || host.placement.getGroup(entry.getKey()).isMoving());
+                        || host.placement.getGroup(entry.getKey()).joining().contains(host.nodeId)
+                        || host.placement.getGroup(entry.getKey()).leaving().contains(host.nodeId));
   }
 
   /** Describes what the local replicas wait for. Empty if all of them follow a leader. */
@@ -267,6 +279,19 @@ public final class ReplicationHost {
           "%s has %d bytes, above the limit of %d"
               .formatted(name, payload.length, MAX_PAYLOAD_BYTES));
     }
+  }
+
+  /** Takes the connected members in turn, since some may not reach the receiver either. */
+  private @Nullable OutboundLink selectRelay() {
+    if (host.placement.formatVersion() < PeerMessage.Relayed.MIN_FORMAT_VERSION) {
+      return null;
+    }
+    List<OutboundLink> links =
+        host.outboundLinks.entrySet().stream()
+            .filter(entry -> entry.getValue().isEstablished() && !host.isRemoved(entry.getKey()))
+            .map(Map.Entry::getValue)
+            .toList();
+    return links.isEmpty() ? null : links.get((int) (tickCount / RELAY_TURN_TICKS % links.size()));
   }
 
   private void openReplicas() {

@@ -1,6 +1,7 @@
 package dev.dockslip.engine.replication;
 
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.Response;
 import dev.dockslip.raft.BlockingVoters;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -34,6 +35,9 @@ final class WaitReasons {
           "it needs the placement from one of %s; a new cluster needs 'dockslip bootstrap' on empty directories first"
               .formatted(seedRotation.listAddresses()));
     }
+    if (host.isDiskSpaceLow) {
+      reasons.add(Response.NodeStatus.LOW_DISK_REASON);
+    }
     Map<String, List<Integer>> groupsByReason = new LinkedHashMap<>();
     for (Placement.Partition group : host.localGroups) {
       String reason = findReason(group);
@@ -62,6 +66,9 @@ final class WaitReasons {
     }
     if (replica.isRecovering()) {
       return "copying from the leader";
+    }
+    if (!replica.isCaughtUp()) {
+      return "catching up with the leader";
     }
     return replica.hasReplayedLog() ? null : "replaying the log";
   }

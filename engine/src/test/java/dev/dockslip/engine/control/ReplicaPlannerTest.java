@@ -19,7 +19,7 @@ final class ReplicaPlannerTest {
   void foundingPlacementHasTwoPeersPerNodeAndNeedsNoMoves(int nodeCount) {
     Placement placement = Placements.createFounding(nodeCount);
 
-    assertThat(ReplicaPlanner.planMoves(placement, List.of(), true)).isEmpty();
+    assertThat(ReplicaPlanner.planMoves(placement, Set.of(), List.of(), true)).isEmpty();
     assertThat(Placements.getMaxPeerCount(placement)).isEqualTo(2);
     Placements.assertSpreadOverZones(placement);
   }
@@ -75,6 +75,7 @@ final class ReplicaPlannerTest {
     assertThat(
             ReplicaPlanner.planMoves(
                 setState(Placements.createFounding(3), 2, MemberState.ACTIVE, true),
+                Set.of(),
                 List.of(),
                 true))
         .isEmpty();
@@ -112,12 +113,12 @@ final class ReplicaPlannerTest {
   /** Returns the placement after all planned moves, and checks that it needs no further ones. */
   private static Placement applyPlan(Placement placement) {
     PlacementDraft draft = new PlacementDraft(placement);
-    ReplicaPlanner.planMoves(placement, List.of(), true)
+    ReplicaPlanner.planMoves(placement, Set.of(), List.of(), true)
         .forEach(
             (group, target) ->
                 draft.putGroup(placement.getGroup(group).startMove(target).finishMove()));
     Placement result = draft.createPlacement();
-    assertThat(ReplicaPlanner.planMoves(result, List.of(), true)).isEmpty();
+    assertThat(ReplicaPlanner.planMoves(result, Set.of(), List.of(), true)).isEmpty();
     return result;
   }
 

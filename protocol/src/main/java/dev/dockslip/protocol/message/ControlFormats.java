@@ -27,6 +27,19 @@ final class ControlFormats {
               (request, writer) -> writer.writeVarint(request.partition()),
               reader -> new Request.EnableCalls(reader.readVarintAsInt())),
           new MessageFormat<>(
+              71,
+              Request.ChangeMemberState.class,
+              (request, writer) ->
+                  writer
+                      .writeVarint(request.nodeId())
+                      .writeEnum(request.state())
+                      .writeVarint(request.placementVersion()),
+              reader ->
+                  new Request.ChangeMemberState(
+                      reader.readVarintAsInt(),
+                      reader.readEnum(Placement.MemberState.values()),
+                      reader.readVarint())),
+          new MessageFormat<>(
               192,
               Response.NodeStatus.class,
               ControlFormats::writeNodeStatus,

@@ -37,6 +37,19 @@ public sealed interface Request extends Message {
    */
   record SetMemberState(int nodeId, Placement.MemberState state) implements Request {}
 
+  /**
+   * Replaces {@link SetMemberState} from cluster format 3 on, so that a delayed attempt cannot undo
+   * a later command. Answered by {@link Response.CommandResult}, with the placement's version.
+   *
+   * @param placementVersion the request is refused if another command may have set the node's state
+   *     after this version
+   */
+  record ChangeMemberState(int nodeId, Placement.MemberState state, long placementVersion)
+      implements Request {
+    /** The first cluster format whose nodes decode this request. */
+    public static final int MIN_FORMAT_VERSION = 3;
+  }
+
   /** A request that the leader of one partition answers. */
   sealed interface ToPartition extends Request {
     int partition();
@@ -192,7 +205,8 @@ public sealed interface Request extends Message {
    * @param invocationId the target of {@code SKIP}, {@code REDRIVE} and {@code DISCARD}
    * @param commandId positive, unique, and the same in every attempt
    * @param expectedVersion the condition of {@code PAUSE}, {@code RETRY} and {@code SKIP}: the id
-   *     of the key's last such command, which is kept for 24 to 48 hours, or else 0
+   *     of the key's last such command, which is kept for 24 to 48 hours, or else 0. For the
+   *     others, the version of the dead letter, which changes when it fails again
    */
   record ControlKey(
       int partition,

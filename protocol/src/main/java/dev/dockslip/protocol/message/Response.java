@@ -279,7 +279,11 @@ public sealed interface Response extends Message {
       int controllerId,
       List<GroupStatus> ledGroups,
       List<String> waitReasons)
-      implements Response {}
+      implements Response {
+    /** The wait reason of a node that does not count as in sync for lack of disk space. */
+    public static final String LOW_DISK_REASON =
+        "its free disk space is below limits.min-free-disk, so it leads no partition and receives no replica";
+  }
 
   /**
    * A partition or the control group, as its leader sees it.

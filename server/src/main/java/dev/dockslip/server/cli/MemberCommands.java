@@ -34,10 +34,10 @@ final class MemberCommands {
      * Waits until the node holds no replica. The drain continues if this command is interrupted.
      */
     void awaitDrained(DockslipClient client) {
+      DrainProgress progress = new DrainProgress(nodeId, System.nanoTime());
       int reportedCount = 0;
       while (true) {
-        Placement placement = client.getPlacement();
-        int replicaCount = placement.listGroups(nodeId).size();
+        int replicaCount = client.getPlacement().listGroups(nodeId).size();
         if (replicaCount == 0) {
           return;
         }
@@ -45,6 +45,7 @@ final class MemberCommands {
           reportedCount = replicaCount;
           output.printProgress("Node %d still holds %d replicas".formatted(nodeId, replicaCount));
         }
+        progress.checkStatus(client.getClusterAdmin().getStatus().join(), System.nanoTime());
         LockSupport.parkNanos(POLL_INTERVAL.toNanos());
       }
     }

@@ -58,6 +58,7 @@ final class ClientAuthorizer implements ConnectionListener {
           entry(Request.StopCall.class, Role.ADMIN),
           entry(Request.ResolveCall.class, Role.ADMIN),
           entry(Request.EnableCalls.class, Role.ADMIN),
+          entry(Request.ChangeMemberState.class, Role.ADMIN),
           entry(Request.SetMemberState.class, Role.ADMIN));
 
   private final TokenTable tokens;

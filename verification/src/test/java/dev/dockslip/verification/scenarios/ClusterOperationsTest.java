@@ -6,15 +6,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.dockslip.api.Application;
 import dev.dockslip.api.Codec;
 import dev.dockslip.api.KeyType;
+import dev.dockslip.client.ClusterAdmin;
+import dev.dockslip.client.Submission;
 import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.Placement.MemberState;
+import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.transport.Connection;
 import dev.dockslip.protocol.transport.ConnectionListener;
 import dev.dockslip.storage.log.WriteAheadLog;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
+import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
@@ -28,6 +33,7 @@ class ClusterOperationsTest extends SimulatedScenario {
   private static final Duration CONVERGENCE_TIME = Duration.ofSeconds(30);
 
   private int replicaCount = 3;
+  private boolean isRelayBlocked;
 
   @Override
   ClusterConfiguration createConfiguration() {
@@ -47,23 +53,76 @@ class ClusterOperationsTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "K14", message = "expected: ACTIVE.*but was: DRAINING")
-  void duplicateOfADrainDoesNotUndoALaterActivation() {
+  void delayedDrainDoesNotUndoALaterActivation() {
     foundingNodeCount = 4;
     startCluster();
-    Request drain = new Request.SetMemberState(4, MemberState.DRAINING);
-    cluster.getNodes().forEach(node -> new RawConnection(cluster, node).exchangeRequest(drain));
+    runFor(Duration.ofSeconds(5));
+    ClusterAdmin operator =
+        connectClient(new SimulatedClient(cluster, "operator")).getClusterAdmin();
+    awaitResult(operator.getStatus());
+    var drain = operator.setMemberState(4, MemberState.DRAINING);
+    cluster.getNetwork().getOpenConnections().stream()
+        .filter(connection -> connection.toString().contains("operator>"))
+        .forEach(connection -> connection.stall(Duration.ofSeconds(60).toNanos()));
+    cluster.getNodes().forEach(node -> cluster.getNetwork().blockLink("operator", node.getHost()));
+    assertThatThrownBy(() -> awaitResult(drain)).hasMessageContaining("answered within");
     setMemberState(4, MemberState.ACTIVE);
 
-    cluster.getNodes().forEach(node -> new RawConnection(cluster, node).exchangeRequest(drain));
-    runFor(Duration.ofSeconds(1));
+    cluster
+        .getNodes()
+        .forEach(node -> cluster.getNetwork().unblockLink("operator", node.getHost()));
+    runFor(Duration.ofSeconds(60));
 
     assertThat(cluster.findNewestPlacement().members().getLast().state())
         .isEqualTo(MemberState.ACTIVE);
   }
 
   @Test
-  @ExpectedFailure(bugs = "CLUSTER-F12", message = "running processes of node 4")
+  void restartedNodeIsReadyOnlyOnceItHasCaughtUp() {
+    startCluster();
+    SimulatedNode follower = findFollowers().getLast();
+    follower.kill();
+    String event = createRandomText(200_000);
+    eventHandler = (context, value) -> context.emit(LOG, value);
+    createNames("key", 300).forEach(key -> processEvent(key, event));
+    long commitIndex = findLeader().getStatus().getFirst().commitIndex();
+
+    follower.start();
+    waitUntil(
+        "the follower has an entry",
+        () ->
+            follower.isReady() || follower.getStatus().getFirst().commitIndex() > commitIndex / 10);
+    follower.stallDisk(Duration.ofSeconds(1).toNanos());
+    waitUntil("the follower is ready", follower::isReady);
+
+    assertThat(follower.getStatus().getFirst().commitIndex())
+        .as("committed index of the ready node")
+        .isGreaterThanOrEqualTo(commitIndex);
+  }
+
+  @Test
+  void copyOfARunningNodeDoesNotTakeItsId() {
+    joiningNodeCount = 1;
+    partitionCount = 4;
+    startCluster();
+    runFor(CONVERGENCE_TIME);
+    SimulatedNode original = cluster.getNodes().getLast();
+    original.kill();
+    NodeStorage files = original.getStorage().copyFiles();
+    original.start();
+    runFor(CONVERGENCE_TIME);
+
+    SimulatedNode copy = cluster.startReplacement(4, "copy");
+    copy.replaceStorage(files);
+    copy.start();
+    copy.expectFailure(error -> error.toString().contains("belongs to the member at"));
+    runFor(CONVERGENCE_TIME);
+
+    assertThat(copy.isRunning()).as("the copy runs").isFalse();
+    assertThat(original.isRunning()).isTrue();
+  }
+
+  @Test
   void formerProcessOfAMovedNodeDoesNotShareItsId() {
     joiningNodeCount = 1;
     partitionCount = 4;
@@ -88,12 +147,25 @@ class ClusterOperationsTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CLUSTER-F13", message = "until node 3 has no replica")
   void rebuildAvoidsANodeWithLowDiskSpace() {
     foundingNodeCount = 5;
     startCluster();
     cluster.getNodes().get(3).setDiskSpaceLow(true);
     cluster.getNodes().get(2).kill();
+
+    removeNode(3);
+  }
+
+  @Test
+  void rebuildLeavesANodeThatRunsLowOnDiskSpace() {
+    foundingNodeCount = 5;
+    startCluster();
+    cluster.getNodes().get(2).kill();
+    setMemberState(3, MemberState.DRAINING);
+    waitUntil("a move starts", () -> cluster.findNewestPlacement().getGroup(0).isMoving());
+    int receiverId = cluster.findNewestPlacement().getGroup(0).joining().getFirst();
+
+    cluster.getNodes().get(receiverId - 1).setDiskSpaceLow(true);
 
     removeNode(3);
   }
@@ -109,7 +181,6 @@ class ClusterOperationsTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CLUSTER-F13", message = "Expecting code to raise a throwable")
   void drainOfADeadNodeIsRefusedIfTooFewRemain() {
     startCluster();
     cluster.getNodes().getLast().kill();
@@ -120,7 +191,28 @@ class ClusterOperationsTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "K13", message = "frames sent to the removed node")
+  void clientAdoptsARestoredPlacement() {
+    startCluster();
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    List<NodeStorage> backups =
+        cluster.getNodes().stream().map(node -> node.getStorage().copyFiles()).toList();
+    cluster.getNodes().forEach(SimulatedNode::start);
+    SimulatedNode joiner = cluster.startReplacement(4, "node4");
+    runFor(CONVERGENCE_TIME);
+    removeNode(3);
+    joiner.kill();
+
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.replaceStorage(backups.get(node.getId() - 1));
+      node.trustStorage();
+    }
+    restartAllNodes(Duration.ofSeconds(1));
+    runFor(CONVERGENCE_TIME);
+
+    assertThat(client.getPlacement().members().get(2).state()).isEqualTo(MemberState.ACTIVE);
+  }
+
+  @Test
   void peersRefuseARemovedNode() {
     foundingNodeCount = 4;
     startCluster();
@@ -161,7 +253,6 @@ class ClusterOperationsTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "HISTORY-F5", message = "until key .* has 1 emits")
   void messageArrivesAlthoughTheLinkBetweenTwoLeadersIsCut() {
     sendMessageOverBlockedLink();
 
@@ -169,25 +260,29 @@ class ClusterOperationsTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "LEADS-F16", message = "keys of the purged type")
+  void rateLimitedCallsAreSentAlthoughTheLinkBetweenTwoLeadersIsCut() {
+    paymentPolicy = paymentPolicy.withMaxRatePerSecond(100);
+    sendMessageOverBlockedLink();
+    eventHandler = (context, event) -> context.call("charge", PAYMENTS, event);
+
+    processEvents(List.of(findKey(0), findKey(1)), "event");
+
+    assertThat(services.getCallIds()).hasSize(2);
+  }
+
+  @Test
   void undeliveredMessageDoesNotRecreateAPurgedKey() {
     replicaCount = 1;
+    isRelayBlocked = true;
     sendMessageOverBlockedLink();
-    Application version =
-        Application.builder()
-            .addKeyType(ITEMS, SimulatedScenario::countAndEmit)
-            .addOutput(LOG, SUBSCRIPTION)
-            .build();
-    for (SimulatedNode node : cluster.getNodes()) {
-      node.setApplication(version);
-      node.kill();
-      node.start();
-    }
-    runFor(CONVERGENCE_TIME);
-    awaitResult(client.getAdmin().purgeKeyType("parcel"));
+    deployWithoutParcels();
+    var purge = client.getAdmin().purgeKeyType("parcel");
+    runFor(Duration.ofSeconds(5));
 
     cluster.getNetwork().unblockLink("node1", "node2");
     cluster.getNetwork().unblockLink("node2", "node1");
+    cluster.getNetwork().unblockLink("node1", "node3");
+    awaitResult(purge);
     runFor(CONVERGENCE_TIME);
 
     assertThat(awaitResult(client.getAdmin().listPausedKeys(1)))
@@ -196,10 +291,6 @@ class ClusterOperationsTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(
-      bugs = "UPGRADE-F17",
-      type = RuntimeException.class,
-      message = "before its inbox is purged")
   void inboxOfAKeyWithAStoppedCallIsPurged() {
     eventHandler = (context, event) -> context.call("charge", PAYMENTS, event);
     services.responder = _ -> RecordingServices.UNAVAILABLE;
@@ -212,11 +303,94 @@ class ClusterOperationsTest extends SimulatedScenario {
     assertThat(awaitResult(client.getAdmin().purgeInbox("item", "key"))).isEqualTo(1);
   }
 
+  @Test
+  void delayedPurgeKeepsTheInputsBehindALaterStoppedCall() {
+    eventHandler = (context, event) -> context.call("charge", PAYMENTS, event);
+    services.responder = _ -> RecordingServices.UNAVAILABLE;
+    startCluster();
+    var _ = submitEvent("key", "first");
+    var _ = submitEvent("key", "second");
+    String firstCallId = stopNewestCall();
+    Response.Purged start =
+        connectToLeader()
+            .exchangeRequest(
+                new Request.PurgeInbox(0, "item", "key", 7, new byte[0]), Response.Purged.class);
+    awaitResult(client.getAdmin().resolveCall("item", "key", firstCallId, new byte[0]));
+    stopNewestCall();
+    var _ = submitEvent("key", "third");
+    runFor(Duration.ofSeconds(1));
+
+    connectToLeader()
+        .assertRefused(
+            new Request.PurgeInbox(0, "item", "key", 7, start.nextPageToken()),
+            ErrorCode.CONFLICT,
+            "has interrupted the purge");
+    assertThat(readKey("key").inboxSize()).isEqualTo(1);
+  }
+
+  @Test
+  void purgeOfAKeyTypeStartsItsScanAgainOnAnotherLeader() {
+    application.addKeyType(PARCELS, SimulatedScenario::countAndEmit);
+    startCluster();
+    awaitProcessed(
+        createNames("key", 3_000).stream()
+            .map(key -> producer.trySubmit(Submission.of(PARCELS, key, "event")).orElseThrow())
+            .toList());
+    deployWithoutParcels();
+    // The phase DELETE_KEYS, at the last position of an earlier leader's order.
+    byte[] pageToken =
+        new ByteWriter()
+            .writeLong(Long.MAX_VALUE)
+            .writeLong(2)
+            .writeBytes(new ByteWriter().writeInt(Integer.MAX_VALUE).toByteArray())
+            .toByteArray();
+
+    long deletedCount = 0;
+    while (pageToken.length > 0) {
+      Response.Purged page =
+          connectToLeader()
+              .exchangeRequest(
+                  new Request.PurgeKeyType(0, "parcel", pageToken), Response.Purged.class);
+      deletedCount += page.deletedCount();
+      pageToken = page.nextPageToken();
+    }
+
+    assertThat(deletedCount).isEqualTo(3_000);
+  }
+
+  private String stopNewestCall() {
+    runFor(Duration.ofSeconds(1));
+    String callId = services.getCallIds().getLast();
+    awaitResult(client.getAdmin().stopCall("item", "key", callId));
+    return callId;
+  }
+
+  private void deployWithoutParcels() {
+    Application version =
+        Application.builder()
+            .addKeyType(ITEMS, SimulatedScenario::countAndEmit)
+            .addOutput(LOG, SUBSCRIPTION)
+            .build();
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.setApplication(version);
+      node.kill();
+      node.start();
+    }
+    runFor(CONVERGENCE_TIME);
+  }
+
   private void sendMessageOverBlockedLink() {
     partitionCount = 2;
     application.addKeyType(PARCELS, SimulatedScenario::countAndEmit);
     eventHandler = (context, key) -> context.send(PARCELS, key, "message");
     startCluster();
+    waitUntil(
+        "all nodes use the newest format",
+        () ->
+            cluster.getNodes().stream()
+                .allMatch(
+                    node ->
+                        node.findPlacement().orElseThrow().formatVersion() == FormatVersions.MAX));
     waitUntil(
         "nodes 1 and 2 lead",
         () ->
@@ -224,6 +398,9 @@ class ClusterOperationsTest extends SimulatedScenario {
                 && cluster.getNodes().get(1).getLeadingTerm(1) > 0);
     cluster.getNetwork().blockLink("node1", "node2");
     cluster.getNetwork().blockLink("node2", "node1");
+    if (isRelayBlocked) {
+      cluster.getNetwork().blockLink("node1", "node3");
+    }
     processEvents(List.of(findKey(0)), findKey(1));
   }
 

@@ -1,0 +1,23 @@
+# K14: a delayed command undid a later one
+
+Found by an audit of the commands. A delayed `node drain` undid an activation, a delayed `discard` deleted a
+letter that had failed again, and a node ran an HTTP command long after its sender had given up. Under load, a
+redrive also failed with "may have taken effect" during a handover.
+
+**Cause.** Those commands had no condition and no stored id, and a node started whatever its socket held.
+
+**Fix.** `ChangeMemberState` names a placement version, and the controller refuses it if another command on
+that node, or its own election, is later. A redrive or discard is conditional on the letter's version, and
+stores its id so that a repeated attempt succeeds. An HTTP command starts only after a further poll of its
+socket has shown it open.
+
+**Other attempts.** The first test of the drain sent the earlier request twice. Without a version, that cannot
+be told from two commands, so the test now delays a real client's attempt.
+
+**Test.** `ClusterOperationsTest.delayedDrainDoesNotUndoALaterActivation`, two tests in `DelayedCommandTest`,
+and `HttpFaultTest.commandThatItsSenderHasAbandonedDoesNotStart`.
+
+**Cost and limits.** A redrive or discard takes two round trips, and one row for up to 48 hours. Member
+commands are conditional from format 3 on, and not for earlier clients. An HTTP request that the network or a
+proxy delays, without the close that follows it, still runs late. No node can prevent that: its bytes equal
+those of a new command, and only a precondition from the sender would differ.
