@@ -17,3 +17,4 @@ ends.
 **Second cause.** After that fix, the default listing still had only 5,865 to 5,868 of the 6,000 calls. A call
 that entered a window got the current time as its start, so the default minimum age hid it. Its start now
 derives from its stored deadline and its service's idempotency window, and is never in the future.
+`CallRowFormatTest.callOfFormat1KeepsItsAgeInAWindow` shows it.

@@ -2,6 +2,11 @@ package dev.dockslip.engine.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.api.Application;
+import dev.dockslip.api.Codec;
+import dev.dockslip.api.KeyType;
+import dev.dockslip.api.Service;
+import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.engine.call.CallOrigin;
 import dev.dockslip.engine.invocation.Invocation;
 import dev.dockslip.engine.invocation.Trigger;
@@ -17,6 +22,7 @@ import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.storage.state.InMemoryStateStore;
 import dev.dockslip.storage.state.RowCache;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -50,6 +56,42 @@ class CallRowFormatTest {
     assertThat(table.listRowKeys(new KeyId("item", "other"), 10)).isEmpty();
     assertThat(table.get(table.findRowKey(keyId, "rates-id")).request().service())
         .isEqualTo("rates");
+  }
+
+  @Test
+  void callOfFormat1KeepsItsAgeInAWindow() {
+    LeaderFixture fixture = new LeaderFixture();
+    long startTime = Duration.ofDays(20_000).minusMinutes(5).toMillis();
+    long deadline = startTime + ServicePolicy.DEFAULT.idempotencyWindow().toMillis() / 10 * 9;
+    ByteWriter row = new KeyId("item", "key").writeTo(new ByteWriter());
+    row.writeString("id").writeString("hold").writeString("payments").writeBytes(new byte[1]);
+    TraceContext.writeNullable(null, row.writeBoolean(true).writeVarint(deadline));
+    fixture.journal.putBacklog(
+        Table.CALL
+            .startKey()
+            .writeString("payments")
+            .writeBoolean(false)
+            .writeLong(1)
+            .toByteArray(),
+        row);
+    fixture.journal.getHeader().lastCallSequence = 1;
+    Leader leader =
+        fixture.createLeader(
+            Application.builder()
+                .addKeyType(new KeyType<>("item", Codec.bytes()), (_, _) -> {})
+                .addService(
+                    new Service<>("payments", Codec.utf8(), Codec.utf8()),
+                    URI.create("http://127.0.0.1/unused"),
+                    ServicePolicy.DEFAULT)
+                .build());
+
+    for (int second = 0; second < 3; second++) {
+      fixture.nowNanos += Duration.ofSeconds(1).toNanos();
+      fixture.runUntilIdle(leader);
+    }
+
+    assertThat(fixture.metrics.getLeaderSamples().getFirst().status().callAgeMillis())
+        .isBetween(300_000L, 310_000L);
   }
 
   @Test

@@ -113,9 +113,12 @@ final class LeaderFixture {
   }
 
   Leader createLeader(KeyedHandler<byte[]> handler) {
+    return createLeader(
+        Application.builder().addKeyType(new KeyType<>("item", Codec.bytes()), handler).build());
+  }
+
+  Leader createLeader(Application application) {
     Placement placement = createPlacement();
-    Application application =
-        Application.builder().addKeyType(new KeyType<>("item", Codec.bytes()), handler).build();
     Host host = new Host();
     return new Leader(
         0,
