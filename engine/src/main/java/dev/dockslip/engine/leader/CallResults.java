@@ -123,7 +123,7 @@ final class CallResults {
         && keys.getOpenInvocation(row).failureCount() > 0;
   }
 
-  private String describeFirstUnresolvedCall(KeyRow row) {
+  String describeFirstUnresolvedCall(KeyRow row) {
     StoredCall call =
         StoredCall.readFrom(new ByteReader(journal.getExisting(findFirstExpiredKey(row))));
     return describeUnresolvedCall(

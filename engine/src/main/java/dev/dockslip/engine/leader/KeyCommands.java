@@ -11,6 +11,7 @@ final class KeyCommands {
   private final KeyStore keys;
   private final RunQueue runQueue;
   private final InvocationRecorder recorder;
+  private final CallResults callResults;
   private final DeadLetters deadLetters;
   private final IdempotencyTable idempotencyKeys;
 
@@ -18,11 +19,13 @@ final class KeyCommands {
       KeyStore keys,
       RunQueue runQueue,
       InvocationRecorder recorder,
+      CallResults callResults,
       DeadLetters deadLetters,
       IdempotencyTable idempotencyKeys) {
     this.keys = keys;
     this.runQueue = runQueue;
     this.recorder = recorder;
+    this.callResults = callResults;
     this.deadLetters = deadLetters;
     this.idempotencyKeys = idempotencyKeys;
   }
@@ -117,6 +120,9 @@ final class KeyCommands {
     String error = row.describeError();
     row.isSuspended = false;
     row.isPausedByOperator = false;
+    if (row.expiredCallCount > 0) {
+      row.error = callResults.describeFirstUnresolvedCall(row);
+    }
     recorder.recordFailure(
         row,
         invocation,

@@ -148,7 +148,8 @@ public final class Leader {
             admission,
             subscriptions,
             new KeyQueries(journal, keys, calls.queries(), recentRecords),
-            new KeyCommands(keys, runQueue, recorder, deadLetters, idempotencyKeys),
+            new KeyCommands(
+                keys, runQueue, recorder, calls.results(), deadLetters, idempotencyKeys),
             calls,
             new Purges(
                 context,

@@ -44,6 +44,18 @@ class PauseErrorTest extends SimulatedScenario {
     assertThat(readKey("key").error()).isEqualTo("paused by an operator");
   }
 
+  @Test
+  void skipLeavesOnlyTheErrorOfTheUnresolvedCall() {
+    String callId = startCalls(1).getFirst();
+    var _ = submitEvent("key", "fail");
+    long invocationId = waitUntilPaused("key").openInvocationId();
+    stopCall(callId);
+
+    awaitResult(client.getAdmin().skipInvocation(ITEMS.name(), "key", invocationId));
+
+    assertThat(readKey("key").error()).contains(callId).doesNotContain("no rate table");
+  }
+
   private List<String> startCalls(int callCount) {
     startCluster();
     createNames("text", callCount).forEach(event -> processEvent("key", event));
