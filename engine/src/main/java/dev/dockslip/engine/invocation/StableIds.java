@@ -36,6 +36,11 @@ record StableIds(UUID clusterId, long firstInvocationTime, KeyId keyId, long inv
     return createUuid(digest.digest(body)).toString();
   }
 
+  /** Returns whether an invocation's first synchronous call has an id without its request. */
+  boolean isFormat2CallId(CallRequest firstCall) {
+    return firstCall.callId().equals(deriveId(Purpose.CALL, firstCall.name(), 0).toString());
+  }
+
   private ByteWriter encodeFields(Purpose purpose, String name, int occurrence) {
     ByteWriter input =
         new ByteWriter(128)
