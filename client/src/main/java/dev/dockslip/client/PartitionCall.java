@@ -64,7 +64,7 @@ final class PartitionCall<R extends Response> implements Route.Observer, ClientL
 
   /** Returns whether an attempt may have taken effect without the client learning of it. */
   boolean hasUnansweredAttempt() {
-    return unansweredAttemptCount > 0;
+    return unansweredAttemptCount > 0 && !(request instanceof Request.Fetch);
   }
 
   /** Stops retrying. No callback runs afterwards. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.api.Codec;
 import dev.dockslip.api.MapState;
+import dev.dockslip.api.Output;
 import dev.dockslip.api.ValueState;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Request;
@@ -94,6 +95,19 @@ class QueriesTest {
     assertThat(cluster.getFailure(skip))
         .hasMessageContaining("may have taken effect")
         .matches(failure -> ((DockslipException) failure).hasUnansweredAttempt());
+  }
+
+  @Test
+  void unansweredFetchHasNoEffect() {
+    var fetch =
+        client
+            .getManualConsumer(new Output<>("notes", Codec.utf8()), "audit")
+            .fetchEmits(0, new Cursor(1, 1, 1), 1000, Duration.ZERO);
+    cluster.takeRequest(Request.Fetch.class);
+    cluster.getNode(3).sendNotification(cluster.electLeader(0, 3));
+    cluster.takeRequest(Request.Fetch.class).refuse(ErrorCode.CONFLICT);
+
+    assertThat(cluster.getFailure(fetch).hasUnansweredAttempt()).isFalse();
   }
 
   @Test

@@ -36,8 +36,13 @@ public final class ScriptedCluster implements AutoCloseable {
   public final Producer producer;
 
   public ScriptedCluster(Path directory, Map<String, String> settings) throws IOException {
+    this(LocalCluster.builder(directory), settings);
+  }
+
+  public ScriptedCluster(LocalClusterBuilder baseBuilder, Map<String, String> settings)
+      throws IOException {
     LocalClusterBuilder builder =
-        LocalCluster.builder(directory)
+        baseBuilder
             .partitionCount(3)
             .applicationProvider(ScriptedApplication.class)
             .applicationProperty(ScriptedApplication.SERVICE_URL_PROPERTY, service.getUrl())

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dockslip.server.Step.Action;
+import dev.dockslip.server.cluster.LocalCluster;
 import dev.dockslip.server.cluster.LocalNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,9 +20,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ShutdownFailureTest {
+  /** The node has no peers, so it cannot lose its leadership and finish its shutdown early. */
   @Test
   void storageFailureDuringHandoverHaltsTheNode(@TempDir Path directory) throws IOException {
-    try (ScriptedCluster cluster = new ScriptedCluster(directory, Map.of())) {
+    try (ScriptedCluster cluster =
+        new ScriptedCluster(LocalCluster.builder(directory).nodeCount(1), Map.of())) {
       cluster.service.setLatency(Duration.ofSeconds(25));
       cluster.runScript("key", Action.CALL_ASYNC.with("topic"));
       waitUntil("the call is sent", () -> !cluster.service.getAttempts("topic").isEmpty());
