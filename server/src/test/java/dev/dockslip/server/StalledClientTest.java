@@ -12,9 +12,12 @@ import dev.dockslip.client.netty.NettyNetwork;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.FrameCodec;
 import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.transport.Connection;
 import dev.dockslip.server.Step.Action;
 import dev.dockslip.server.cluster.LocalNode;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -105,6 +108,30 @@ class StalledClientTest {
     }
 
     assertOtherClientsAreServed();
+  }
+
+  @Test
+  void answersAJavaClientWhoseFrameArrivesSlowly() throws Exception {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), getClientPort())) {
+      byte[] ping = FrameCodec.encode(new Frame(1, new Request.Ping()));
+      DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+      output.writeInt(ping.length);
+      output.write(ping);
+      output.writeInt(1 << 20);
+      DataInputStream input = new DataInputStream(socket.getInputStream());
+      Frame expected = new Frame(Frame.NOTIFICATION_ID, new Response.Done());
+      List<Frame> frames = new ArrayList<>();
+
+      for (int count = 0; count < 1000 && !frames.contains(expected); count++) {
+        output.write(0);
+        Thread.sleep(20);
+        if (input.available() > 0) {
+          frames.add(FrameCodec.decode(input.readNBytes(input.readInt())));
+        }
+      }
+
+      assertThat(frames).contains(expected);
+    }
   }
 
   @Test

@@ -99,6 +99,7 @@ public final class KeyReplay {
     Invocation invocation =
         record.invocation().redriven() ? record.invocation().toRedriven() : record.invocation();
     InvocationContext context = new InvocationContext(environment, keyId, invocation, data);
+    context.matchCallIdFormat(record.effects().asyncCalls);
     context.setStateListener(migrations);
     RunResult result = context.runHandler(null);
     if (rows.getUnknownReadCount() > unknownReadCount) {

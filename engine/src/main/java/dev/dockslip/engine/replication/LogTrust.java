@@ -3,6 +3,7 @@ package dev.dockslip.engine.replication;
 import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.raft.HardState;
+import dev.dockslip.raft.Terms;
 import dev.dockslip.storage.log.LogStore;
 import java.time.Instant;
 import java.util.List;
@@ -48,15 +49,24 @@ public final class LogTrust {
       throw new IllegalStateException("the log of node " + nodeId + " holds no placement");
     }
     for (Placement.Partition group : placement.listGroups(nodeId)) {
-      long term = RecoveryIds.createFirstTerm(metadata.getHardState(group.id()).term(), now);
-      metadata.putHardState(group.id(), new HardState(term, 0, /* recovering= */ false));
+      startRecoveryTerm(metadata, group.id(), /* checkpointTerm= */ 0, now);
     }
     // A boot number above those of all lost boots outdates the positions that peers remember.
-    metadata.putBootStarts(
-        List.of(new DiskPosition(now.toEpochMilli(), 0, logStore.getWrittenPosition())));
+    long bootNumber = BootHistory.createBootNumber(metadata.getBootStarts(), now.toEpochMilli());
+    metadata.putBootStarts(List.of(new DiskPosition(bootNumber, 0, logStore.getWrittenPosition())));
     forgetPeerPositions(metadata, placement);
     metadata.putLossCause(DataLossCause.NONE);
     logStore.markIntact();
+  }
+
+  /** Lets the replica of {@code group} vote, in the first term of a new recovery id. */
+  static void startRecoveryTerm(
+      NodeMetadata metadata, int group, long checkpointTerm, Instant now) {
+    long lastTerm = Math.max(metadata.getHardState(group).term(), checkpointTerm);
+    long term = RecoveryIds.createFirstTerm(lastTerm, now);
+    metadata.putHardState(
+        group,
+        new HardState(term, 0, /* recovering= */ false).withRestoreId(Terms.getRecoveryId(term)));
   }
 
   /**
@@ -75,6 +85,9 @@ public final class LogTrust {
             .forEach(group -> host.metadata.setRecovering(group.id(), true));
         forgetPeerPositions(host.metadata, host.placement);
       }
+    }
+    if (host.logStore.getCondition() != LogStore.Condition.INTACT) {
+      host.bootHistory.restartAfter(DiskPosition.UNKNOWN);
     }
     host.logStore.markIntact();
   }

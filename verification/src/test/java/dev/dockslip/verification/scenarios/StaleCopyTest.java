@@ -1,0 +1,247 @@
+package dev.dockslip.verification.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.protocol.Placement.MemberState;
+import dev.dockslip.testsupport.ExpectedFailure;
+import dev.dockslip.verification.simulation.kernel.NodeStorage;
+import dev.dockslip.verification.simulation.kernel.SimulatedClient;
+import dev.dockslip.verification.simulation.kernel.SimulatedNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Recoveries from copies whose membership, ids or clock differ from those of the lost history. */
+class StaleCopyTest extends RecoveryScenario {
+  @BeforeEach
+  void disableConsumer() {
+    startsConsumer = false;
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CLUSTER-F3", message = "leader without the newest replica")
+  void copiesFromBeforeAMoveWaitForTheNewReplica() {
+    List<NodeStorage> copies = copyAndReplaceNode3();
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+
+    restoreNodes(copies, 1, 2, 3);
+
+    assertThat(cluster.findLeader(0)).as("leader without the newest replica").isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2_000})
+  void newReplicaThatStartsWithTheCopiesLeads(int delayMillis) {
+    List<NodeStorage> copies = copyAndReplaceNode3();
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    for (SimulatedNode node : cluster.getNodes().subList(0, 3)) {
+      node.replaceStorage(copies.get(node.getId() - 1).copyFiles());
+      node.trustStorage();
+      node.start();
+    }
+    runFor(Duration.ofMillis(delayMillis));
+
+    startNodes(4);
+
+    assertThat(readCountWithNewClient()).isEqualTo(2);
+  }
+
+  @Test
+  void newReplicaThatStartsAfterTheCopiesStopsAndKeepsItsEvents() {
+    List<NodeStorage> copies = copyAndReplaceNode3();
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    restoreNodes(copies, 1, 2, 3);
+
+    assertNodeStopsAtEachStart(4);
+
+    assertThat(readCountWithNewClient()).isEqualTo(1);
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    startNodes(4);
+    restoreNodes(copies, 1, 2, 3);
+    assertThat(readCountWithNewClient()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void forcedRecoveryOnAFormerReplicaElectsNoSecondLeader(boolean startsLater) {
+    forceRecoverOnNodes3And4();
+    getNode(4).start();
+    runFor(startsLater ? Duration.ofSeconds(20) : Duration.ZERO);
+
+    startNodes(3);
+
+    assertThat(cluster.getNodes().stream().filter(node -> node.getLeadingTerm(0) != 0))
+        .containsExactly(getNode(4));
+  }
+
+  @Test
+  void formerReplicaThatHasServedAloneIsNotDeleted() {
+    forceRecoverOnNodes3And4();
+    startNodes(3);
+    getNode(3).kill();
+    startNodes(4);
+
+    assertNodeStopsAtEachStart(3);
+
+    assertThat(cluster.findLeader(0)).contains(getNode(4));
+  }
+
+  @Test
+  void formerReplicaThatMissedARecoveryDeletesItsReplica() {
+    List<NodeStorage> copies = copyAndReplaceNode3();
+    getNode(3).replaceStorage(copies.get(2));
+    restoreNodes(copyStorages(NodeStorage::copyFiles), 1, 2, 4);
+
+    startNodes(3);
+
+    assertThat(getNode(3).isRunning()).isTrue();
+    assertThat(getNode(3).getStatus()).isEmpty();
+  }
+
+  @Test
+  void restoreDoesNotWaitForARunningNodeThatIsNoLongerAReplica() {
+    List<NodeStorage> copies = copyAndReplaceNode3();
+    getNode(4).replaceStorage(NodeStorage.createEmpty(simulator));
+
+    restoreNodes(copies, 1, 2);
+    startNodes(4);
+
+    assertThat(readCountWithNewClient()).isEqualTo(1);
+  }
+
+  @Test
+  void restoreFindsANodeThatIsNoFounderAtItsNewAddress() {
+    copyAndReplaceNode3();
+    List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    SimulatedNode movedNode = cluster.startReplacement(4, "new-host");
+    movedNode.replaceStorage(copies.get(3));
+    movedNode.trustStorage();
+    movedNode.start();
+
+    restoreNodes(copies, 1, 2);
+
+    waitUntil("the moved node is ready", movedNode::isReady);
+    assertThat(readCountWithNewClient()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "K5", message = "calls are suspended")
+  void blockLevelRollbackOfAllNodesSuspendsCalls() {
+    rollBackAllNodes();
+
+    assertThat(readStatus().groups().getFirst().status().callsSuspended())
+        .as("calls are suspended")
+        .isTrue();
+  }
+
+  @Test
+  void blockLevelRollbackOfAllNodesReusesNoCallId() {
+    rollBackAllNodes();
+
+    processAndWait("new");
+
+    assertThat(services.getCallIds().stream().skip(1))
+        .as("distinct call ids")
+        .hasSize(services.getRequests().size() - 1);
+  }
+
+  @Test
+  void deadLetterThatIsRedrivenAgainAfterARestoreReusesNoCallId() {
+    List<Long> invocationIds = new ArrayList<>();
+    eventHandler =
+        (context, _) -> {
+          invocationIds.add(context.invocationId());
+          throw new IllegalStateException("handler failure");
+        };
+    startCluster();
+    var _ = submitEvent("key", "event");
+    waitUntilPaused("key");
+    long invocationId = invocationIds.getFirst();
+    awaitResult(client.getAdmin().skipInvocation(ITEMS.name(), "key", invocationId));
+    runFor(Duration.ofSeconds(1));
+    List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
+
+    for (String request : List.of("lost", "new")) {
+      eventHandler = (context, _) -> context.callAsync("text", TEXTS, request);
+      restoreNodes(copies, 1, 2, 3);
+      awaitResult(client.getAdmin().enableCalls());
+      awaitResult(client.getAdmin().redriveDeadLetter(ITEMS.name(), "key", invocationId));
+      waitUntil("the call is made", () -> services.getRequests().contains(request));
+    }
+
+    assertThat(services.getCallIds()).as("distinct call ids").hasSize(2);
+  }
+
+  @Test
+  void timersFireAfterAForcedRecoveryOnANodeWithAFastClock() {
+    List<String> firedTimers = new ArrayList<>();
+    eventHandler = (context, event) -> context.timers().set(event, Duration.ofSeconds(1));
+    timerHandler = (_, timer) -> firedTimers.add(timer.name());
+    startCluster();
+    processAndWait("before");
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    List.of(1, 2).forEach(id -> getNode(id).replaceStorage(NodeStorage.createEmpty(simulator)));
+    getNode(3).setClockOffset(Duration.ofHours(3).toNanos());
+    getNode(3).forceRecover(Set.of(1, 2));
+    startNodes(1, 2, 3);
+    waitUntilReady();
+    runFor(Duration.ofSeconds(30));
+
+    processAndWait("after");
+    runFor(Duration.ofMinutes(1));
+
+    assertThat(firedTimers).as("fired timers").contains("after");
+  }
+
+  private void rollBackAllNodes() {
+    eventHandler = (context, event) -> context.callAsync("text", TEXTS, event);
+    startCluster();
+    processAndWait("kept");
+    List<NodeStorage> snapshots = copyStorages(NodeStorage::takeSnapshot);
+    processAndWait("lost");
+    cluster.getNodes().forEach(node -> node.replaceStorage(snapshots.get(node.getId() - 1)));
+    startNodes(1, 2, 3);
+  }
+
+  private void forceRecoverOnNodes3And4() {
+    List<NodeStorage> copies = copyAndReplaceNode3();
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    getNode(3).replaceStorage(copies.get(2));
+    getNode(3).forceRecover(Set.of(1, 2));
+    getNode(4).forceRecover(Set.of(1, 2));
+  }
+
+  private void assertNodeStopsAtEachStart(int nodeId) {
+    for (int count = 0; count < 2; count++) {
+      getNode(nodeId)
+          .expectFailure(error -> String.valueOf(error.getMessage()).contains("data is unchanged"));
+      startNodes(nodeId);
+      assertThat(getNode(nodeId).isRunning()).as("node %d runs", nodeId).isFalse();
+      runFor(Duration.ofMinutes(1));
+    }
+  }
+
+  private int readCountWithNewClient() {
+    client = connectClient(new SimulatedClient(cluster, CLIENT_HOST + simulator.getNowNanos()));
+    return readCount("key");
+  }
+
+  /** Returns snapshots from before node 4 replaced node 3. */
+  private List<NodeStorage> copyAndReplaceNode3() {
+    joiningNodeCount = 1;
+    startCluster();
+    processAndWait("before the move");
+    List<NodeStorage> copies = copyStorages(NodeStorage::takeSnapshot);
+    awaitResult(client.getClusterAdmin().setMemberState(3, MemberState.DRAINING));
+    waitUntil(
+        "node 3 holds no replica", () -> cluster.findNewestPlacement().listGroups(3).isEmpty());
+    processAndWait("after the move");
+    return copies;
+  }
+}
