@@ -15,6 +15,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import dev.dockslip.api.Codec;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
@@ -285,6 +286,17 @@ class StoredDataTest {
         .isEqualTo(5);
   }
 
+  /** Format 1 wrote a timer's payload, an event or {@code Codec.json} state through the getter. */
+  @Test
+  @ExpectedFailure(bugs = "MIXED-F1", message = "weight of the payload")
+  void payloadOfFormat1KeepsTheValueOfItsGetter() {
+    byte[] stored = "{\"weight\":5}".getBytes(UTF_8);
+
+    Load load = VersionedCodec.fromCodec(Codec.json(Load.class)).decodeStored(stored);
+
+    assertThat(load.getWeight()).as("weight of the payload").isEqualTo(5);
+  }
+
   static final class Trailer {
     private String status;
     private int changeCount;
@@ -473,11 +485,12 @@ class StoredDataTest {
   }
 
   @Test
+  @ExpectedFailure(bugs = "CLIENT-F7", message = "@JsonTypeName")
   void typeIdOfSeveralClassesCannotBeDecoded() {
     byte[] stored = writeState(Phase.class, new Pickup.Completed("a"));
 
     assertThatThrownBy(() -> readState(AmbiguousPhase.class, stored))
-        .hasMessageContainingAll("Pickup$Completed", "Delivery$Completed");
+        .hasMessageContainingAll("Pickup$Completed", "Delivery$Completed", "@JsonTypeName");
     assertThat(readState(NamedPhase.class, stored)).isEqualTo(new NamedPhase.Pickup.Completed("a"));
     assertThat(copyState(AmbiguousPhase.class, new AmbiguousPhase.Cancelled()))
         .isEqualTo(new AmbiguousPhase.Cancelled());
