@@ -5,6 +5,6 @@
 **Cause.** Jackson resolves a repeated simple name to the last class.
 
 **Fix.** `UniqueSubtypeResolver` makes that name undecodable, so the key pauses until the new class has a
-`@JsonTypeName`.
+`@JsonTypeName`. The error names the classes and that remedy.
 
 **Test.** `StoredDataTest.typeIdOfSeveralClassesCannotBeDecoded`.

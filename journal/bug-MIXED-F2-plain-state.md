@@ -17,5 +17,6 @@ replaces a test that asserted the guess.
 **Open: MIXED-F1.** Events, timer payloads and `Codec.json` state of format 1 have the same ambiguity, and are read into
 the fields. Refusing them would also refuse every such payload that format 2 wrote, and every new event of that class.
 Format 2 migrated these rows without recording their origin, so no later release can tell them apart.
+`StoredDataTest.payloadOfFormat1KeepsTheValueOfItsGetter` shows it, and is expected to fail.
 
 **Cost.** Plain JSON is decoded twice and written twice, until the state's next write. Not measured.

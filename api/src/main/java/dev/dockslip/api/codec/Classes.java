@@ -68,7 +68,7 @@ final class Classes {
   static boolean hasOnlyOwnFields(Class<?> type) {
     return isOpaque(type)
         ? type == Object.class || type == Record.class
-        : hasOnlyOwnFields(type.getSuperclass());
+        : type.isInterface() || hasOnlyOwnFields(type.getSuperclass());
   }
 
   /**

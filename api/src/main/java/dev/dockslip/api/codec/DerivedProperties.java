@@ -1,7 +1,10 @@
 package dev.dockslip.api.codec;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import dev.dockslip.api.codec.AbsentFields.AbsentField;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -23,16 +26,31 @@ import tools.jackson.databind.deser.ValueDeserializerModifier;
 import tools.jackson.databind.deser.bean.BeanDeserializer;
 import tools.jackson.databind.deser.std.DelegatingDeserializer;
 import tools.jackson.databind.jsontype.TypeSerializer;
+import tools.jackson.databind.node.BooleanNode;
+import tools.jackson.databind.node.IntNode;
+import tools.jackson.databind.node.StringNode;
 import tools.jackson.databind.ser.PropertyWriter;
 import tools.jackson.databind.util.TokenBuffer;
 
 /**
  * Reading state ignores a property that has only a getter. If its stored value is not what the
  * getter returns, and a field is absent from the JSON, that field was renamed and decoding fails. A
- * field that writing omits anyway counts only if the getter returns whatever that field holds.
+ * field that writing omits anyway counts only if the getter returns whatever that field holds, and
+ * a field of a nested class only if the getter uses it. A packed value shows that the property was
+ * a field, so there any difference fails.
  */
 final class DerivedProperties extends ValueDeserializerModifier {
+  /** The native object id of the token that names a packed field. */
+  static final String FIELD_MARKER = "field";
+
   private static final long serialVersionUID = 1;
+
+  /** The context attribute that is set while altered JSON is decoded, which needs no check. */
+  private static final Object PROBING = new Object();
+
+  /** Values to give a field, to see whether a getter uses it. The number survives a division. */
+  private static final List<JsonNode> SAMPLES =
+      List.of(IntNode.valueOf(1_000_000_007), BooleanNode.TRUE, StringNode.valueOf("sample"));
 
   /** Returns {@code deserializer} without the check, which passes for an unchanged class. */
   static ValueDeserializer<?> removeCheck(ValueDeserializer<?> deserializer) {
@@ -77,13 +95,17 @@ final class DerivedProperties extends ValueDeserializerModifier {
     @Override
     public Object deserialize(JsonParser parser, DeserializationContext context) {
       if (!(_delegatee instanceof BeanDeserializer bean)
+          || context.getAttribute(PROBING) != null
           || !(parser.hasToken(JsonToken.START_OBJECT)
               || parser.hasToken(JsonToken.PROPERTY_NAME))) {
         return super.deserialize(parser, context);
       }
       TokenBuffer tokens = context.bufferForInputBuffering(parser).deserialize(parser, context);
       Object value = super.deserialize(tokens.asParserOnFirstToken(context), context);
-      JsonNode stored = convertToTree(tokens);
+      // JSON cannot hold the markers of a packed value.
+      TokenBuffer unmarked = TokenBuffer.forGeneration();
+      unmarked.copyCurrentStructure(tokens.asParserOnFirstToken(context));
+      JsonNode stored = convertToTree(unmarked);
       for (SettableBeanProperty property : (Iterable<SettableBeanProperty>) bean::properties) {
         if (!stored.has(property.getName())
             && property.findAliases(context.getConfig()).stream()
@@ -91,7 +113,60 @@ final class DerivedProperties extends ValueDeserializerModifier {
           checkGetters(stored, value, property.getName(), context);
         }
       }
+      for (String name : derivedNames) {
+        if (stored.hasNonNull(name)
+            && !stored.get(name).equals(writeProperty(value, name))
+            && ((isPackedField(tokens, name, context) && writeProperty(value, name) != null)
+                || usesAbsentField(stored, value, name, context))) {
+          context.reportInputMismatch(
+              this,
+              "stored property \"%s\" has no field, and its getter does not return the stored value; migrate the state to where the field has moved, or drop the property with @JsonIgnoreProperties",
+              name);
+        }
+      }
       return value;
+    }
+
+    private static boolean isPackedField(
+        TokenBuffer tokens, String name, DeserializationContext context) {
+      try (JsonParser parser = tokens.asParserOnFirstToken(context)) {
+        while (parser.canReadObjectId() && parser.nextToken() == JsonToken.PROPERTY_NAME) {
+          if (parser.currentName().equals(name)) {
+            return FIELD_MARKER.equals(parser.getObjectId());
+          }
+          parser.nextToken();
+          parser.skipChildren();
+        }
+        return false;
+      }
+    }
+
+    /** Returns whether the getter may use a field, at any depth, that is new to its class. */
+    private boolean usesAbsentField(
+        JsonNode stored, Object value, String getterName, DeserializationContext context) {
+      for (AbsentField field : AbsentFields.findFields(stored, value)) {
+        if (writeProperty(field.owner(), field.name()) == null) {
+          continue;
+        }
+        JsonNode result = writeProperty(value, getterName);
+        if (result == null) {
+          return true;
+        }
+        List<JsonNode> samples = new ArrayList<>(SAMPLES);
+        samples.add(stored.get(getterName).deepCopy());
+        for (JsonNode sample : samples) {
+          field.storedOwners().forEach(owner -> owner.set(field.name(), sample));
+          JsonNode probedResult = probeGetter(stored, getterName, context);
+          field.storedOwners().forEach(owner -> owner.remove(field.name()));
+          // The second call rules out a result that has changed with the time.
+          if (probedResult != null
+              && !probedResult.equals(result)
+              && result.equals(writeProperty(value, getterName))) {
+            return true;
+          }
+        }
+      }
+      return false;
     }
 
     private void checkGetters(
@@ -114,13 +189,20 @@ final class DerivedProperties extends ValueDeserializerModifier {
     private boolean exposesField(
         JsonNode stored, String getterName, String fieldName, DeserializationContext context) {
       JsonNode renamed = stored.deepCopy().asObject().set(fieldName, stored.get(getterName));
-      try (JsonParser parser = context.treeAsTokens(renamed)) {
+      return stored.get(getterName).equals(probeGetter(renamed, getterName, context));
+    }
+
+    /** Returns the getter's result for {@code altered}, or null if that cannot be decoded. */
+    private @Nullable JsonNode probeGetter(
+        JsonNode altered, String getterName, DeserializationContext context) {
+      context.setAttribute(PROBING, true);
+      try (JsonParser parser = context.treeAsTokens(altered)) {
         parser.nextToken();
-        return stored
-            .get(getterName)
-            .equals(writeProperty(super.deserialize(parser, context), getterName));
+        return writeProperty(super.deserialize(parser, context), getterName);
       } catch (JacksonException otherType) {
-        return false;
+        return null;
+      } finally {
+        context.setAttribute(PROBING, null);
       }
     }
 

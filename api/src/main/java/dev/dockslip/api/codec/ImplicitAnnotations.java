@@ -6,8 +6,11 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.BeanProperty;
 import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.JavaType;
+import tools.jackson.databind.PropertyMetadata;
+import tools.jackson.databind.PropertyName;
 import tools.jackson.databind.SerializationConfig;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.ValueSerializer;
@@ -21,6 +24,7 @@ import tools.jackson.databind.introspect.AnnotatedField;
 import tools.jackson.databind.introspect.AnnotatedMember;
 import tools.jackson.databind.introspect.AnnotatedMethod;
 import tools.jackson.databind.util.ClassUtil;
+import tools.jackson.databind.util.Converter;
 
 /** What the codecs assume where a class has no Jackson annotation. */
 class ImplicitAnnotations extends PrimitiveInclusion {
@@ -88,6 +92,59 @@ class ImplicitAnnotations extends PrimitiveInclusion {
   @Override
   public @Nullable Object findContentDeserializer(MapperConfig<?> config, Annotated annotated) {
     return makeTypeIdOptional(config, annotated, super.findContentDeserializer(config, annotated));
+  }
+
+  @Override
+  public @Nullable Object findDeserializationConverter(
+      MapperConfig<?> config, Annotated annotated) {
+    Object converter = super.findDeserializationConverter(config, annotated);
+    if (!(converter instanceof Class<?> type) || !hasImplicitTypeId(config, annotated)) {
+      return converter;
+    }
+    JavaType propertyType = getPropertyType(annotated);
+    return wrapConverter(
+        config,
+        type,
+        propertyType,
+        new BeanProperty.Std(
+            PropertyName.construct(annotated.getName()),
+            propertyType,
+            /* wrapperName= */ null,
+            (AnnotatedMember) annotated,
+            PropertyMetadata.STD_OPTIONAL));
+  }
+
+  @Override
+  public @Nullable Object findDeserializationContentConverter(
+      MapperConfig<?> config, AnnotatedMember member) {
+    Object converter = super.findDeserializationContentConverter(config, member);
+    return converter instanceof Class<?> type
+            && hasImplicitTypeId(config, member)
+            && getPropertyType(member).getContentType() != null
+        ? wrapConverter(
+            config, type, getPropertyType(member).getContentType(), /* property= */ null)
+        : converter;
+  }
+
+  @SuppressWarnings("unchecked") // The wrapper passes values of the converter's own input type.
+  private static Object wrapConverter(
+      MapperConfig<?> config,
+      Class<?> converter,
+      JavaType outputType,
+      @Nullable BeanProperty property) {
+    Converter<Object, Object> delegate =
+        (Converter<Object, Object>) ClassUtil.createInstance(converter, true);
+    // The wrapper would keep JSON's null from a converter whose input, such as a tree, can hold it.
+    if (Classes.wrapsNull(delegate.getInputType(config.getTypeFactory()))) {
+      return delegate;
+    }
+    int containerDepth = 0;
+    JavaType sealedType = Classes.getInnermostType(outputType);
+    for (JavaType type = outputType; !type.equals(sealedType); type = type.getContentType()) {
+      containerDepth += type.isReferenceType() ? 0 : 1;
+    }
+    return new OptionalTypeIdConverter(
+        delegate, TYPE_PROPERTY.getPropertyName(), containerDepth, property);
   }
 
   private @Nullable Object makeTypeIdOptional(

@@ -107,7 +107,8 @@ final class Mappers {
         .addModule(UntypedNumbers.createModule())
         .addModule(
             new SimpleModule("classes").setDeserializerModifier(new ConstructorlessClasses()));
-    builder.subtypeResolver(new UniqueSubtypeResolver());
+    UniqueSubtypeResolver subtypeResolver = new UniqueSubtypeResolver();
+    builder.subtypeResolver(subtypeResolver).addHandler(subtypeResolver.createProblemHandler());
     if (isState) {
       builder
           .addModule(new SimpleModule("derived").setDeserializerModifier(new DerivedProperties()))

@@ -96,6 +96,9 @@ record PackedSchema(Kind kind, List<String> names, List<PackedSchema> children, 
       for (int index = 0; index < names.size(); index++) {
         PackedSchema property = children.get(index);
         if (property.kind != Kind.OMITTABLE || !reader.skipNull()) {
+          if (json.canWriteObjectId()) {
+            json.writeObjectId(DerivedProperties.FIELD_MARKER);
+          }
           property.copyValue(reader, json.writeName(names.get(index)));
         }
       }

@@ -43,7 +43,10 @@ record PackedValue(int version, TokenBuffer tokens) {
     }
   }
 
-  /** Returns the tokens of a valid packed value, with {@link StoredContainers#SORTED_MARKER}s. */
+  /**
+   * Returns the tokens of a valid packed value, with {@link StoredContainers#SORTED_MARKER}s and
+   * {@link DerivedProperties#FIELD_MARKER}s.
+   */
   static TokenBuffer readMarkedTokens(byte[] bytes) {
     PackedReader reader = new PackedReader(bytes);
     readVersion(reader);

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.dockslip.api.Codec;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -30,7 +29,6 @@ class ConvertedSealedTypeTest {
   record Invoice(Fee fee, List<Fee> extras) {}
 
   @Test
-  @ExpectedFailure(bugs = "MIXED-F6", type = NullPointerException.class, message = "is null")
   void interfaceWithAFactoryIsReadAndWritten() {
     assertReadAndWritten(
         Invoice.class,
@@ -88,10 +86,6 @@ class ConvertedSealedTypeTest {
       @JsonDeserialize(converter = FromMap.class) Rate fuel) {}
 
   @Test
-  @ExpectedFailure(
-      bugs = "MIXED-F6",
-      type = IllegalArgumentException.class,
-      message = "could not be read back")
   void propertyWithAConverterIsReadAndWritten() {
     assertReadAndWritten(
         Contract.class,
@@ -105,20 +99,30 @@ class ConvertedSealedTypeTest {
             null));
   }
 
-  static final class FromTypeId extends StdConverter<JsonNode, Rate> {
+  static final class FromTypeId extends StdConverter<Map<String, Object>, Rate> {
     @Override
-    public Rate convert(JsonNode node) {
-      return new FlatRate(node.has("@type") ? node.get("cents").asLong() : 0);
+    public Rate convert(Map<String, Object> properties) {
+      return new FlatRate(properties.containsKey("@type") ? 1 : 0);
     }
   }
 
-  record Quote(@JsonDeserialize(converter = FromTypeId.class) Rate rate) {}
+  static final class FromTree extends StdConverter<JsonNode, Rate> {
+    @Override
+    public Rate convert(JsonNode node) {
+      return new FlatRate(node.path("cents").asLong(0));
+    }
+  }
+
+  record Quote(
+      @JsonDeserialize(converter = FromTypeId.class) Rate rate,
+      @JsonDeserialize(converter = FromTree.class) Rate discount) {}
 
   @Test
-  void converterThatAcceptsTheTypeIdGetsIt() {
-    Quote quote = new Quote(new FlatRate(1));
-
-    assertThat(copyState(Quote.class, quote)).isEqualTo(quote);
+  void converterThatAcceptsTheTypeIdOrNullGetsIt() {
+    assertReadAndWritten(
+        Quote.class,
+        "{\"rate\":{\"@type\":\"FlatRate\"},\"discount\":null}",
+        new Quote(new FlatRate(1), new FlatRate(0)));
   }
 
   private static <T> void assertReadAndWritten(Class<T> type, String format1Json, T expected) {

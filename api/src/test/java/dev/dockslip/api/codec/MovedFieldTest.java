@@ -9,9 +9,12 @@ import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
-import dev.dockslip.testsupport.ExpectedFailure;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** A stored field that has become a getter is not dropped, wherever its value has moved. */
@@ -51,7 +54,6 @@ class MovedFieldTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "MIXED-F14", message = "Expecting code to raise a throwable")
   void fieldThatMovedIntoANestedClassIsNotDropped() {
     byte[] packed = writeCarrier(Map.of());
 
@@ -63,12 +65,48 @@ class MovedFieldTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "MIXED-F14", message = "Expecting code to raise a throwable")
   void packedFieldBecomesAGetterOnlyIfThatReturnsItsValue() {
     assertThatThrownBy(() -> readState(MovedToMap.class, writeCarrier(Map.of())))
         .hasMessageContaining("\"balance\"");
     assertThat(readState(MovedToMap.class, writeCarrier(Map.of("balance", 50L))).balance())
         .isEqualTo(50);
+  }
+
+  sealed interface Price {}
+
+  record StoredPrice(SortedMap<String, Double> parts, double sum, float rate, BigDecimal tax)
+      implements Price {}
+
+  sealed interface DerivedPrice {}
+
+  @JsonTypeName("StoredPrice")
+  record SummedPrice(SortedMap<String, Double> parts) implements DerivedPrice {
+    @JsonProperty
+    double sum() {
+      return parts.values().stream().mapToDouble(part -> part).sum();
+    }
+
+    @JsonProperty
+    float rate() {
+      return 0.1f;
+    }
+
+    @JsonProperty
+    BigDecimal tax() {
+      return new BigDecimal("1.10");
+    }
+  }
+
+  @Test
+  void fractionsOfAPackedSubtypeWithASortedMapCanBecomeGetters() {
+    SortedMap<String, Double> parts = new TreeMap<>(Map.of("a", 0.1, "b", 1e20));
+    BigDecimal tax = new BigDecimal("1.10");
+    byte[] equalSum = writeState(Price.class, new StoredPrice(parts, 1e20, 0.1f, tax));
+    byte[] otherSum = writeState(Price.class, new StoredPrice(parts, 3, 0.1f, tax));
+
+    assertThat(readState(DerivedPrice.class, equalSum)).isEqualTo(new SummedPrice(parts));
+    assertThatThrownBy(() -> readState(DerivedPrice.class, otherSum))
+        .hasMessageContaining("\"sum\"");
   }
 
   @JsonInclude(JsonInclude.Include.NON_NULL)

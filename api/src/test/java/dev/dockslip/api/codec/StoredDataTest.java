@@ -485,7 +485,6 @@ class StoredDataTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CLIENT-F7", message = "@JsonTypeName")
   void typeIdOfSeveralClassesCannotBeDecoded() {
     byte[] stored = writeState(Phase.class, new Pickup.Completed("a"));
 
