@@ -8,9 +8,12 @@
 **Fix.** `CollectionWrappers` finds the container behind a `Collections` wrapper through its serialized form,
 so sharing, access order and identity are checked behind it. Atomics, bit sets, string builders and JSON
 containers count as mutable. A record constructor that reorders or changes its argument in place is detected.
+A `ConcurrentMap` of enums is decoded as a skip list, whose order is the same in every JVM.
 
 **Test.** `SilentChangeTest`.
 
 **Open:** `subList` and `keySet` views, which are not serializable, and the behavior of a library's
-collection. Each has a test that is expected to fail. **Cost:** one object stream per wrapper, and a copy of
+collection. Refusing them all would pause programs that store a trimmed list or an immutable
+collection. A repeated JSON property takes its last value; refusing it would turn accepted events into dead letters
+at the upgrade. Each has a test that is expected to fail. **Cost:** one object stream per wrapper, and a copy of
 each record's containers, per write. Not measured.

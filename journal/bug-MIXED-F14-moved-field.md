@@ -18,4 +18,5 @@ grows, as in [MIXED-F3](bug-MIXED-F3-derived-getter.md).
 
 **Cost and limits.** If a getter's result has changed, one walk of the value, and up to four decodings per new field. Not measured. In
 state that is stored as JSON, a value that moves into an existing field, such as a map, or into a nested field that is omitted when
-null, is still dropped: those bytes are also what an unchanged class with a time-dependent getter stores.
+null, is still dropped: those bytes are also what an unchanged class with a time-dependent getter stores. A test of that
+is expected to fail.

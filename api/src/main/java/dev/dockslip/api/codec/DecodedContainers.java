@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import tools.jackson.databind.JavaType;
 
 /** Selects classes for decoded sets and maps that iterate in the same order in every JVM. */
@@ -32,6 +34,9 @@ final class DecodedContainers {
    * every JVM shares, because journaled calls may have been made in that order.
    */
   static Class<?> selectClass(JavaType type, Usage usage) {
+    if (type.hasRawClass(ConcurrentMap.class) && type.getKeyType().isEnumType()) {
+      return ConcurrentSkipListMap.class;
+    }
     boolean isSet = type.isTypeOrSubTypeOf(Set.class);
     Class<?> linkedClass = isSet ? LinkedHashSet.class : LinkedHashMap.class;
     boolean needsLinks =

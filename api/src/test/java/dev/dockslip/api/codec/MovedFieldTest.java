@@ -10,6 +10,7 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +71,15 @@ class MovedFieldTest {
         .hasMessageContaining("\"balance\"");
     assertThat(readState(MovedToMap.class, writeCarrier(Map.of("balance", 50L))).balance())
         .isEqualTo(50);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "MIXED-F14", message = "Expecting code to raise a throwable")
+  void fieldInJsonThatMovedIntoAnExistingMapIsNotDropped() {
+    byte[] stored = VersionedCodec.unpackValue(writeCarrier(Map.of()));
+
+    assertThatThrownBy(() -> readState(MovedToMap.class, stored))
+        .hasMessageContaining("\"balance\"");
   }
 
   sealed interface Price {}

@@ -202,7 +202,6 @@ class SilentChangeTest {
   record ConcurrentCounts(ConcurrentMap<Month, Integer> byMonth) {}
 
   @Test
-  @ExpectedFailure(bugs = "K11", message = "Expecting actual")
   void concurrentMapOfEnumsIteratesInTheirOrder() {
     ConcurrentCounts counts = new ConcurrentCounts(new ConcurrentHashMap<>());
     Arrays.stream(Month.values()).forEach(month -> counts.byMonth().put(month, 1));
