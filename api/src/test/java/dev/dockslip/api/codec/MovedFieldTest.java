@@ -1,0 +1,162 @@
+package dev.dockslip.api.codec;
+
+import static dev.dockslip.api.codec.StoredState.readState;
+import static dev.dockslip.api.codec.StoredState.writeState;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import dev.dockslip.testsupport.ExpectedFailure;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** A stored field that has become a getter is not dropped, wherever its value has moved. */
+class MovedFieldTest {
+  record Account(String id) {}
+
+  record Carrier(Account account, List<Account> others, Map<String, Long> totals, long balance) {}
+
+  record FundedAccount(String id, long cents) {}
+
+  record MovedToRecord(FundedAccount account, List<Account> others, Map<String, Long> totals) {
+    @JsonProperty
+    long balance() {
+      return account.cents();
+    }
+  }
+
+  record MovedToList(Account account, List<FundedAccount> others, Map<String, Long> totals) {
+    @JsonProperty
+    long balance() {
+      return others.stream().mapToLong(FundedAccount::cents).sum() / 100;
+    }
+  }
+
+  record MovedAndIgnored(FundedAccount account, List<Account> others, Map<String, Long> totals) {
+    @JsonIgnore
+    public long getBalance() {
+      return account.cents();
+    }
+  }
+
+  record MovedToMap(Account account, List<Account> others, Map<String, Long> totals) {
+    @JsonProperty
+    long balance() {
+      return totals.getOrDefault("balance", 0L);
+    }
+  }
+
+  @Test
+  void fieldThatMovedIntoANestedClassIsNotDropped() {
+    byte[] packed = writeCarrier(Map.of());
+
+    for (byte[] stored : List.of(packed, VersionedCodec.unpackValue(packed))) {
+      for (Class<?> type : List.of(MovedToRecord.class, MovedToList.class, MovedAndIgnored.class)) {
+        assertThatThrownBy(() -> readState(type, stored)).hasMessageContaining("\"balance\"");
+      }
+    }
+  }
+
+  @Test
+  void packedFieldBecomesAGetterOnlyIfThatReturnsItsValue() {
+    assertThatThrownBy(() -> readState(MovedToMap.class, writeCarrier(Map.of())))
+        .hasMessageContaining("\"balance\"");
+    assertThat(readState(MovedToMap.class, writeCarrier(Map.of("balance", 50L))).balance())
+        .isEqualTo(50);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "MIXED-F14", message = "Expecting code to raise a throwable")
+  void fieldInJsonThatMovedIntoAnExistingMapIsNotDropped() {
+    byte[] stored = VersionedCodec.unpackValue(writeCarrier(Map.of()));
+
+    assertThatThrownBy(() -> readState(MovedToMap.class, stored))
+        .hasMessageContaining("\"balance\"");
+  }
+
+  sealed interface Price {}
+
+  record StoredPrice(SortedMap<String, Double> parts, double sum, float rate, BigDecimal tax)
+      implements Price {}
+
+  sealed interface DerivedPrice {}
+
+  @JsonTypeName("StoredPrice")
+  record SummedPrice(SortedMap<String, Double> parts) implements DerivedPrice {
+    @JsonProperty
+    double sum() {
+      return parts.values().stream().mapToDouble(part -> part).sum();
+    }
+
+    @JsonProperty
+    float rate() {
+      return 0.1f;
+    }
+
+    @JsonProperty
+    BigDecimal tax() {
+      return new BigDecimal("1.10");
+    }
+  }
+
+  @Test
+  void fractionsOfAPackedSubtypeWithASortedMapCanBecomeGetters() {
+    SortedMap<String, Double> parts = new TreeMap<>(Map.of("a", 0.1, "b", 1e20));
+    BigDecimal tax = new BigDecimal("1.10");
+    byte[] equalSum = writeState(Price.class, new StoredPrice(parts, 1e20, 0.1f, tax));
+    byte[] otherSum = writeState(Price.class, new StoredPrice(parts, 3, 0.1f, tax));
+
+    assertThat(readState(DerivedPrice.class, equalSum)).isEqualTo(new SummedPrice(parts));
+    assertThatThrownBy(() -> readState(DerivedPrice.class, otherSum))
+        .hasMessageContaining("\"sum\"");
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record Leg(long eta, Long delay) {}
+
+  record Trip(Leg leg) {
+    @JsonProperty
+    long getArrival() {
+      return leg.eta();
+    }
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record ExtendedLeg(@JsonAlias("eta") long arrival, Long delay, int stopCount) {}
+
+  record ExtendedTrip(ExtendedLeg leg) {
+    @JsonProperty
+    long getArrival() {
+      return leg.arrival() + (leg.delay() == null ? 1 : leg.delay());
+    }
+  }
+
+  record TimedTrip(ExtendedLeg leg) {
+    @JsonProperty
+    long getArrival() {
+      return System.nanoTime();
+    }
+  }
+
+  @Test
+  void nestedClassCanGainAFieldThatAChangedGetterDoesNotUse() {
+    byte[] stored = writeState(Trip.class, new Trip(new Leg(5, null)));
+    ExtendedLeg expected = new ExtendedLeg(5, null, 0);
+
+    assertThat(readState(ExtendedTrip.class, stored).leg()).isEqualTo(expected);
+    assertThat(readState(TimedTrip.class, stored).leg()).isEqualTo(expected);
+  }
+
+  private static byte[] writeCarrier(Map<String, Long> totals) {
+    return writeState(
+        Carrier.class, new Carrier(new Account("a"), List.of(new Account("b")), totals, 50));
+  }
+}
