@@ -88,6 +88,11 @@ public final class PartitionHeader {
     }
   }
 
+  /** After an earlier release's recovery, messages have been flowing without enabled calls. */
+  public boolean areMessagesSuspended() {
+    return areCallsSuspended && requiresCheckedResume;
+  }
+
   /** Returns a number above all invocation ids and epochs from before the last recovery. */
   public long getIdRangeStart() {
     return recoveryId * IDS_PER_SECOND;

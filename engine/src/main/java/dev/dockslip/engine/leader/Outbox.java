@@ -203,7 +203,7 @@ final class Outbox {
               .filter(other -> other.targetPartition == targetPartition && other.id < id)
               .allMatch(other -> other.getAcknowledgedSequence() == other.stream.getLastSequence());
     }
-    return !arePredecessorsDrained || context.journal().getHeader().areCallsSuspended;
+    return !arePredecessorsDrained || context.journal().getHeader().areMessagesSuspended();
   }
 
   private long getAcknowledgedSequence() {

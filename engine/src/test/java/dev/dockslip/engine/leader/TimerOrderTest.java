@@ -14,6 +14,7 @@ import dev.dockslip.engine.limit.MemoryUse;
 import dev.dockslip.protocol.message.Input;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,6 +74,34 @@ class TimerOrderTest {
     fixture.nowNanos += TIMER_DELAY.toNanos();
 
     assertTimerIsTimely("arm", "timer");
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "REVIEW-F1", message = "latency of the input")
+  void lateTimersDoNotStarveInput() {
+    for (int index = 0; index < 10_000; index++) {
+      submitEvent("fast" + index, "arm slow");
+    }
+    fixture.runUntilIdle(leader);
+    fixture.nowNanos += TIMER_DELAY.toNanos();
+    long submissionNanos = fixture.nowNanos + Duration.ofSeconds(4).toNanos();
+    while (fixture.nowNanos < submissionNanos) {
+      fixture.runRound(leader);
+      fixture.nowNanos += RUN_DURATION.toNanos();
+    }
+
+    for (int index = 0; index < 500; index++) {
+      submitEvent("fast input" + index, "work");
+    }
+    submitEvent("driver", "work");
+    while (triggers.isEmpty()) {
+      fixture.runRound(leader);
+      fixture.nowNanos += RUN_DURATION.toNanos();
+    }
+
+    assertThat(Duration.ofNanos(fixture.nowNanos - submissionNanos))
+        .as("latency of the input")
+        .isLessThan(Duration.ofSeconds(2));
   }
 
   @Test
