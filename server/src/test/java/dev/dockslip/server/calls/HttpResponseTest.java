@@ -15,6 +15,7 @@ import dev.dockslip.engine.spi.AttemptResult.Ambiguous;
 import dev.dockslip.engine.spi.AttemptResult.Definite;
 import dev.dockslip.protocol.Limits;
 import dev.dockslip.server.Conditions;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -24,6 +25,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -117,6 +119,32 @@ class HttpResponseTest {
           .as("%d bytes of the second member", length)
           .isInstanceOf(Ambiguous.class);
     }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "RECORD-F4", message = "1 bytes of the second member")
+  void gzipMemberWithAnIncompleteHeaderIsAmbiguousInAnyFraming() throws IOException {
+    byte[] member = compressWithGzip(JSON);
+    byte[] body = Arrays.copyOf(member, 2 * member.length);
+    System.arraycopy(member, 0, body, member.length, member.length);
+
+    for (int length = 1; length < member.length; length++) {
+      byte[] prefix = Arrays.copyOf(body, member.length + length);
+      assertThat(
+              List.of(
+                  receiveResponse(200, GZIP, prefix),
+                  receiveFramedResponse(200, GZIP, prefix),
+                  receiveResponse(200, GZIP + ", gzip", compressWithGzip(prefix))))
+          .as("%d bytes of the second member", length)
+          .hasOnlyElementsOfType(Ambiguous.class);
+    }
+  }
+
+  @Test
+  void framedGzipBodyMayHaveTrailingPadding() throws IOException {
+    byte[] member = compressWithGzip(JSON);
+
+    assertResponse(receiveFramedResponse(200, GZIP, Arrays.copyOf(member, member.length + 2)), JSON);
   }
 
   @Test

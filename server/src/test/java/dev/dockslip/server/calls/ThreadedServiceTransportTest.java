@@ -22,6 +22,7 @@ import dev.dockslip.engine.spi.AttemptResult.Definite;
 import dev.dockslip.engine.spi.AttemptResult.NotProcessed;
 import dev.dockslip.engine.spi.AttemptResult.Refused;
 import dev.dockslip.protocol.Limits;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.management.ManagementFactory;
@@ -46,6 +47,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -287,13 +289,100 @@ class ThreadedServiceTransportTest {
   }
 
   @Test
-  void functionRunsOnPlatformThread() {
+  @ExpectedFailure(bugs = "RECORD-F1", type = java.net.SocketTimeoutException.class, message = "Read timed out")
+  void timeoutClosesTheSocketOnWhichAFunctionBlocks() throws IOException {
+    ServerSocket listener = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
+    resources.push(listener);
+    Socket client = new Socket(listener.getInetAddress(), listener.getLocalPort());
+    resources.push(client);
+    bindService(
+        new ServiceEndpoint.Local((_, _) -> client.getInputStream().readNBytes(1)), SHORT_TIMEOUT);
+
+    try (Socket socket = listener.accept()) {
+      socket.setSoTimeout(30_000);
+      startAttemptUntilRun("id");
+
+      assertThat(socket.getInputStream().read()).as("end of the stream").isNegative();
+    }
+  }
+
+  @ParameterizedTest
+  @ExpectedFailure(bugs = "RECORD-F3", message = "computing functions")
+  @ValueSource(booleans = {false, true})
+  void computingFunctionsWaitForCoresAndDelayNoOtherService(boolean blocksFirst) {
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    int attemptCount = coreCount + 32;
+    AtomicInteger startCount = new AtomicInteger();
+    CompletableFuture<Void> response = new CompletableFuture<>();
+    AtomicInteger computingCount = new AtomicInteger();
+    AtomicBoolean isReleased = new AtomicBoolean();
+    resources.push(() -> isReleased.set(true));
     bindService(
         new ServiceEndpoint.Local(
-            (callId, _) -> (callId + Thread.currentThread().isVirtual()).getBytes(UTF_8)),
+            (_, request) -> {
+              if (!blocksFirst || startCount.incrementAndGet() == attemptCount) {
+                response.complete(null);
+              }
+              response.join();
+              computingCount.incrementAndGet();
+              while (!isReleased.get()) {
+                Thread.onSpinWait();
+              }
+              return request;
+            }),
+        ServicePolicy.DEFAULT.withTimeout(Duration.ofMinutes(5)));
+    List<CompletableFuture<AttemptResult>> attempts =
+        IntStream.range(0, attemptCount).mapToObj(index -> startAttempt("id-" + index, "")).toList();
+    waitUntil("more functions compute than there are cores", () -> computingCount.get() > coreCount);
+    service =
+        new Application.ServiceBinding(
+            "texts", new ServiceEndpoint.Local((_, request) -> request), LONG_TIMEOUT);
+
+    assertThat(readBody(sendAttempt("text", "sent"))).isEqualTo("sent");
+    assertThat(computingCount.get()).as("computing functions").isLessThan(coreCount + 8);
+    isReleased.set(true);
+    attempts.forEach(attempt -> assertThat(awaitResult(attempt)).isInstanceOf(Definite.class));
+  }
+
+  @Test
+  void functionsThatWaitForAMonitorDelayNoOthers() {
+    int attemptCount = Runtime.getRuntime().availableProcessors() + 32;
+    Object monitor = new Object();
+    AtomicInteger startCount = new AtomicInteger();
+    bindService(
+        new ServiceEndpoint.Local(
+            (_, request) -> {
+              startCount.incrementAndGet();
+              synchronized (monitor) {
+                return request;
+              }
+            }),
         LONG_TIMEOUT);
 
-    assertThat(readBody(sendAttempt("virtual=", ""))).isEqualTo("virtual=false");
+    synchronized (monitor) {
+      for (int index = 0; index < attemptCount; index++) {
+        var _ = startAttempt("id-" + index, "");
+      }
+      waitUntil("all functions have started", () -> startCount.get() == attemptCount);
+    }
+  }
+
+  @Test
+  void virtualThreadOfAFunctionOutlivesItsAttempt() {
+    CompletableFuture<String> input = new CompletableFuture<>();
+    CompletableFuture<String> output = new CompletableFuture<>();
+    bindService(
+        new ServiceEndpoint.Local(
+            (_, request) -> {
+              Thread.startVirtualThread(() -> output.complete(input.join()));
+              return request;
+            }),
+        LONG_TIMEOUT);
+
+    assertThat(sendAttempt("id", "")).isInstanceOf(Definite.class);
+    input.complete("later");
+
+    assertThat(awaitResult(output)).isEqualTo("later");
   }
 
   @Test
@@ -448,6 +537,18 @@ class ThreadedServiceTransportTest {
     CompletableFuture<AttemptResult> result = new CompletableFuture<>();
     transport.send(service, callId, body.getBytes(UTF_8), null, result::complete);
     return result;
+  }
+
+  /** On a loaded machine, an attempt with a short timeout may not start. */
+  private void startAttemptUntilRun(String callId) {
+    var _ =
+        startAttempt(callId, "")
+            .thenAccept(
+                result -> {
+                  if (result instanceof NotProcessed) {
+                    startAttemptUntilRun(callId);
+                  }
+                });
   }
 
   private AttemptResult sendAttempt(String callId, String body) {
