@@ -7,6 +7,7 @@ import dev.dockslip.server.containment.GuardedThread;
 import dev.dockslip.server.containment.HeapShare;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -18,13 +19,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Runs each attempt of a service function on a new platform thread, and interrupts it at its
- * timeout. Virtual threads are unsuitable: they are not preempted, and the JVM does not count their
- * allocations, which the resource guard needs.
+ * Runs each attempt of a service function on a virtual thread with a {@link CarrierThread} of its
+ * own, and interrupts it at its timeout.
  */
 final class FunctionRunner {
   private static final AttemptResult NOT_STARTED =
-      new AttemptResult.NotProcessed("the function did not start within its timeout", 0);
+      new AttemptResult.NotProcessed("the function could not start in time", 0);
   private static final AttemptResult NO_MEMORY =
       new AttemptResult.NotProcessed(
           "the running attempts have used up their share of the heap", 0);
@@ -42,7 +42,10 @@ final class FunctionRunner {
       new ScheduledThreadPoolExecutor(
           1, Thread.ofPlatform().name("service-function-timeouts").daemon().factory());
 
-  private final Map<ServiceEndpoint.Local, HeapShare> heapShares = new ConcurrentHashMap<>();
+  private record Resources(HeapShare heapShare, CpuLimiter cpuLimiter) {}
+
+  private final Map<ServiceEndpoint.Local, Resources> resources = new ConcurrentHashMap<>();
+  private final Set<CarrierThread> carriers = ConcurrentHashMap.newKeySet();
 
   /** By call id. A function that ignores its interruption overlaps the next attempts. */
   private final Map<String, Integer> runningAttemptCounts = new ConcurrentHashMap<>();
@@ -57,48 +60,24 @@ final class FunctionRunner {
       String callId,
       byte[] request,
       Consumer<AttemptResult> callback) {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    // The first result counts: after a conclusive violation, the function may never return.
-    CompletableFuture<AttemptResult> result = new CompletableFuture<>();
-    var _ = result.thenAccept(callback);
-    Consumer<Violation> violationListener =
-        violation -> result.complete(new AttemptResult.Violated(violation));
-    Runnable attempt =
-        () -> {
-          HeapShare.Lease lease =
-              heapShares.computeIfAbsent(endpoint, _ -> new HeapShare()).tryAcquireLease();
-          if (lease == null) {
-            result.complete(NO_MEMORY);
-            return;
-          }
-          try (lease;
-              GuardedThread thread = GuardedThread.guardCurrentThread(timeout, violationListener)) {
-            lease.attachThread(thread);
-            thread.beginCallback();
-            AttemptResult functionResult = runAttempt(endpoint, callId, request, deadlineNanos);
-            Violation violation = thread.endCallback();
-            result.complete(violation == null ? functionResult : describeViolation(violation));
-          }
-        };
+    Attempt attempt = new Attempt(endpoint, timeout, callId, request);
+    var _ = attempt.result.thenAccept(callback);
     threadStarter.execute(
         () -> {
-          // The engine must learn before its own timeout that the function has not run.
-          if (deadlineNanos - System.nanoTime() < timeout.toNanos() / 10) {
-            result.complete(NOT_STARTED);
-            return;
-          }
           try {
-            threads.execute(attempt);
+            threads.execute(attempt::runOnCarrier);
           } catch (OutOfMemoryError | RejectedExecutionException failure) {
-            result.complete(new AttemptResult.NotProcessed("cannot start a thread: " + failure, 0));
+            attempt.result.complete(
+                new AttemptResult.NotProcessed("cannot start a thread: " + failure, 0));
           }
         });
   }
 
   void close() {
     threadStarter.shutdownNow();
-    threads.shutdownNow();
+    threads.shutdown();
     timeouts.shutdownNow();
+    carriers.forEach(CarrierThread::interruptTask);
   }
 
   private static AttemptResult describeViolation(Violation violation) {
@@ -107,23 +86,91 @@ final class FunctionRunner {
         : new AttemptResult.Violated(violation);
   }
 
-  private AttemptResult runAttempt(
-      ServiceEndpoint.Local endpoint, String callId, byte[] request, long deadlineNanos) {
-    long remainingNanos = deadlineNanos - System.nanoTime();
-    if (remainingNanos <= 0) {
-      return NOT_STARTED;
+  private final class Attempt {
+    /** The first result counts: after a conclusive violation, the function may never return. */
+    final CompletableFuture<AttemptResult> result = new CompletableFuture<>();
+
+    private final ServiceEndpoint.Local endpoint;
+    private final Duration timeout;
+    private final String callId;
+    private final byte[] request;
+    private final long deadlineNanos;
+
+    /** A longer wait for a core would leave the function too little time. */
+    private final long startDeadlineNanos;
+
+    private final Resources shared;
+
+    Attempt(ServiceEndpoint.Local endpoint, Duration timeout, String callId, byte[] request) {
+      this.endpoint = endpoint;
+      this.timeout = timeout;
+      this.callId = callId;
+      this.request = request;
+      deadlineNanos = System.nanoTime() + timeout.toNanos();
+      startDeadlineNanos = deadlineNanos - timeout.toNanos() / 2;
+      shared =
+          resources.computeIfAbsent(
+              endpoint, _ -> new Resources(new HeapShare(), new CpuLimiter()));
     }
-    Future<?> interruption =
-        timeouts.schedule(Thread.currentThread()::interrupt, remainingNanos, TimeUnit.NANOSECONDS);
+
+    void runOnCarrier() {
+      long carrierId = Thread.currentThread().threadId();
+      CarrierThread carrier = new CarrierThread(() -> runGuarded(carrierId));
+      carriers.add(carrier);
+      try {
+        // The engine must learn before its own timeout that the function has not run.
+        if (deadlineNanos - System.nanoTime() >= timeout.toNanos() / 10
+            && shared.cpuLimiter().tryAcquirePermit(carrier, startDeadlineNanos)) {
+          carrier.runTask(shared.cpuLimiter());
+        } else {
+          result.complete(NOT_STARTED);
+        }
+      } finally {
+        carriers.remove(carrier);
+      }
+    }
+
+    private void runGuarded(long carrierId) {
+      HeapShare.Lease lease = shared.heapShare().tryAcquireLease();
+      if (lease == null) {
+        result.complete(NO_MEMORY);
+        return;
+      }
+      Consumer<Violation> violationListener =
+          violation -> result.complete(new AttemptResult.Violated(violation));
+      try (lease;
+          GuardedThread thread =
+              GuardedThread.guardCurrentThread(carrierId, timeout, violationListener)) {
+        lease.attachThread(thread);
+        thread.beginCallback();
+        AttemptResult functionResult = runFunction();
+        Violation violation = thread.endCallback();
+        result.complete(violation == null ? functionResult : describeViolation(violation));
+      }
+    }
+
+    private AttemptResult runFunction() {
+      long remainingNanos = deadlineNanos - System.nanoTime();
+      if (remainingNanos <= 0) {
+        return NOT_STARTED;
+      }
+      Future<?> interruption;
+      try {
+        interruption =
+            timeouts.schedule(
+                Thread.currentThread()::interrupt, remainingNanos, TimeUnit.NANOSECONDS);
+      } catch (RejectedExecutionException _) {
+        return new AttemptResult.NotProcessed("the node is stopping", 0);
+      }
     boolean isOverlapping = runningAttemptCounts.merge(callId, 1, Integer::sum) > 1;
     try {
-      AttemptResult result = AttemptResult.runFunction(endpoint, callId, request);
+      AttemptResult functionResult = AttemptResult.runFunction(endpoint, callId, request);
       boolean hasTimedOut = System.nanoTime() - deadlineNanos >= 0;
-      return result instanceof AttemptResult.Refused(int status, _)
+      return functionResult instanceof AttemptResult.Refused(int status, _)
               && (isOverlapping || hasTimedOut)
           ? new AttemptResult.Ambiguous(
               "refused with status " + status + ", but an attempt that timed out may still run", 0)
-          : result;
+          : functionResult;
     } catch (Error error) {
       return new AttemptResult.Ambiguous(error.toString(), 0);
     } finally {
@@ -131,4 +178,5 @@ final class FunctionRunner {
       runningAttemptCounts.computeIfPresent(callId, (_, count) -> count == 1 ? null : count - 1);
     }
   }
+}
 }

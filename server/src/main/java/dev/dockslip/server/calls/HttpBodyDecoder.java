@@ -7,20 +7,19 @@ import dev.dockslip.protocol.Limits;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.IntSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
-import java.util.zip.GZIPOutputStream;
+import java.util.zip.Inflater;
 import java.util.zip.InflaterInputStream;
 
 /**
@@ -40,7 +39,7 @@ final class HttpBodyDecoder {
           "(?:text/[^;]+|[^;]+(?:json|xml|urlencoded)\\s*)(?:;.*)?;\\s*charset\\s*=\\s*\"?([^\";\\s]+).*",
           Pattern.CASE_INSENSITIVE);
 
-  private static final byte[] SENTINEL = "end of the gzip members".getBytes(UTF_8);
+  private static final int GZIP_TRAILER_BYTES = 8;
 
   private HttpBodyDecoder() {}
 
@@ -69,45 +68,47 @@ final class HttpBodyDecoder {
     return type.matches() ? convertToUtf8(type.group(1), bytes) : bytes;
   }
 
-  /**
-   * Returns whether {@code body}, which {@link #decodeBody} has accepted, ends with the checksum of
-   * a coding. {@link GZIPInputStream} ignores an incomplete header after a member, but it reaches
-   * an appended member only if there is none.
-   */
-  static boolean endsWithChecksum(HttpHeaders headers, byte[] body) throws IOException {
-    List<String> codings = listCodings(headers);
-    if (body.length == 0 || codings.isEmpty()) {
-      return false;
-    }
-    if (codings.contains("deflate")) {
-      return true;
-    }
-    ByteArrayOutputStream extendedBody = new ByteArrayOutputStream();
-    extendedBody.writeBytes(body);
-    try (GZIPOutputStream member = new GZIPOutputStream(extendedBody)) {
-      member.write(SENTINEL);
-    }
-    try (InputStream input =
-        new GZIPInputStream(new ByteArrayInputStream(extendedBody.toByteArray()))) {
-      input.skipNBytes(decompressBody("gzip", body).length);
-      return Arrays.equals(input.readNBytes(SENTINEL.length + 1), SENTINEL);
-    } catch (IOException _) {
-      return false;
-    }
+  /** Returns whether {@code body}, which {@link #decodeBody} has accepted, had a checksum. */
+  static boolean endsWithChecksum(HttpHeaders headers, byte[] body) {
+    return body.length > 0 && !listCodings(headers).isEmpty();
   }
 
+  /** Each stream buffers all of {@code bytes}, so its inflater knows how many are unused. */
   private static byte[] decompressBody(String coding, byte[] bytes) throws IOException {
-    try (InputStream input =
-        switch (coding) {
-          case "gzip", "x-gzip" -> new GZIPInputStream(new ByteArrayInputStream(bytes));
-          case "deflate" -> new InflaterInputStream(new ByteArrayInputStream(bytes));
-          default -> throw new IOException("only gzip and deflate are supported");
-        }) {
-      return input.readNBytes(Limits.MAX_PAYLOAD_BYTES + 1);
+    int bufferSize = Math.max(1, bytes.length);
+    try {
+      switch (coding) {
+        case "gzip", "x-gzip" -> {
+          try (GzipStream input = new GzipStream(new ByteArrayInputStream(bytes), bufferSize)) {
+            return readContent(input, bytes, input::countUnusedBytes);
+          }
+        }
+        case "deflate" -> {
+          try (Inflater inflater = new Inflater();
+              InputStream input =
+                  new InflaterInputStream(new ByteArrayInputStream(bytes), inflater, bufferSize)) {
+            return readContent(input, bytes, inflater::getRemaining);
+          }
+        }
+        default -> throw new IOException("only gzip and deflate are supported");
+      }
     } catch (IOException exception) {
       throw new IOException(
           "cannot decode the response's coding '" + coding + "': " + exception, exception);
     }
+  }
+
+  /** The JDK's streams ignore what follows a checksum, such as an incomplete gzip header. */
+  private static byte[] readContent(InputStream input, byte[] bytes, IntSupplier unusedByteCount)
+      throws IOException {
+    byte[] content = input.readNBytes(Limits.MAX_PAYLOAD_BYTES + 1);
+    int unusedCount = content.length > Limits.MAX_PAYLOAD_BYTES ? 0 : unusedByteCount.getAsInt();
+    for (int index = bytes.length - unusedCount; index < bytes.length; index++) {
+      if (bytes[index] != 0 && bytes[index] != '\r' && bytes[index] != '\n' && bytes[index] != ' ') {
+        throw new IOException("the last " + unusedCount + " bytes are truncated or invalid");
+      }
+    }
+    return content;
   }
 
   /** Bytes that are declared as UTF-8 are journaled unchanged, and their codec validates them. */
@@ -120,6 +121,17 @@ final class HttpBodyDecoder {
     } catch (CharacterCodingException | IllegalArgumentException exception) {
       throw new IOException(
           "cannot decode the response's charset '" + charsetName + "': " + exception, exception);
+    }
+  }
+
+  private static final class GzipStream extends GZIPInputStream {
+    GzipStream(InputStream input, int bufferSize) throws IOException {
+      super(input, bufferSize);
+    }
+
+    /** Returns the buffered bytes after the last complete member, at the end of the stream. */
+    int countUnusedBytes() {
+      return inf.getRemaining() - GZIP_TRAILER_BYTES;
     }
   }
 }

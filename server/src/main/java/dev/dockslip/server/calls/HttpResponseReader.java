@@ -66,7 +66,7 @@ final class HttpResponseReader {
   }
 
   /** Returns whether the framing, or the checksum of a coding, would have shown a truncation. */
-  private boolean isEndVerified() throws IOException {
+  private boolean isEndVerified() {
     return HttpUtil.isContentLengthSet(head)
         || HttpUtil.isTransferEncodingChunked(head)
         || STATUSES_WITHOUT_BODY.contains(head.status().code())

@@ -24,6 +24,9 @@ public final class GuardedThread implements AutoCloseable {
   final Thread thread = Thread.currentThread();
   final Duration timeout;
 
+  /** The platform thread whose CPU time and allocation count: {@link #thread}, or its carrier. */
+  final long meteredThreadId;
+
   /** Used by the guard's thread only. */
   @Nullable ObservedCallback observedCallback;
 
@@ -32,12 +35,14 @@ public final class GuardedThread implements AutoCloseable {
 
   private final Consumer<Violation> violationListener;
   private final AtomicLong callbackId = new AtomicLong(NO_CALLBACK);
-  private final long startAllocatedBytes = ResourceGuard.THREADS.getCurrentThreadAllocatedBytes();
+  private final long startAllocatedBytes;
   private long callbackCount;
   private volatile @Nullable Report report;
   private volatile long timeoutExtensionNanos;
 
-  private GuardedThread(Duration timeout, Consumer<Violation> violationListener) {
+  private GuardedThread(long meteredThreadId, Duration timeout, Consumer<Violation> violationListener) {
+    this.meteredThreadId = meteredThreadId;
+    startAllocatedBytes = ResourceGuard.THREADS.getThreadAllocatedBytes(meteredThreadId);
     this.violationListener = violationListener;
     this.timeout = timeout;
   }
@@ -56,7 +61,13 @@ public final class GuardedThread implements AutoCloseable {
    */
   public static GuardedThread guardCurrentThread(
       Duration timeout, Consumer<Violation> violationListener) {
-    GuardedThread guarded = new GuardedThread(timeout, violationListener);
+    return guardCurrentThread(Thread.currentThread().threadId(), timeout, violationListener);
+  }
+
+  /** Also suits a virtual thread, if it has the carrier {@code meteredThreadId} for itself. */
+  public static GuardedThread guardCurrentThread(
+      long meteredThreadId, Duration timeout, Consumer<Violation> violationListener) {
+    GuardedThread guarded = new GuardedThread(meteredThreadId, timeout, violationListener);
     THREADS_BY_ID.put(guarded.thread.threadId(), guarded);
     GUARD.wakeIfIdle();
     return guarded;
@@ -103,7 +114,7 @@ public final class GuardedThread implements AutoCloseable {
 
   /** Returns the bytes that the thread has allocated while it was guarded. Thread-safe. */
   long getAllocatedBytes() {
-    return ResourceGuard.THREADS.getThreadAllocatedBytes(thread.threadId()) - startAllocatedBytes;
+    return ResourceGuard.THREADS.getThreadAllocatedBytes(meteredThreadId) - startAllocatedBytes;
   }
 
   /**

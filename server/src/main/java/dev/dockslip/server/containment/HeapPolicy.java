@@ -3,6 +3,7 @@ package dev.dockslip.server.containment;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -22,8 +23,8 @@ final class HeapPolicy {
   /** Whether a collection has confirmed that such callbacks fill the heap, and they still do. */
   private volatile boolean isShedding;
 
-  HeapPolicy(Set<Long> guardedThreadIds) {
-    unguardedThreads = new UnguardedThreads(guardedThreadIds, collector.getThreadId());
+  HeapPolicy(Map<Long, GuardedThread> guardedThreads) {
+    unguardedThreads = new UnguardedThreads(guardedThreads, collector.getThreadId());
   }
 
   /** Starts a sample, and returns its estimate. */

@@ -135,7 +135,7 @@ final class ObservedCallback extends AllocationWindow {
   }
 
   private void stopIfStillComputing() {
-    long cpuNanos = THREADS.getThreadCpuTime(thread.threadId());
+    long cpuNanos = THREADS.getThreadCpuTime(guarded.meteredThreadId);
     if (cpuNanosAtTimeout == null) {
       cpuNanosAtTimeout = cpuNanos;
     } else if (cpuNanos - cpuNanosAtTimeout >= OVERTIME_CPU_NANOS) {

@@ -34,7 +34,7 @@ final class ResourceGuard {
 
   private ResourceGuard(Map<Long, GuardedThread> guardedThreads) {
     this.guardedThreads = guardedThreads;
-    heapPolicy = new HeapPolicy(guardedThreads.keySet());
+    heapPolicy = new HeapPolicy(guardedThreads);
   }
 
   static ResourceGuard startGuard(Map<Long, GuardedThread> guardedThreads) {

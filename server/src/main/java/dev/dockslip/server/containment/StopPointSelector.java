@@ -28,6 +28,7 @@ final class StopPointSelector {
   /** How much further a thread may progress while a method {@code close} is on its stack. */
   private static final int CLOSE_FACTOR = 16;
 
+  private static final long NO_THREAD = 0;
   private static final Set<String> CLOSE_METHOD_NAMES = Set.of("close", "unlock", "release");
   private static final StackWalker WALKER =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
@@ -54,6 +55,9 @@ final class StopPointSelector {
   private int minDepth = Integer.MAX_VALUE;
   private int stopCount;
 
+  /** The platform thread whose counters are those of the stopped thread, if there is one. */
+  private long meteredThreadId = NO_THREAD;
+
   // Since the first poll after the previous stop.
   private int pollCount;
   private long startCpuNanos;
@@ -67,7 +71,8 @@ final class StopPointSelector {
   /** Returns whether the poll that calls this must throw. */
   boolean isStopPoint() {
     if (pollCount++ == 0) {
-      startCpuNanos = THREADS.getCurrentThreadCpuTime();
+      meteredThreadId = findMeteredThreadId();
+      startCpuNanos = readCpuNanos();
       allocatedBytes = 0;
     } else {
       allocatedBytes += readAllocatedBytes() - bytesAfterPoll;
@@ -115,22 +120,34 @@ final class StopPointSelector {
 
   private long countProgressUnits() {
     long unitCount = allocatedBytes / UNIT_BYTES;
-    if (Thread.currentThread().isVirtual() && allocatedBytes < HeapReserve.BYTE_COUNT / 2) {
+    if (meteredThreadId == NO_THREAD && allocatedBytes < HeapReserve.BYTE_COUNT / 2) {
       // The bytes may be those of other threads, so the thread must also keep polling.
       unitCount = Math.min(unitCount, pollCount / MAX_UNIT_COUNT);
     }
     if (trigger != Trigger.ANY_WORK) {
       return unitCount;
     }
-    long cpuNanos = THREADS.getCurrentThreadCpuTime() - startCpuNanos;
+    long cpuNanos = readCpuNanos() - startCpuNanos;
     return Math.max(unitCount, Math.max(pollCount / UNIT_POLL_COUNT, cpuNanos / UNIT_CPU_NANOS));
   }
 
+  private static long findMeteredThreadId() {
+    GuardedThread guarded = GuardedThread.findCurrent();
+    if (guarded != null) {
+      return guarded.meteredThreadId;
+    }
+    return Thread.currentThread().isVirtual() ? NO_THREAD : Thread.currentThread().threadId();
+  }
+
+  private long readCpuNanos() {
+    return meteredThreadId == NO_THREAD ? 0 : THREADS.getThreadCpuTime(meteredThreadId);
+  }
+
   /** The JVM does not count the bytes of a virtual thread, so those of all threads bound them. */
-  private static long readAllocatedBytes() {
-    return Thread.currentThread().isVirtual()
+  private long readAllocatedBytes() {
+    return meteredThreadId == NO_THREAD
         ? THREADS.getTotalThreadAllocatedBytes()
-        : THREADS.getCurrentThreadAllocatedBytes();
+        : THREADS.getThreadAllocatedBytes(meteredThreadId);
   }
 
   private static boolean isHook(StackFrame frame) {

@@ -4,7 +4,6 @@ import static dev.dockslip.server.containment.ResourceGuard.THREADS;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -22,15 +21,15 @@ final class UnguardedThreads {
   private static final Map<Long, ThreadWindow> WINDOWS = new ConcurrentHashMap<>();
   private static volatile boolean isCauseGuarded;
 
-  private final Set<Long> guardedThreadIds;
+  private final Map<Long, GuardedThread> guardedThreads;
   private final long collectorThreadId;
   private long startNanos = System.nanoTime() - WINDOW_NANOS;
   private long lastRetainedBytes;
   private List<? extends AllocationWindow> causes = List.of();
 
-  UnguardedThreads(Set<Long> guardedThreadIds, long collectorThreadId) {
+  UnguardedThreads(Map<Long, GuardedThread> guardedThreads, long collectorThreadId) {
     this.collectorThreadId = collectorThreadId;
-    this.guardedThreadIds = guardedThreadIds;
+    this.guardedThreads = guardedThreads;
   }
 
   /** Returns how much the calling thread may have contributed to the heap's exhaustion. */
@@ -70,7 +69,7 @@ final class UnguardedThreads {
     for (long threadId : THREADS.getAllThreadIds()) {
       WINDOWS.computeIfAbsent(threadId, _ -> new ThreadWindow(threadId, retainedBytes));
     }
-    WINDOWS.keySet().removeAll(guardedThreadIds);
+    guardedThreads.values().forEach(guarded -> WINDOWS.remove(guarded.meteredThreadId));
     WINDOWS.remove(collectorThreadId);
     var largestWindows = AllocationWindow.findCausesOfGrowth(WINDOWS.values(), retainedBytes);
     causes = retainedBytes >= HeapUsage.CRITICAL_BYTES ? largestWindows : List.of();
@@ -107,7 +106,7 @@ final class UnguardedThreads {
               StopPointSelector.Trigger.ALLOCATION,
               () ->
                   !isThrown.get()
-                      && !guardedThreadIds.contains(threadId)
+                      && !guardedThreads.containsKey(threadId)
                       && System.nanoTime() - endNanos < 0,
               () -> {
                 isThrown.set(true);

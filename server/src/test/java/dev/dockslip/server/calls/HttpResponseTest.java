@@ -15,7 +15,6 @@ import dev.dockslip.engine.spi.AttemptResult.Ambiguous;
 import dev.dockslip.engine.spi.AttemptResult.Definite;
 import dev.dockslip.protocol.Limits;
 import dev.dockslip.server.Conditions;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -122,7 +121,6 @@ class HttpResponseTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "RECORD-F4", message = "1 bytes of the second member")
   void gzipMemberWithAnIncompleteHeaderIsAmbiguousInAnyFraming() throws IOException {
     byte[] member = compressWithGzip(JSON);
     byte[] body = Arrays.copyOf(member, 2 * member.length);

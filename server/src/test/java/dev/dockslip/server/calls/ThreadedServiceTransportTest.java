@@ -22,10 +22,10 @@ import dev.dockslip.engine.spi.AttemptResult.Definite;
 import dev.dockslip.engine.spi.AttemptResult.NotProcessed;
 import dev.dockslip.engine.spi.AttemptResult.Refused;
 import dev.dockslip.protocol.Limits;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -38,6 +38,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -289,7 +291,6 @@ class ThreadedServiceTransportTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "RECORD-F1", type = java.net.SocketTimeoutException.class, message = "Read timed out")
   void timeoutClosesTheSocketOnWhichAFunctionBlocks() throws IOException {
     ServerSocket listener = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
     resources.push(listener);
@@ -307,7 +308,6 @@ class ThreadedServiceTransportTest {
   }
 
   @ParameterizedTest
-  @ExpectedFailure(bugs = "RECORD-F3", message = "computing functions")
   @ValueSource(booleans = {false, true})
   void computingFunctionsWaitForCoresAndDelayNoOtherService(boolean blocksFirst) {
     int coreCount = Runtime.getRuntime().availableProcessors();
@@ -420,16 +420,30 @@ class ThreadedServiceTransportTest {
     assertThat(starts.await(30, TimeUnit.SECONDS)).as("all functions have started").isTrue();
   }
 
-  /** Without this counter, the resource guard attributes any growth of the heap to a function. */
+  /** The resource guard attributes the heap's growth to a function by this counter. */
   @Test
-  void functionRunsOnAThreadWhoseAllocationsAreCounted() {
+  void allocationsOfAFunctionAreCountedOnItsCarrierAlone() {
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    int byteCount = 32 << 20;
     bindService(
         new ServiceEndpoint.Local(
-            (_, _) -> Long.toString(threads.getCurrentThreadAllocatedBytes()).getBytes(UTF_8)),
+            (_, request) -> {
+              long carrierId =
+                  Stream.of(threads.getThreadInfo(threads.getAllThreadIds()))
+                      .filter(info -> info != null && info.getThreadName().equals(Thread.currentThread().getName()))
+                      .mapToLong(ThreadInfo::getThreadId)
+                      .max()
+                      .orElseThrow();
+              long startBytes = threads.getThreadAllocatedBytes(carrierId);
+              Thread.sleep(1);
+              byte[] array = Arrays.copyOf(request, byteCount);
+              Thread.sleep(1);
+              long allocatedBytes = threads.getThreadAllocatedBytes(carrierId) - startBytes;
+              return Long.toString(allocatedBytes / array.length).getBytes(UTF_8);
+            }),
         LONG_TIMEOUT);
 
-    assertThat(Long.parseLong(readBody(sendAttempt("id", "")))).as("allocated bytes").isPositive();
+    assertThat(readBody(sendAttempt("id", ""))).as("allocated arrays").isEqualTo("1");
   }
 
   @Test
