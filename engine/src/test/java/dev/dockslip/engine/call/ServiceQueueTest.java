@@ -13,6 +13,7 @@ import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.protocol.message.PermitMessage;
 import dev.dockslip.protocol.transport.EventLoop;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,6 +24,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ServiceQueueTest {
   private static final long DEADLINE_MILLIS = 100_000;
@@ -33,6 +36,9 @@ class ServiceQueueTest {
 
   private record Attempt(String callId, long startMillis, Consumer<AttemptResult> callback) {}
 
+  private record DelayedMessage(long arrivalMillis, Runnable delivery) {}
+
+  private final Queue<DelayedMessage> delayedMessages = new ArrayDeque<>();
   private final List<Attempt> attempts = new ArrayList<>();
   private final List<AttemptResult> results = new ArrayList<>();
   private final Queue<Runnable> loopTasks = new ArrayDeque<>();
@@ -43,6 +49,7 @@ class ServiceQueueTest {
   private ServiceQueue queue = createQueue(POLICY);
   private @Nullable AttemptResult automaticAnswer;
   private long nowMillis;
+  private long messageDelayMillis;
   private boolean isLeading = true;
   private boolean hasLease = true;
 
@@ -226,6 +233,24 @@ class ServiceQueueTest {
         .hasSizeBetween(88, 90);
   }
 
+  @ParameterizedTest
+  @CsvSource({"200, 20", "200, 40", "20, 40", "2000, 30"})
+  @ExpectedFailure(bugs = "CALLS-F8", message = "attempts in 10 s")
+  void roundTripToTheIssuerDoesNotLowerTheRate(int ratePerSecond, int oneWayDelayMillis) {
+    queue = createQueue(POLICY.withMaxRatePerSecond(ratePerSecond));
+    messageDelayMillis = oneWayDelayMillis;
+    automaticAnswer = RESPONSE;
+    submitCalls(12 * ratePerSecond, false);
+
+    advanceClock(10_000);
+
+    assertThat(attempts.size()).as("attempts in 10 s").isGreaterThan(ratePerSecond * 86 / 10);
+    for (int index = ratePerSecond; index < attempts.size(); index++) {
+      assertThat(attempts.get(index).startMillis())
+          .isGreaterThanOrEqualTo(attempts.get(index - ratePerSecond).startMillis() + 1_000);
+    }
+  }
+
   @Test
   void functionThatReturnsNullIsRetried() {
     automaticAnswer =
@@ -323,6 +348,9 @@ class ServiceQueueTest {
 
   private void advanceClock(long durationMillis) {
     for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; ) {
+      while (!delayedMessages.isEmpty() && delayedMessages.element().arrivalMillis() <= nowMillis) {
+        loopTasks.add(delayedMessages.remove().delivery());
+      }
       while (!loopTasks.isEmpty()) {
         loopTasks.remove().run();
       }
@@ -347,8 +375,16 @@ class ServiceQueueTest {
     public void sendMessage(int nodeId, PermitMessage message) {
       switch (message) {
         case PermitMessage.Demand demand ->
-            execute(() -> issuer.handleDemand(nodeId, demand, getNanoTime()));
-        case PermitMessage.Grant grant -> execute(() -> queue.acceptGrant(nodeId, grant));
+            deliverMessage(() -> issuer.handleDemand(nodeId, demand, getNanoTime()));
+        case PermitMessage.Grant grant -> deliverMessage(() -> queue.acceptGrant(nodeId, grant));
+      }
+    }
+
+    private void deliverMessage(Runnable delivery) {
+      if (messageDelayMillis == 0) {
+        execute(delivery);
+      } else {
+        delayedMessages.add(new DelayedMessage(nowMillis + messageDelayMillis, delivery));
       }
     }
 

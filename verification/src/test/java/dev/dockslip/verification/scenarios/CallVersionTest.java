@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.api.Application;
 import dev.dockslip.api.CallResult;
 import dev.dockslip.api.CallTimeoutException;
+import dev.dockslip.api.Codec;
 import dev.dockslip.api.Context;
 import dev.dockslip.api.KeyedHandler;
 import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.api.ServicePolicy;
+import dev.dockslip.api.ValueState;
 import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
@@ -30,6 +33,11 @@ class CallVersionTest extends SimulatedScenario {
           .withTimeout(Duration.ofSeconds(1))
           .withMaxProcessingTime(Duration.ofSeconds(1));
 
+  record FirstShipment(int stopCount) {}
+
+  record SecondShipment(int stopCount, String carrier) {}
+
+  private boolean isStateLenient;
   private final Application slowVersion = createVersion("v1", SLOW_POLICY);
   private final Application fastVersion = createVersion("v2", FAST_POLICY);
 
@@ -60,6 +68,23 @@ class CallVersionTest extends SimulatedScenario {
     awaitResult(client.getAdmin().retryKey(ITEMS.name(), "key"));
 
     assertEmits("key", "v1 got v1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @ExpectedFailure(bugs = "RECORD-F2", message = "emits|v1 got v1")
+  void resultRunsOnTheCurrentVersionIfThatHasAddedAFieldToTheState(boolean isLenient) {
+    isStateLenient = isLenient;
+    services.responder = _ -> RecordingServices.UNAVAILABLE;
+    startCall("async");
+    deployToAll(fastVersion.withOtherVersion(slowVersion));
+    processEvent("key", "update");
+
+    services.responder = CallVersionTest::answerWithHost;
+    runFor(Duration.ofSeconds(10));
+
+    assertThat(readKey("key").openCalls()).isEmpty();
+    assertEmits("key", "v2 got v1");
   }
 
   @Test
@@ -102,13 +127,14 @@ class CallVersionTest extends SimulatedScenario {
     pollUntil("the refusal is final", () -> !listDeadLetters().isEmpty());
   }
 
-  private static Application createVersion(String version, ServicePolicy policy) {
+  private Application createVersion(String version, ServicePolicy policy) {
     KeyedHandler<String> handler =
         new KeyedHandler<>() {
           @Override
           public void onEvent(Context context, String event) {
             switch (event) {
               case "async" -> context.callAsync("hold", PAYMENTS, event);
+              case "update" -> updateState(context);
               case "bounded" -> callWithBoundedWait(context);
               default -> emitResponse(context, context.call("hold", PAYMENTS, event));
             }
@@ -116,7 +142,24 @@ class CallVersionTest extends SimulatedScenario {
 
           @Override
           public void onCallResult(Context context, CallResult result) {
+            updateState(context);
             emitResponse(context, result.decodeResponse(PAYMENTS));
+          }
+
+          private void updateState(Context context) {
+            if (version.equals("v1")) {
+              initializeState(context, FirstShipment.class, new FirstShipment(1));
+            } else {
+              initializeState(context, SecondShipment.class, new SecondShipment(1, "carrier"));
+            }
+          }
+
+          private <T> void initializeState(Context context, Class<T> type, T initialValue) {
+            ValueState<T> state =
+                isStateLenient
+                    ? new ValueState<>("shipment", Codec.json(type))
+                    : ValueState.of("shipment", type);
+            context.state(state).set(context.state(state).orElse(initialValue));
           }
 
           private void callWithBoundedWait(Context context) {

@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Calls that always fail do not delay the other calls of their service. */
 class FailingCallsTest extends SimulatedScenario {
@@ -25,8 +29,60 @@ class FailingCallsTest extends SimulatedScenario {
     "1200, 1024, true"
   })
   void healthyCallsKeepTheirLatency(int failingCount, int maxConcurrency, boolean timesOut) {
-    AttemptResult failure = timesOut ? null : RecordingServices.UNAVAILABLE;
     paymentPolicy = ServicePolicy.DEFAULT.withMaxConcurrency(maxConcurrency);
+    startFailingCalls(failingCount, timesOut ? null : RecordingServices.UNAVAILABLE);
+    // Until their third failure, these calls compete like any others.
+    var _ = measureHealthyCalls("first", Duration.ofMillis(300));
+
+    List<Duration> latencies = measureHealthyCalls("second", Duration.ofMillis(50));
+
+    assertThat(latencies.getLast()).isLessThan(LATENCY.multipliedBy(2));
+  }
+
+  /** No call can start while the first attempts of the others have all slots. */
+  @Test
+  @ExpectedFailure(bugs = "K16", message = "longest latency")
+  void callsThatTimeOutDelayHealthyOnesByOneTimeoutAtMost() {
+    startFailingCalls(1_200, null);
+
+    List<Duration> latencies = measureHealthyCalls("first", Duration.ofMillis(300));
+
+    assertThat(latencies.getLast())
+        .as("longest latency")
+        .isLessThan(paymentPolicy.timeout().plusSeconds(1));
+    assertThat(latencies.get(HEALTHY_CALL_COUNT * 3 / 4)).isLessThan(LATENCY.multipliedBy(2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 400})
+  @ExpectedFailure(bugs = "CALLS-F7", message = "open calls")
+  void fourthAttemptDoesNotWaitForCallsThatTimeOut(int failingCount) {
+    startFailingCalls(failingCount, null);
+    runFor(Duration.ofSeconds(70));
+    services.responder =
+        attempt -> {
+          if (attempt.request().equals("failing")) {
+            return null;
+          }
+          return services.getAttempts().stream()
+                      .filter(earlier -> earlier.callId().equals(attempt.callId()))
+                      .count()
+                  > 3
+              ? RecordingServices.answerWithIndex(attempt)
+              : RecordingServices.UNAVAILABLE;
+        };
+    List<String> keys = createNames("retried", 10);
+
+    for (String key : keys) {
+ var _ = submitEvent(key, "retried");
+}
+    runFor(Duration.ofSeconds(5));
+
+    assertThat(keys).flatMap(key -> readKey(key).openCalls()).as("open calls").isEmpty();
+  }
+
+  /** A null {@code failure} is a timeout. */
+  private void startFailingCalls(int failingCount, @Nullable AttemptResult failure) {
     services.latency = LATENCY;
     services.responder =
         attempt ->
@@ -38,12 +94,6 @@ class FailingCallsTest extends SimulatedScenario {
     for (String key : createNames("failing", failingCount)) {
       var _ = submitEvent(key, "failing");
     }
-    // Until their third failure, these calls compete like any others.
-    var _ = measureHealthyCalls("first", Duration.ofMillis(300));
-
-    List<Duration> latencies = measureHealthyCalls("second", Duration.ofMillis(50));
-
-    assertThat(latencies.getLast()).isLessThan(LATENCY.multipliedBy(2));
   }
 
   /** Returns the sorted latencies of calls that start {@code interval} apart. */
