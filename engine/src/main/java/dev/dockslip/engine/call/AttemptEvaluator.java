@@ -14,14 +14,15 @@ import java.util.random.RandomGenerator;
 final class AttemptEvaluator {
   private static final long INITIAL_BACKOFF_MILLIS = 50;
   private static final long MAX_BACKOFF_MILLIS = 5_000;
-  private static final long MAX_RETRY_AFTER_MILLIS = 600_000;
+  static final long MAX_RETRY_AFTER_MILLIS = 600_000;
   private static final int MAX_REASON_LENGTH = 1024;
 
   sealed interface Decision {}
 
   record Complete(AttemptResult.CallOutcome result) implements Decision {}
 
-  record Retry(String reason, long delayMillis) implements Decision {}
+  /** {@code isRequested} says whether the result has named the delay, which is no backoff then. */
+  record Retry(String reason, long delayMillis, boolean isRequested) implements Decision {}
 
   private final RandomGenerator random;
 
@@ -107,7 +108,7 @@ final class AttemptEvaluator {
             - call.getTimeout().toMillis()
             - call.owner.getClockBounds().getLatestMillis(nowNanos);
     long delayMillis = Math.min(elapsedMillis, Math.min(overlapMillis, sendableMillis / 2));
-    return new Retry(retry.reason(), Math.max(retry.delayMillis(), delayMillis));
+    return new Retry(retry.reason(), Math.max(retry.delayMillis(), delayMillis), /* isRequested= */ false);
   }
 
   /**
@@ -119,11 +120,11 @@ final class AttemptEvaluator {
       return new Retry(
           reason,
           Math.clamp(retryAfterMillis, INITIAL_BACKOFF_MILLIS, MAX_RETRY_AFTER_MILLIS)
-              + random.nextLong(INITIAL_BACKOFF_MILLIS));
+              + random.nextLong(INITIAL_BACKOFF_MILLIS), /* isRequested= */ true);
     }
     long backoffMillis =
         Math.min(
             MAX_BACKOFF_MILLIS, INITIAL_BACKOFF_MILLIS << Math.min(call.getAttemptCount() - 1, 16));
-    return new Retry(reason, backoffMillis / 2 + random.nextLong(backoffMillis / 2));
+    return new Retry(reason, backoffMillis / 2 + random.nextLong(backoffMillis / 2), /* isRequested= */ false);
   }
 }

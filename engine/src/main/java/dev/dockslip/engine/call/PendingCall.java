@@ -27,9 +27,6 @@ public final class PendingCall {
   boolean isInherited;
   volatile boolean isResultCommitted;
 
-  /** How long an attempt of an earlier leader can be in flight. */
-  Duration inheritedTimeout = Duration.ZERO;
-
   /** How long the service may process any attempt after it was abandoned. */
   Duration maxProcessingTime;
 
@@ -37,7 +34,16 @@ public final class PendingCall {
   boolean isSuspect;
 
   /** The time by which all attempts with an unknown outcome are abandoned, if there was one. */
-  @Nullable Long lastAmbiguityNanos;
+  volatile @Nullable Long lastAmbiguityNanos;
+
+  /** Whether the last attempt has failed after more than half of its timeout. */
+  boolean hasFailedSlowly;
+
+  /** The epoch milliseconds until which the service has asked to wait, or 0. */
+  volatile long retryTime;
+
+  /** Runs when {@link #retryTime} was set to a time that a change of leader would not outlast. */
+  Runnable retryTimeCallback = () -> {};
 
   /** The time of the first refusal that an earlier attempt kept from being final, if any. */
   @Nullable Long firstRefusalNanos;
@@ -113,13 +119,36 @@ public final class PendingCall {
   }
 
   /**
-   * Marks a call for which an earlier leader may have started an attempt, under a policy with at
-   * most {@code timeout} and {@code maxProcessingTime}.
+   * Marks a call for which an earlier leader may have made an attempt with an unknown outcome. It
+   * is abandoned by {@code abandonNanos}, and processed for at most {@code maxProcessingTime} more.
    */
-  public void markInherited(Duration timeout, Duration maxProcessingTime) {
+  public void markInherited(long abandonNanos, Duration maxProcessingTime) {
     isInherited = true;
-    inheritedTimeout = timeout;
+    recordAmbiguity(abandonNanos);
     this.maxProcessingTime = maxProcessingTime;
+  }
+
+  /** Delays the first attempt until {@code time}, in epoch milliseconds. */
+  public void postponeUntil(long time) {
+    retryTime = Math.max(retryTime, time);
+  }
+
+  /** Returns the epoch milliseconds until which the service has asked to wait, or 0. Thread-safe. */
+  public long getRetryTime() {
+    return retryTime;
+  }
+
+  /** Sets the action that stores a distant {@link #getRetryTime}. It runs on the event loop. */
+  public void setRetryTimeCallback(Runnable callback) {
+    retryTimeCallback = callback;
+  }
+
+  /** Requires that no attempt is in flight or can start. Thread-safe. */
+  public RetryState getRetryState(long nowNanos) {
+    Long ambiguityNanos = lastAmbiguityNanos;
+    return new RetryState(
+        retryTime,
+        ambiguityNanos == null ? null : Math.floorDiv(nowNanos - ambiguityNanos, 1_000_000));
   }
 
   /** Marks an at-most-once call, whose every attempt waits until {@code marker} is set. */
@@ -142,14 +171,17 @@ public final class PendingCall {
 
   /** Notes an attempt with an unknown outcome, which is abandoned by {@code abandonNanos}. */
   void recordAmbiguity(long abandonNanos) {
-    if (lastAmbiguityNanos == null || abandonNanos - lastAmbiguityNanos > 0) {
+    Long previousNanos = lastAmbiguityNanos;
+    if (previousNanos == null || abandonNanos - previousNanos > 0) {
       lastAmbiguityNanos = abandonNanos;
     }
   }
 
   Priority getPriority() {
     if (getAttemptCount() >= FAILING_ATTEMPT_COUNT) {
-      return Priority.FAILING;
+      return hasFailedSlowly ? Priority.HANGING : Priority.FAILING;
+    } else if (hasFailedSlowly) {
+      return Priority.TIMED_OUT;
     }
     return isBacklog ? Priority.BACKLOG : Priority.LIVE;
   }

@@ -2,7 +2,9 @@ package dev.dockslip.engine.call;
 
 import dev.dockslip.api.Application;
 import dev.dockslip.protocol.message.PermitMessage;
+import java.util.ArrayDeque;
 import java.util.List;
+
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,10 +15,17 @@ final class PermitHolder {
   private static final int NO_ISSUER = 0;
   private static final int LATE_GRANTS_BEFORE_WARNING = 100;
 
+  /** The issuer's bucket overflows unless demands arrive more often than it fills. */
+  private static final long PIPELINE_INTERVAL_NANOS = PermitIssuer.BURST_NANOS / 4;
+
   private final String service;
   private final double ratePerSecond;
   private final boolean isBacklog;
   private final PermitNetwork network;
+
+  /** The times of the demands that a grant may still answer, oldest first. */
+  private final ArrayDeque<Long> openDemandTimes = new ArrayDeque<>();
+
   private int issuerId = NO_ISSUER;
   private boolean isDemandOpen;
   private long demandNanos;
@@ -40,9 +49,16 @@ final class PermitHolder {
     permitCount = Math.max(0, permitCount - 1);
   }
 
-  /** Asks for {@code count} permits, unless a recent demand is unanswered. */
+  /** Asks for {@code count} permits, unless the recent demands can yield as many. */
   void requestPermits(int count, long nowNanos) {
+    while (!openDemandTimes.isEmpty()
+        && nowNanos - openDemandTimes.element() >= PermitIssuer.VALIDITY_NANOS) {
+      openDemandTimes.remove();
+    }
     if (isDemandOpen && nowNanos - demandNanos < PermitIssuer.DEMAND_INTERVAL_NANOS) {
+      if (issuerId != NO_ISSUER && needsFurtherDemand(count, nowNanos)) {
+        sendDemand(List.of(issuerId), count, nowNanos);
+      }
       return;
     }
     // Silence may mean that another replica has taken over.
@@ -52,6 +68,19 @@ final class PermitHolder {
             : List.of(issuerId);
     isDemandOpen = true;
     demandNanos = nowNanos;
+    sendDemand(nodeIds, count, nowNanos);
+  }
+
+  /** A grant has at most one bucket of permits, so a long round trip needs several in transit. */
+  private boolean needsFurtherDemand(int count, long nowNanos) {
+    double permitsPerDemand = Math.max(1, ratePerSecond * PIPELINE_INTERVAL_NANOS / 1e9);
+    return openDemandTimes.isEmpty()
+        || (nowNanos - openDemandTimes.getLast() >= PIPELINE_INTERVAL_NANOS
+            && count > openDemandTimes.size() * permitsPerDemand);
+  }
+
+  private void sendDemand(List<Integer> nodeIds, int count, long nowNanos) {
+    openDemandTimes.add(nowNanos);
     for (int nodeId : nodeIds) {
       network.sendMessage(
           nodeId, new PermitMessage.Demand(service, ratePerSecond, isBacklog, count, nowNanos));
@@ -64,6 +93,7 @@ final class PermitHolder {
     if (ageNanos >= 0 && ageNanos < PermitIssuer.VALIDITY_NANOS) {
       issuerId = senderId;
       isDemandOpen = false;
+      openDemandTimes.removeIf(time -> time - grant.timestamp() <= 0);
       permitCount = grant.permitCount();
       expiryNanos = grant.timestamp() + PermitIssuer.VALIDITY_NANOS;
       lateGrantCount = 0;

@@ -24,7 +24,7 @@ final class PermitIssuer {
   /** An older demand is dropped, because its node is gone and the permits would be wasted. */
   private static final long MAX_DEMAND_AGE_NANOS = VALIDITY_NANOS * 3 / 4;
 
-  private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private record WaitingDemand(PermitMessage.Demand demand, long arrivalNanos) {}

@@ -6,5 +6,9 @@ enum Priority {
   /** The calls of overdue timers. */
   BACKLOG,
   /** Calls that have failed repeatedly, possibly because of their own requests. */
-  FAILING
+  FAILING,
+  /** Calls that have failed once or twice, and whose last attempt has held its slot for long. */
+  TIMED_OUT,
+  /** Like {@link #FAILING}, but the last attempt has held its slot for long. */
+  HANGING
 }

@@ -10,6 +10,9 @@ import java.util.concurrent.TimeUnit;
  * <p>The failures of {@link Priority#FAILING} calls say little about the service, so they lower
  * only the limit of those calls. An answer raises that limit by one, and restores the overall
  * limit. See journal/failing-calls.md.
+ *
+ * <p>Calls whose attempts time out would hold every slot that they can get. They never get all the
+ * slots of other calls, and do not count against those calls' lowered limits.
  */
 final class ServiceLimiter {
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -19,21 +22,37 @@ final class ServiceLimiter {
 
   private final Limit overallLimit;
   private final Limit failingLimit;
+  private final Limit hangingLimit;
+  private int timedOutSlotCount;
   private long consecutiveFailureCount;
   private long lastFailureNanos;
 
   ServiceLimiter(ServicePolicy policy) {
     overallLimit = new Limit(policy.maxConcurrency());
-    failingLimit =
-        new Limit(Math.ceilDiv(policy.maxConcurrency(), ServiceQueue.BACKLOG_TURN_INTERVAL));
+    int failingSlotCount =
+        Math.ceilDiv(policy.maxConcurrency(), ServiceQueue.BACKLOG_TURN_INTERVAL);
+    failingLimit = new Limit(failingSlotCount);
+    hangingLimit = new Limit(Math.max(1, failingSlotCount - Math.ceilDiv(failingSlotCount, 4)));
   }
 
   /** Returns how many more attempts of {@code priority} may start. */
   int countFreeSlots(Priority priority, long nowNanos) {
-    int slotCount = overallLimit.countFreeSlots(nowNanos);
-    return priority == Priority.FAILING
-        ? Math.min(slotCount, failingLimit.countFreeSlots(nowNanos))
-        : slotCount;
+    int slowSlotCount = timedOutSlotCount + hangingLimit.usedSlotCount;
+    return switch (priority) {
+      case LIVE, BACKLOG -> overallLimit.countFreeSlots(slowSlotCount, nowNanos);
+      case FAILING ->
+          Math.min(
+              overallLimit.countFreeSlots(slowSlotCount, nowNanos),
+              failingLimit.countFreeSlots(hangingLimit.usedSlotCount, nowNanos));
+      case TIMED_OUT ->
+          Math.min(
+              overallLimit.countFreeSlots(0, nowNanos),
+              Math.ceilDiv(overallLimit.maxSlotCount, 2) - timedOutSlotCount);
+      case HANGING ->
+          Math.min(
+              Math.min(overallLimit.countFreeSlots(0, nowNanos), hangingLimit.countFreeSlots(0, nowNanos)),
+              failingLimit.maxSlotCount - failingLimit.usedSlotCount);
+    };
   }
 
   void acquireSlot(Priority priority) {
@@ -62,18 +81,26 @@ final class ServiceLimiter {
     consecutiveFailureCount = 0;
     overallLimit.addSlots(overallLimit.maxSlotCount);
     failingLimit.addSlots(1);
+    hangingLimit.addSlots(1);
   }
 
   void onFailure(Priority priority, long nowNanos) {
     consecutiveFailureCount++;
     lastFailureNanos = nowNanos;
-    (priority == Priority.FAILING && !isProbing() ? failingLimit : overallLimit)
-        .removeSlot(nowNanos);
+    Limit limit =
+        switch (priority) {
+          case LIVE, BACKLOG, TIMED_OUT -> overallLimit;
+          case FAILING -> failingLimit;
+          case HANGING -> hangingLimit;
+        };
+    (isProbing() ? overallLimit : limit).removeSlot(nowNanos);
   }
 
   private void addUsedSlots(Priority priority, int count) {
     overallLimit.usedSlotCount += count;
-    if (priority == Priority.FAILING) {
+    timedOutSlotCount += priority == Priority.TIMED_OUT ? count : 0;
+    hangingLimit.usedSlotCount += priority == Priority.HANGING ? count : 0;
+    if (priority == Priority.FAILING || priority == Priority.HANGING) {
       failingLimit.usedSlotCount += count;
     }
   }
@@ -90,10 +117,11 @@ final class ServiceLimiter {
       slotCount = maxSlotCount;
     }
 
-    int countFreeSlots(long nowNanos) {
+    /** {@code exemptCount} of the used slots count only against the maximum. */
+    int countFreeSlots(int exemptCount, long nowNanos) {
       return isProbing && nowNanos - nextProbeNanos < 0
           ? 0
-          : Math.max(0, slotCount - usedSlotCount);
+          : Math.max(0, Math.min(slotCount - usedSlotCount + exemptCount, maxSlotCount - usedSlotCount));
     }
 
     void addSlots(int count) {

@@ -11,9 +11,11 @@ import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.protocol.message.PermitMessage;
 import dev.dockslip.protocol.transport.EventLoop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.PriorityQueue;
@@ -51,6 +53,12 @@ final class ServiceQueue {
 
   /** While live calls wait, the other priorities together get one turn in this many. */
   static final int BACKLOG_TURN_INTERVAL = 4;
+
+  private static final List<Priority> LOWER_PRIORITIES =
+      Stream.of(Priority.values()).filter(priority -> priority != Priority.LIVE).toList();
+
+  /** A shorter {@code Retry-After} is not worth a write: a failover takes about as long. */
+  private static final long MIN_STORED_DELAY_MILLIS = 2_000;
 
   private final Application.ServiceBinding service;
   private final ServiceLimiter limiter;
@@ -114,12 +122,14 @@ final class ServiceQueue {
       return;
     }
     call.submitNanos = eventLoop.getNanoTime();
-    if (call.isInherited) {
-      // The end of a term does not abandon its attempts.
-      call.recordAmbiguity(call.submitNanos + call.inheritedTimeout.toNanos());
-    }
     pacer.addTokens(call.newCallCount);
-    if (limiter.isProbing()) {
+    long delayMillis =
+        call.retryTime == 0
+            ? 0
+            : call.retryTime - call.owner.getClockBounds().getEarliestMillis(call.submitNanos);
+    if (delayMillis > 0) {
+      delayCall(call, Math.min(delayMillis, AttemptEvaluator.MAX_RETRY_AFTER_MILLIS));
+    } else if (limiter.isProbing()) {
       // The waiting calls may all fail by themselves, so the newest is the better probe.
       getDueCalls(call.getPriority()).addFirst(call);
     } else {
@@ -237,18 +247,20 @@ final class ServiceQueue {
   private @Nullable Priority choosePriority() {
     long nowNanos = eventLoop.getNanoTime();
     boolean isLiveReady = prepareNextCall(Priority.LIVE, nowNanos);
-    boolean isBacklogReady = prepareNextCall(Priority.BACKLOG, nowNanos);
-    boolean isFailingReady = prepareNextCall(Priority.FAILING, nowNanos);
-    if (!isBacklogReady && !isFailingReady) {
+    List<Priority> readyPriorities = new ArrayList<>();
+    for (Priority priority : LOWER_PRIORITIES) {
+      if (prepareNextCall(priority, nowNanos)) {
+        readyPriorities.add(priority);
+      }
+    }
+    if (readyPriorities.isEmpty()) {
       return isLiveReady ? Priority.LIVE : null;
     }
     if (++turnCount % BACKLOG_TURN_INTERVAL != 0 && isLiveReady) {
       return Priority.LIVE;
     }
-    boolean isBacklogTurn = turnCount / BACKLOG_TURN_INTERVAL % 2 == 0;
-    return isBacklogReady && (isBacklogTurn || !isFailingReady)
-        ? Priority.BACKLOG
-        : Priority.FAILING;
+    return readyPriorities.get(
+        Math.floorMod(turnCount / BACKLOG_TURN_INTERVAL, readyPriorities.size()));
   }
 
   /**
@@ -399,10 +411,11 @@ final class ServiceQueue {
     limiter.releaseSlot(attempt.priority);
     PendingCall call = attempt.call;
     long nowNanos = eventLoop.getNanoTime();
+    call.hasFailedSlowly = nowNanos - attempt.startNanos > call.getTimeout().toNanos() / 2;
     switch (result) {
       case AttemptResult.Definite _, AttemptResult.Refused _ -> limiter.onAnswer();
       case AttemptResult.Ambiguous _, AttemptResult.Violated _, AttemptResult.NotProcessed _ ->
-          limiter.onFailure(attempt.priority, nowNanos);
+          recordFailure(attempt.priority, nowNanos);
     }
     switch (evaluator.evaluateResult(attempt, result, nowNanos)) {
       case AttemptEvaluator.Complete(AttemptResult.CallOutcome outcome) -> {
@@ -418,13 +431,29 @@ final class ServiceQueue {
         }
         call.callback.accept(outcome);
       }
-      case AttemptEvaluator.Retry(String reason, long delayMillis) -> {
+      case AttemptEvaluator.Retry(String reason, long delayMillis, boolean isRequested) -> {
         ambiguousCount++;
         pacer.addTokens(1);
         call.lastFailure = reason;
         warnOfRetry(call);
         retryCall(call, delayMillis);
+        if (isRequested) {
+          call.retryTime = call.owner.getClockBounds().getEarliestMillis(nowNanos) + delayMillis;
+          if (delayMillis >= MIN_STORED_DELAY_MILLIS) {
+            call.retryTimeCallback.run();
+          }
+        }
       }
+    }
+  }
+
+  /** The first probe is the newest call, as in {@link #submitCall}. */
+  private void recordFailure(Priority priority, long nowNanos) {
+    boolean wasProbing = limiter.isProbing();
+    limiter.onFailure(priority, nowNanos);
+    ArrayDeque<PendingCall> calls = getDueCalls(Priority.LIVE);
+    if (!wasProbing && limiter.isProbing() && !calls.isEmpty()) {
+      calls.addFirst(calls.removeLast());
     }
   }
 

@@ -3,12 +3,16 @@ package dev.dockslip.engine.leader;
 import dev.dockslip.api.Application;
 import dev.dockslip.engine.call.AttemptMarker;
 import dev.dockslip.engine.call.PendingCall;
+import dev.dockslip.engine.call.RetryState;
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.PartitionHeader;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class CallAttemptRows {
   private static final byte[] HANDOVER_KEY = Table.CALL_HANDOVER.getPrefix();
+
+  /** Bounds the handover's row to about 1 MiB. Further calls are treated as after a failover. */
+  private static final int MAX_RETRY_STATE_COUNT = 50_000;
 
   private final LeaderContext context;
   private final Journal journal;
@@ -30,6 +37,11 @@ final class CallAttemptRows {
 
   private final boolean hasHandoverRow;
 
+  /** By sequence, as of {@link #termStartNanos}, until the call is resumed. */
+  private final Map<Long, RetryState> retryStates = new HashMap<>();
+
+  private final long termStartNanos;
+
   CallAttemptRows(LeaderContext context) {
     this.context = context;
     journal = context.journal();
@@ -37,10 +49,16 @@ final class CallAttemptRows {
     byte[] handoverRow = journal.get(HANDOVER_KEY);
     hasHandoverRow = handoverRow != null;
     lastInheritedSequence = header.lastCallSequence;
-    lastAttemptedSequence =
-        handoverRow == null || header.areCallsSuspended
-            ? lastInheritedSequence
-            : new ByteReader(handoverRow).readVarint();
+    termStartNanos = context.host().getNanoTime();
+    if (handoverRow == null || header.areCallsSuspended) {
+      lastAttemptedSequence = lastInheritedSequence;
+    } else {
+      ByteReader reader = new ByteReader(handoverRow);
+      lastAttemptedSequence = reader.readVarint();
+      while (reader.hasRemaining()) {
+        retryStates.put(reader.readVarint(), RetryState.readFrom(reader));
+      }
+    }
   }
 
   /** Runs {@code resumeCalls} once no committed row claims that those calls had no attempt. */
@@ -53,11 +71,22 @@ final class CallAttemptRows {
     }
   }
 
-  /** Records that this leader has attempted no open call after {@code sequence}, and never will. */
-  void recordHandover(long sequence) {
-    journal.put(
-        HANDOVER_KEY,
-        new ByteWriter().writeVarint(Math.max(sequence, lastAttemptedSequence)).toByteArray());
+  /** Records the attempts of {@code calls}, by sequence. This leader will make no other. */
+  void recordHandover(Map<Long, PendingCall> calls) {
+    long lastSequence =
+        calls.entrySet().stream()
+            .filter(entry -> entry.getValue().getAttemptCount() > 0)
+            .mapToLong(Map.Entry::getKey)
+            .reduce(lastAttemptedSequence, Math::max);
+    ByteWriter row = new ByteWriter().writeVarint(lastSequence);
+    long nowNanos = context.host().getNanoTime();
+    calls.entrySet().stream()
+        .filter(entry -> entry.getKey() <= lastSequence)
+        .limit(MAX_RETRY_STATE_COUNT)
+        .forEach(
+            entry ->
+                entry.getValue().getRetryState(nowNanos).writeTo(row.writeVarint(entry.getKey())));
+    journal.put(HANDOVER_KEY, row.toByteArray());
   }
 
   void addCall(long sequence, StoredCall call) {
@@ -85,12 +114,25 @@ final class CallAttemptRows {
         marker == null
             ? sequence <= lastAttemptedSequence
             : !Arrays.equals(marker, encodeMarker(/* isSet= */ false));
-    if (mayHaveAttempt) {
-      String service = storedCall.request().service();
+    RetryState state = retryStates.remove(sequence);
+    call.postponeUntil(Math.max(storedCall.attempts().retryTime(), state == null ? 0 : state.retryTime()));
+    Long abandonNanos = mayHaveAttempt ? findAbandonNanos(storedCall, call.isAtMostOnce() ? null : state) : null;
+    if (abandonNanos != null) {
       call.markInherited(
-          context.services().getMaxTimeout(service, storedCall.origin()),
-          context.services().getMaxProcessingTime(service, storedCall.origin()));
+          abandonNanos,
+          context.services().getMaxProcessingTime(storedCall.request().service(), storedCall.origin()));
     }
+  }
+
+  /** Returns when the earlier attempts with an unknown outcome end, or null if there is none. */
+  private @Nullable Long findAbandonNanos(StoredCall call, @Nullable RetryState state) {
+    if (state == null) {
+      // The end of a term does not abandon its attempts.
+      return context.host().getNanoTime()
+          + context.services().getMaxTimeout(call.request().service(), call.origin()).toNanos();
+    }
+    Long ageMillis = state.ambiguityAgeMillis();
+    return ageMillis == null ? null : termStartNanos - TimeUnit.MILLISECONDS.toNanos(ageMillis);
   }
 
   private byte @Nullable [] findInheritedMarker(long sequence) {

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
@@ -140,15 +141,11 @@ final class CallQueues {
         });
   }
 
-  /** Tells the next leader which calls have had no attempt. None may start afterwards. */
+  /** Tells the next leader what the calls' attempts have left. None may start afterwards. */
   void recordHandover() {
-    table
-        .getAttemptRows()
-        .recordHandover(
-            activeCalls.values().stream()
-                .filter(call -> call.pendingCall.getAttemptCount() > 0)
-                .mapToLong(call -> call.sequence)
-                .reduce(0, Math::max));
+    Map<Long, PendingCall> calls = new TreeMap<>();
+    activeCalls.forEach((sequence, call) -> calls.put(sequence, call.pendingCall));
+    table.getAttemptRows().recordHandover(calls);
   }
 
   boolean isCommitted(byte[] rowKey) {
@@ -332,6 +329,7 @@ final class CallQueues {
     private PendingCall pendingCall;
     private boolean isRowComplete;
     private long storedAttemptCount;
+    private boolean hasUnstoredRetryTime;
     private @Nullable Runnable stopCallback;
 
     ActiveCall(CallQueue queue, long sequence, StoredCall call) {
@@ -351,7 +349,7 @@ final class CallQueues {
       String lastError = pendingCall.getLastFailure();
       return new StoredCall.Attempts(
           inheritedAttempts.count() + pendingCall.getAttemptCount(),
-          lastError.isEmpty() ? inheritedAttempts.lastError() : lastError);
+          lastError.isEmpty() ? inheritedAttempts.lastError() : lastError, pendingCall.getRetryTime());
     }
 
     /** Adds the start time and the {@link Table#CALL_BY_KEY} row, which format 1 lacks. */
@@ -369,11 +367,25 @@ final class CallQueues {
         return;
       }
       queue.window.markFailing(sequence, requestBytes);
-      StoredCall.Attempts attempts = getAttempts();
-      if (attempts.count() > storedAttemptCount + storedAttemptCount / 4) {
-        storedAttemptCount = attempts.count();
-        updateRow(call -> call.withAttempts(attempts));
+      if (hasUnstoredRetryTime || getAttempts().count() > storedAttemptCount + storedAttemptCount / 4) {
+        storeAttempts();
       }
+    }
+
+    /** If the open entry has no room, {@link #saveAttempts} follows. */
+    private void saveRetryTime() {
+      hasUnstoredRetryTime = true;
+      if (activeCalls.containsKey(sequence) && !journal.isEntryFull() && !journal.isCongested()) {
+        completeRow();
+        storeAttempts();
+      }
+    }
+
+    private void storeAttempts() {
+      StoredCall.Attempts attempts = getAttempts();
+      hasUnstoredRetryTime = false;
+      storedAttemptCount = attempts.count();
+      updateRow(call -> call.withAttempts(attempts));
     }
 
     void stopAttempts(Runnable callback) {
@@ -393,6 +405,7 @@ final class CallQueues {
               queue.isBacklog,
               result -> host.post(() -> finishCall(result)));
       table.getAttemptRows().configureCall(sequence, call, newCall);
+      newCall.setRetryTimeCallback(() -> host.post(this::saveRetryTime));
       if (sequence > lastInheritedSequence) {
         newCall.setRenewalCallback(() -> host.post(this::renewDeadline));
       }

@@ -1,5 +1,6 @@
 package dev.dockslip.engine.leader;
 
+import static dev.dockslip.engine.leader.RunBackoffs.MAX_BACKOFF_MILLIS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -33,7 +34,6 @@ import org.slf4j.LoggerFactory;
  */
 final class InvocationRecorder {
   private static final Logger LOGGER = LoggerFactory.getLogger(InvocationRecorder.class);
-  private static final long MAX_BACKOFF_MILLIS = 60_000;
 
   /** The calls of a timer that is later than this yield to other calls. */
   private static final long OVERDUE_TIMER_MILLIS = 5_000;
@@ -42,6 +42,7 @@ final class InvocationRecorder {
   private final Journal journal;
   private final KeyStore keys;
   private final RunQueue runQueue;
+  private final RunBackoffs backoffs;
   private final Quarantine quarantine;
   private final Function<Trigger.Event, InputOutcomes> outcomes;
   private final Streams streams;
@@ -68,6 +69,7 @@ final class InvocationRecorder {
     this.journal = context.journal();
     this.keys = keys;
     this.runQueue = runQueue;
+    backoffs = new RunBackoffs(context, runQueue);
     this.quarantine = quarantine;
     this.outcomes = outcomes;
     this.streams = streams;
@@ -248,6 +250,7 @@ final class InvocationRecorder {
     context.host().getMetrics().countFailedRun();
     int failureCount = run.invocation.failureCount() + 1;
     RunResult.Recovery recovery = failure.recovery();
+    long backoffMillis = 0;
     if (recovery == RunResult.Recovery.RETRY || recovery == RunResult.Recovery.RETRY_THEN_PAUSE) {
       FailurePolicy policy =
           requireNonNull(run.getApplication().keyTypes().get(run.getKeyType())).failurePolicy();
@@ -255,11 +258,8 @@ final class InvocationRecorder {
         recovery = RunResult.Recovery.RETRY;
         long initialMillis =
             Math.min(MAX_BACKOFF_MILLIS, TimeUnit.MILLISECONDS.convert(policy.initialBackoff()));
-        long backoffMillis =
+        backoffMillis =
             Math.min(MAX_BACKOFF_MILLIS, initialMillis << Math.min(failureCount - 1, 16));
-        runQueue.startBackoff(
-            run.keyId,
-            context.clock().getNanoTime() + TimeUnit.MILLISECONDS.toNanos(backoffMillis));
       } else {
         recovery =
             policy.finalAction() == FailurePolicy.Action.PAUSE_KEY
@@ -291,6 +291,9 @@ final class InvocationRecorder {
                       run.getStackTrace()));
     }
     keys.save(row);
+    if (recovery == RunResult.Recovery.RETRY) {
+      backoffs.startBackoff(run.keyId, backoffMillis);
+    }
   }
 
   /** Moves the run's input into the open invocation. Returns the row without the run's changes. */

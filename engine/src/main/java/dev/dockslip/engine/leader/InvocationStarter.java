@@ -17,6 +17,7 @@ final class InvocationStarter {
 
   private final LeaderContext context;
   private final KeyStore keys;
+  private final RunBackoffs backoffs;
   private final TimerIndex timers;
   private final QueuedArrivals arrivals;
   private final Function<Trigger.Event, InputOutcomes> outcomes;
@@ -25,11 +26,13 @@ final class InvocationStarter {
   InvocationStarter(
       LeaderContext context,
       KeyStore keys,
+      RunQueue runQueue,
       TimerIndex timers,
       QueuedArrivals arrivals,
       Function<Trigger.Event, InputOutcomes> outcomes) {
     this.context = context;
     this.keys = keys;
+    backoffs = new RunBackoffs(context, runQueue);
     this.timers = timers;
     this.arrivals = arrivals;
     this.outcomes = outcomes;
@@ -62,8 +65,10 @@ final class InvocationStarter {
       return null;
     }
     if (row.hasOpenInvocation) {
-      return new Execution(
-          environment, row, keys.getOpenInvocation(row), Execution.Source.OPEN_INVOCATION);
+      Invocation invocation = keys.getOpenInvocation(row);
+      return invocation.failureCount() > 0 && backoffs.resumeBackoff(keyId)
+          ? null
+          : new Execution(environment, row, invocation, Execution.Source.OPEN_INVOCATION);
     }
     KeyStore.InboxItem item = keys.getInboxHead(row);
     if (row.data.getFirstDueTime() <= item.arrivalTime()) {

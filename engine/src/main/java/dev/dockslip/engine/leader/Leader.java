@@ -113,7 +113,7 @@ public final class Leader {
     KeyStore keys = new KeyStore(context, timers, runQueue, inboxQuota, arrivals);
     calls = Calls.resume(context, keys);
     DeadLetters deadLetters = new DeadLetters(journal, streams);
-    starter = new InvocationStarter(context, keys, timers, arrivals, this::getOutcomes);
+    starter = new InvocationStarter(context, keys, runQueue, timers, arrivals, this::getOutcomes);
     RecentRecordIndex recentRecords =
         new RecentRecordIndex(() -> host.getRowBytesPerLeader() / ROW_BYTES_PER_RECORD_INDEX_BYTE);
     recorder =

@@ -8,11 +8,13 @@ import dev.dockslip.engine.limit.MemoryUse;
 import dev.dockslip.storage.state.RowReader;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SequencedSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +45,9 @@ final class RunQueue {
   private final Map<KeyId, Backoff> backoffs = new HashMap<>();
   private final PriorityQueue<Backoff> backoffsByEnd =
       new PriorityQueue<>((first, second) -> Long.signum(first.endNanos() - second.endNanos()));
+
+  /** The keys that have not run since their backoff has ended in this term. */
+  private final Set<KeyId> keysAfterBackoff = new HashSet<>();
 
   private int reservedRunCount;
 
@@ -152,6 +157,12 @@ final class RunQueue {
 
   void cancelBackoff(KeyId keyId) {
     backoffs.remove(keyId);
+    keysAfterBackoff.remove(keyId);
+  }
+
+  /** Returns true once after each backoff of the key that has ended in this term. */
+  boolean takeEndedBackoff(KeyId keyId) {
+    return keysAfterBackoff.remove(keyId);
   }
 
   boolean isHeld(KeyId keyId) {
@@ -166,6 +177,7 @@ final class RunQueue {
     while (!backoffsByEnd.isEmpty() && nowNanos - backoffsByEnd.element().endNanos() >= 0) {
       Backoff backoff = backoffsByEnd.remove();
       if (backoffs.remove(backoff.keyId(), backoff)) {
+        keysAfterBackoff.add(backoff.keyId());
         add(backoff.keyId());
       }
     }

@@ -34,11 +34,19 @@ record StoredCall(
   /** The {@code startTime} of a row of format 1, which ends after its trace context. */
   static final long UNKNOWN_START_TIME = 0;
 
-  /** The attempts that have started, and why the last finished one had no definite result. */
-  record Attempts(long count, String lastError) {
+  /**
+   * The attempts that have started, and why the last finished one had no definite result.
+   *
+   * @param retryTime the epoch milliseconds until which the service has asked to wait, or 0
+   */
+  record Attempts(long count, String lastError, long retryTime) {
     static final Attempts NONE = new Attempts(0, "");
 
     private static final int MAX_ERROR_LENGTH = 500;
+
+    Attempts(long count, String lastError) {
+      this(count, lastError, 0);
+    }
 
     Attempts {
       lastError =
@@ -49,7 +57,7 @@ record StoredCall(
   }
 
   static StoredCall readFrom(ByteReader reader) {
-    return new StoredCall(
+    StoredCall call = new StoredCall(
         KeyId.readFrom(reader),
         CallRequest.readFrom(reader),
         reader.readBoolean(),
@@ -62,6 +70,10 @@ record StoredCall(
             ? new Attempts(reader.readVarint(), reader.readString())
             : Attempts.NONE,
         reader.hasRemaining() ? CallOrigin.readFrom(reader) : CallOrigin.UNKNOWN);
+    return reader.hasRemaining()
+        ? call.withAttempts(
+            new Attempts(call.attempts.count(), call.attempts.lastError(), reader.readVarint()))
+        : call;
   }
 
   ByteWriter writeTo(ByteWriter writer) {
@@ -70,7 +82,8 @@ record StoredCall(
     writer.writeVarint(startTime);
     writeOptionalTime(waitEndTime, writer);
     writeOptionalTime(stopTime, writer);
-    return origin.writeTo(writer.writeVarint(attempts.count()).writeString(attempts.lastError()));
+    origin.writeTo(writer.writeVarint(attempts.count()).writeString(attempts.lastError()));
+    return attempts.retryTime() == 0 ? writer : writer.writeVarint(attempts.retryTime());
   }
 
   boolean hasOrigin() {

@@ -13,7 +13,6 @@ import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.protocol.message.PermitMessage;
 import dev.dockslip.protocol.transport.EventLoop;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -235,7 +234,6 @@ class ServiceQueueTest {
 
   @ParameterizedTest
   @CsvSource({"200, 20", "200, 40", "20, 40", "2000, 30"})
-  @ExpectedFailure(bugs = "CALLS-F8", message = "attempts in 10 s")
   void roundTripToTheIssuerDoesNotLowerTheRate(int ratePerSecond, int oneWayDelayMillis) {
     queue = createQueue(POLICY.withMaxRatePerSecond(ratePerSecond));
     messageDelayMillis = oneWayDelayMillis;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.engine.spi.AttemptResult;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -41,7 +40,6 @@ class FailingCallsTest extends SimulatedScenario {
 
   /** No call can start while the first attempts of the others have all slots. */
   @Test
-  @ExpectedFailure(bugs = "K16", message = "longest latency")
   void callsThatTimeOutDelayHealthyOnesByOneTimeoutAtMost() {
     startFailingCalls(1_200, null);
 
@@ -55,10 +53,10 @@ class FailingCallsTest extends SimulatedScenario {
 
   @ParameterizedTest
   @ValueSource(ints = {100, 400})
-  @ExpectedFailure(bugs = "CALLS-F7", message = "open calls")
   void fourthAttemptDoesNotWaitForCallsThatTimeOut(int failingCount) {
     startFailingCalls(failingCount, null);
     runFor(Duration.ofSeconds(70));
+    processEvent("healthy", "healthy");
     services.responder =
         attempt -> {
           if (attempt.request().equals("failing")) {

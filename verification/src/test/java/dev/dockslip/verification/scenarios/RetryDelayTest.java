@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.api.FailurePolicy;
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.engine.spi.AttemptResult;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.time.Instant;
@@ -28,7 +27,6 @@ class RetryDelayTest extends SimulatedScenario {
 
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-  @ExpectedFailure(bugs = "AUDIT-F1", message = "delay of the retry")
   void retryAfterOutlastsChangesOfLeader(boolean isPlanned, boolean isAtMostOnce) {
     paymentPolicy = isAtMostOnce ? paymentPolicy.withAtMostOnceDelivery() : paymentPolicy;
     startCall(new AttemptResult.NotProcessed("429", DELAY.toMillis()));
@@ -40,7 +38,6 @@ class RetryDelayTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "AUDIT-F2", message = "open calls")
   void refusalIsFinalAfterHandoversIfNoAttemptWasUnknown() {
     AttemptResult throttling = new AttemptResult.NotProcessed("429", 0);
     startCall(throttling);
@@ -54,7 +51,6 @@ class RetryDelayTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "AUDIT-F2", message = "wait for the refusal")
   void handoversContinueTheWaitForARefusal() {
     paymentPolicy = ServicePolicy.DEFAULT.withMaxProcessingTime(DELAY);
     startCall(RecordingServices.UNAVAILABLE);
@@ -81,7 +77,6 @@ class RetryDelayTest extends SimulatedScenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedFailure(bugs = "AUDIT-F3", message = "backoff")
   void backoffOfAFailedRunOutlastsChangesOfLeader(boolean isPlanned) {
     List<Instant> runTimes = new ArrayList<>();
     failurePolicy = new FailurePolicy(2, DELAY, FailurePolicy.Action.PAUSE_KEY);
