@@ -11,5 +11,11 @@ public final class FormatVersions {
   /** The newest version. */
   public static final int MAX = 3;
 
+  /** The first version at which the placement lists each group's recoveries. */
+  public static final int RECOVERY_LISTS = 3;
+
+  /** The first version at which a node's write-ahead log has format 2. */
+  public static final int LOG_FORMAT_2 = 3;
+
   private FormatVersions() {}
 }

@@ -10,8 +10,9 @@ import dev.dockslip.server.config.ServerConfiguration;
 import dev.dockslip.storage.disk.FileDisk;
 import dev.dockslip.storage.log.LogStore;
 import dev.dockslip.storage.log.WriteAheadLog;
-import dev.dockslip.storage.state.CorruptStateStoreException;
 import dev.dockslip.storage.state.RocksDbStateStore;
+import dev.dockslip.storage.state.StoreDirectory;
+import dev.dockslip.storage.state.StoreRepair;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,12 +27,9 @@ import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A node's data directory: the write-ahead log in {@code log}, and RocksDB in {@code state}. */
 final class DataDirectory {
-  private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
   private static final String PLACEMENT_METADATA = "server/placement";
   private static final int PLACEMENT_FORMAT_VERSION = 1;
 
@@ -70,6 +68,8 @@ final class DataDirectory {
           LogTrust.trustStore(
               log, configuration.nodeId(), configuration.placement(), Instant.now());
         });
+    // The log does not detect every restore.
+    StoreDirectory.deleteCorruptionMarker(path.resolve("state"));
   }
 
   ForcedRecovery.Result forceRecover(Set<Integer> lostIds) throws IOException {
@@ -112,28 +112,30 @@ final class DataDirectory {
       Executor backgroundExecutor,
       LongConsumer syncListener)
       throws IOException {
-    return WriteAheadLog.open(
-        FileDisk.open(path.resolve("log"), syncListener),
-        configuration.logSettings(),
-        eventLoop,
-        syncExecutor,
-        backgroundExecutor);
+    WriteAheadLog log =
+        WriteAheadLog.open(
+            FileDisk.open(path.resolve("log"), syncListener),
+            configuration.logSettings(),
+            eventLoop,
+            syncExecutor,
+            backgroundExecutor);
+    if (log.getCondition() == LogStore.Condition.COPIED) {
+      try {
+        StoreDirectory.deleteCorruptionMarker(path.resolve("state"));
+      } catch (IOException exception) {
+        log.close();
+        throw exception;
+      }
+    }
+    return log;
   }
 
-  /** Opens the state store. A corrupt one is renamed and replaced, and replication refills it. */
+  /**
+   * Opens the state store. A corrupt one loses its damaged partitions, which replication refills.
+   */
   RocksDbStateStore openStateStore() throws IOException {
-    Path stateDirectory = path.resolve("state");
-    try {
-      return openRocksDb();
-    } catch (CorruptStateStoreException exception) {
-      Path corruptDirectory = path.resolve("state.corrupt-" + System.currentTimeMillis());
-      Files.move(stateDirectory, corruptDirectory);
-      LOGGER.warn(
-          "The state store is corrupt and was moved to {}, which can be deleted once the node is ready",
-          corruptDirectory,
-          exception);
-      return openRocksDb();
-    }
+    return StoreRepair.openOrRepair(
+        path.resolve("state"), configuration.stateSettings(), getHashSeed());
   }
 
   /**
@@ -167,11 +169,13 @@ final class DataDirectory {
   }
 
   private RocksDbStateStore openRocksDb() {
-    UUID clusterId = configuration.placement().clusterId();
     return RocksDbStateStore.open(
-        path.resolve("state"),
-        configuration.stateSettings(),
-        /* hashSeed= */ clusterId.getMostSignificantBits() ^ clusterId.getLeastSignificantBits());
+        path.resolve("state"), configuration.stateSettings(), getHashSeed());
+  }
+
+  private long getHashSeed() {
+    UUID clusterId = configuration.placement().clusterId();
+    return clusterId.getMostSignificantBits() ^ clusterId.getLeastSignificantBits();
   }
 
   private List<String> describePlacement() {

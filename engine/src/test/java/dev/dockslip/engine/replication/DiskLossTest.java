@@ -3,8 +3,10 @@ package dev.dockslip.engine.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.dockslip.protocol.Placement;
 import dev.dockslip.storage.state.InMemoryStateStore;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,6 +122,84 @@ final class DiskLossTest extends ClusterScenario {
   }
 
   @Test
+  void rolledBackPeerStartsNoRecoveryOnAnIntactNode() {
+    startCluster(3, 1);
+    commitCommand(1, 10);
+    clock.runFor(2_500);
+    getNode(3).crash();
+    TestNode peer = getNode(1);
+    FakeLogStore olderLog = peer.logStore.reopen();
+    for (int count = 0; count < 3; count++) {
+      getNode(2).crash();
+      getNode(2).start();
+      clock.runFor(2_500);
+    }
+    peer.crash();
+    FakeLogStore newerLog = peer.logStore;
+    peer.logStore = olderLog;
+    getNode(2).wipe();
+    nodes.forEach(TestNode::start);
+    awaitCommands(List.of(1));
+
+    peer.crash();
+    peer.logStore = newerLog;
+    peer.start();
+    clock.runFor(5_000);
+
+    assertThat(getNode(2).host.isRecovering()).as("the intact node recovers").isFalse();
+  }
+
+  @Test
+  void placementWithAnOlderGenerationDeletesNoReplica() {
+    startCluster(4, 1);
+    commitCommand(1, 10);
+    TestNode node = getNode(4);
+    node.host.offerPlacement(createPlacement(10, List.of(1, 2, 3, 4), 2));
+    clock.runFor(1_000);
+
+    // A restored control group's version has passed the lost one.
+    node.host.offerPlacement(createPlacement(11, List.of(1, 2, 3), 1));
+    clock.runFor(100);
+
+    assertThat(node.logStore.getLog(0).getLastIndex()).as("last log index").isPositive();
+    clock.runFor(1_000);
+    assertThat(getNode(1).host.getPlacement()).isEqualTo(node.host.getPlacement());
+  }
+
+  @Test
+  void differentPlacementsWithOneVersionConverge() {
+    startCluster(4, 1);
+    nodes.forEach(TestNode::crash);
+    for (TestNode node : List.of(getNode(1), getNode(4))) {
+      node.start();
+      node.host.offerPlacement(createPlacement(10, List.of(1, 2, 3, 4), node.id));
+      clock.runFor(100);
+      node.crash();
+    }
+
+    nodes.forEach(TestNode::start);
+    clock.runFor(1_000);
+
+    assertThat(nodes).allMatch(node -> node.host.getPlacement().getGroup(0).generation() == 4);
+  }
+
+  @Test
+  void conflictingMoveOfTheSameGenerationDeletesNoReplica() {
+    startCluster(4, 1);
+    commitCommand(1, 10);
+    TestNode node = getNode(4);
+    List<Throwable> errors = new ArrayList<>();
+    node.fatalErrorHandler = errors::add;
+    node.host.offerPlacement(createPlacement(10, List.of(1, 2, 3, 4), 1));
+
+    node.host.offerPlacement(createPlacement(11, List.of(1, 2, 3), 1));
+    clock.runFor(100);
+
+    assertThat(node.logStore.getLog(0).getLastIndex()).isPositive();
+    assertThat(errors).singleElement().asString().contains("partition 0", "data is unchanged");
+  }
+
+  @Test
   void emptyNodesNeverFormCluster() {
     createCluster(3, 1);
     nodes.forEach(TestNode::start);
@@ -169,6 +249,25 @@ final class DiskLossTest extends ClusterScenario {
     assertThatThrownBy(getNode(1)::start).hasMessageContaining("belongs to node 2");
     assertThatThrownBy(() -> LogTrust.bootstrap(getNode(3).logStore, 3, placement))
         .hasMessageContaining("INTACT");
+  }
+
+  private Placement createPlacement(long version, List<Integer> replicas, int generation) {
+    Placement.Partition group = placement.getGroup(0);
+    return new Placement(
+        placement.clusterId(),
+        version,
+        placement.formatVersion(),
+        placement.members(),
+        List.of(
+            new Placement.Partition(
+                0,
+                group.firstHash(),
+                replicas,
+                List.of(),
+                List.of(),
+                generation,
+                group.founders())),
+        placement.controlGroup());
   }
 
   /** Returns a backup of node 3 that holds a position of node 2, whose disk is then wiped. */
