@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.dockslip.api.Application;
 import dev.dockslip.server.ScriptedApplication;
 import dev.dockslip.server.TestJar;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -56,6 +59,29 @@ class ApplicationSourceTest {
     String firstVersion = loadApplication(jar).version();
     writeJar("my library.jar", "2");
     assertThat(loadApplication(jar).version()).isNotEqualTo(firstVersion);
+  }
+
+  /** Format 1 named a version by its main jar alone. */
+  @Test
+  @ExpectedFailure(bugs = "MIXED-F12", message = "other versions")
+  void jarWithLibrariesAlsoRunsUnderTheHashOfFormat1() throws Exception {
+    writeJar("library.jar", "1");
+    Path jar =
+        new TestJar(directory.resolve("main.jar"))
+            .addText("META-INF/MANIFEST.MF", "Class-Path: library.jar\n")
+            .writeFile();
+    String format1Version =
+        HexFormat.of()
+            .formatHex(MessageDigest.getInstance("SHA-256").digest(Files.readAllBytes(jar)), 0, 6);
+
+    Application application = loadApplication(jar);
+    Application nextApplication = loadApplication(writeJar("next.jar", "2"), jar);
+
+    assertThat(application.otherVersions()).as("other versions").containsOnlyKeys(format1Version);
+    assertThat(application.otherVersions().get(format1Version).keyTypes())
+        .isSameAs(application.keyTypes());
+    assertThat(nextApplication.otherVersions())
+        .containsOnlyKeys(format1Version, application.version());
   }
 
   @Test

@@ -110,6 +110,9 @@ abstract class SimulatedScenario {
     return ClusterConfiguration.createDefault(foundingNodeCount, partitionCount);
   }
 
+  /** Runs before the nodes have exchanged a message. */
+  void configureNodes() {}
+
   void startCluster() {
     application
         .addKeyType(ITEMS, new Handler())
@@ -122,6 +125,7 @@ abstract class SimulatedScenario {
             createConfiguration().withJoiningNodes(joiningNodeCount).withNodeSettings(nodeSettings),
             application.build(),
             services);
+    configureNodes();
     waitUntilReady();
     client = connectClient(new SimulatedClient(cluster, CLIENT_HOST));
     producer = openProducer(ProducerSettings.named("main"));

@@ -1,0 +1,155 @@
+package dev.dockslip.verification.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.api.Codec;
+import dev.dockslip.api.Output;
+import dev.dockslip.api.Service;
+import dev.dockslip.engine.replay.KeyReplay;
+import dev.dockslip.engine.replay.ReplayResult;
+import dev.dockslip.protocol.FormatVersions;
+import dev.dockslip.protocol.message.Response;
+import dev.dockslip.testsupport.ExpectedFailure;
+import dev.dockslip.verification.simulation.kernel.SimulatedNode;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Format 3 writes more of a sealed type's value than the nodes of format 2 can replay. */
+class RequestFormatTest extends SimulatedScenario {
+  sealed interface Payment {}
+
+  record Card(String token) implements Payment {}
+
+  record Envelope<T>(T payload) {}
+
+  static sealed class Order {
+    final int id = 1;
+  }
+
+  static final class RushOrder extends Order {
+    final int hours = 2;
+  }
+
+  private static final Service<Object, String> HOLDS = Service.of(PAYMENTS.name(), Object.class);
+  private static final String OLD_FORM = "{\"payload\":{\"token\":\"a\"}}";
+  private static final String NEW_FORM = "{\"payload\":{\"@type\":\"Card\",\"token\":\"a\"}}";
+
+  private boolean keepsFormat2;
+
+  RequestFormatTest() {
+    eventHandler = (context, event) -> context.emit(LOG, context.call("hold", HOLDS, wrap(event)));
+  }
+
+  @Override
+  void configureNodes() {
+    if (keepsFormat2) {
+      for (SimulatedNode node : cluster.getNodes()) {
+        node.kill();
+        node.setMaxFormatVersion(FormatVersions.MIN);
+        node.start();
+      }
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "MIXED-F5", message = "requests")
+  void requestKeepsItsOldFormUntilTheFormatIsRaised() {
+    services.responder = _ -> RecordingServices.UNAVAILABLE;
+    startAtFormat2();
+    var _ = submitEvent("old", "a");
+    waitUntil("the call is sent", () -> !services.getAttempts().isEmpty());
+
+    cluster.getNodes().forEach(node -> node.setMaxFormatVersion(FormatVersions.MAX));
+    restartAllNodes(Duration.ofSeconds(1));
+    pollUntil(
+        "the format is raised", () -> cluster.findNewestPlacement().formatVersion() > FormatVersions.MIN);
+    runFor(Duration.ofSeconds(1));
+    services.responder = _ -> RecordingServices.answerWithIndex(services.getAttempts().getFirst());
+    processEvent("new", "a");
+
+    assertEmits("old", "answer 0");
+    assertThat(services.getRequests()).as("requests").containsExactly(OLD_FORM, NEW_FORM);
+  }
+
+  @Test
+  void foundersUseTheNewFormAtOnceAndReplayItAtFormat2() {
+    services.responder = _ -> RecordingServices.UNAVAILABLE;
+    startWithoutRaisingTheFormat();
+    var _ = submitEvent("key", "a");
+    waitUntil("the call is sent", () -> !services.getAttempts().isEmpty());
+
+    restartAllNodes(Duration.ofSeconds(1));
+    services.responder = _ -> RecordingServices.answerWithIndex(services.getAttempts().getFirst());
+
+    assertEmits("key", "answer 0");
+    assertThat(services.getRequests()).containsExactly(NEW_FORM);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "EDGE-F3", message = "requests")
+  void requestOfAConcreteSealedClassHasTheFieldsOfItsSubclass() {
+    eventHandler =
+        (context, _) -> context.call("hold", Service.of(PAYMENTS.name(), Order.class), new RushOrder());
+    startCluster();
+
+    processEvent("key", "event");
+
+    assertThat(services.getRequests()).as("requests").singleElement().asString().contains("\"id\":1", "\"hours\":2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"call", "emit", "reply"})
+  @ExpectedFailure(bugs = "MIXED-F15", message = "difference")
+  void replayAcceptsTheOldFormOfTheSameValueOnly(String effect) {
+    services.responder = _ -> null;
+    eventHandler =
+        (context, _) -> {
+          switch (effect) {
+            case "call" -> context.callAsync("hold", PAYMENTS, OLD_FORM);
+            case "emit" -> context.emit(LOG, OLD_FORM);
+            default -> context.reply(Codec.utf8(), OLD_FORM);
+          }
+        };
+    startCluster();
+    processEvent("key", "event");
+
+    assertThat(replayEffect(effect, wrap("a")).difference()).as("difference").isNull();
+    assertThat(replayEffect(effect, wrap("b")).difference()).isNotNull();
+  }
+
+  private ReplayResult replayEffect(String effect, Object value) {
+    eventHandler =
+        (context, _) -> {
+          switch (effect) {
+            case "call" -> context.callAsync("hold", HOLDS, value);
+            case "emit" -> context.emit(Output.of(LOG.name(), Object.class), value);
+            default -> context.reply(value);
+          }
+        };
+    Response.ReplayPage page =
+        awaitResult(client.getJournalReader().readReplayPage(ITEMS.name(), "key", new byte[0], 10));
+    return KeyReplay.replayRecords(
+        client.getPlacement().clusterId(),
+        page.firstInvocationTime(),
+        application.build(),
+        new Response.KeyName(ITEMS.name(), "key"),
+        page.records());
+  }
+
+  private static Object wrap(String token) {
+    return new Envelope<>(new Card(token));
+  }
+
+  private void startWithoutRaisingTheFormat() {
+    keepsFormat2 = true;
+    startCluster();
+    assertThat(cluster.findNewestPlacement().formatVersion()).isEqualTo(FormatVersions.MIN);
+  }
+
+  private void startAtFormat2() {
+    startWithoutRaisingTheFormat();
+    restartAllNodes(Duration.ofSeconds(1));
+  }
+}
