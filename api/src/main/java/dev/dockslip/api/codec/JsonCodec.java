@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.ObjectReader;
@@ -98,13 +99,54 @@ public final class JsonCodec<T> implements Codec<T> {
 
   /** Encodes a request to an HTTP service, which this codec never has to decode. */
   public byte[] encodeOneWay(T value) {
-    return encodeOneWay(isForState() ? Mappers.getMapper(usage) : Mappers.getOutputMapper(), value);
+    return encodeOneWay(
+        isForState() ? Mappers.getMapper(usage) : Mappers.getOutputMapper(),
+        value,
+        ImplicitAnnotations.needsTypeProperty(type));
   }
 
-  private byte[] encodeOneWay(ObjectMapper mapper, T value) {
-    boolean isDeclared = requireNonNull(value, "value").getClass() == type || type.isSealed();
+  /**
+   * Like {@link #encodeOneWay}, in the form of data format 2. That has no type ids in untyped
+   * positions, and only the declared fields of a sealed class that is not abstract.
+   */
+  public byte[] encodeFormat2Request(T value) {
+    return encodeOneWay(Mappers.getMapper(usage), value, type.isSealed());
+  }
+
+  private byte[] encodeOneWay(ObjectMapper mapper, T value, boolean declaresSubtypes) {
+    boolean isDeclared = requireNonNull(value, "value").getClass() == type || declaresSubtypes;
     ObjectWriter declaredWriter = UntypedSubtypes.createWriter(mapper, type);
     return writeValue(isDeclared ? declaredWriter : declaredWriter.forType(Object.class), value);
+  }
+
+  /** Returns whether {@link #encode} of data format 2 wrote {@code value} as {@code bytes}. */
+  public boolean matchesFormat2(T value, byte[] bytes) {
+    return Arrays.equals(writeValue(Mappers.getMapper(usage).writerFor(type), value), bytes);
+  }
+
+  /** Like {@link #matchesFormat2}, if {@code currentBytes} are from {@link #encodeReply}. */
+  public static boolean matchesFormat2Reply(Object value, byte[] currentBytes, byte[] bytes) {
+    try {
+      return Arrays.equals(encodeReply(value), currentBytes)
+          && getCodec(REPLY_CODECS, value.getClass()).matchesFormat2(value, bytes);
+    } catch (RuntimeException needsOwnCodec) {
+      return false;
+    }
+  }
+
+  /** Returns whether {@code bytes}, which decode to {@code value}, have more properties than it. */
+  boolean ignoresProperties(T value, byte[] bytes) {
+    return countProperties(bytes) > countProperties(writeValue(writer, value));
+  }
+
+  private int countProperties(byte[] bytes) {
+    int propertyCount = 0;
+    try (JsonParser parser = reader.createParser(bytes)) {
+      for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+        propertyCount += token == JsonToken.PROPERTY_NAME ? 1 : 0;
+      }
+    }
+    return propertyCount;
   }
 
   /**
@@ -112,8 +154,7 @@ public final class JsonCodec<T> implements Codec<T> {
    * Unless {@code isSameCode}, they must also hold all that distinguishes it from another request.
    */
   public boolean matchesEarlierRequest(T request, byte[] bytes, boolean isSameCode) {
-    // Format 2 wrote no type ids in untyped positions.
-    byte[] format2Bytes = encodeOneWay(Mappers.getMapper(usage), request);
+    byte[] format2Bytes = encodeFormat2Request(request);
     return Arrays.equals(format2Bytes, bytes)
         || (isSameCode
             ? Format1Requests.matchesRequest(type, request, bytes)

@@ -58,6 +58,14 @@ public final class VersionedCodec<T> implements Codec<T> {
         < version;
   }
 
+  /** Returns whether {@code value}, decoded from {@code stored}, lacks some of its properties. */
+  public boolean ignoresProperties(T value, byte[] stored) {
+    return stateJson == null
+        && current instanceof JsonCodec<T> json
+        && !needsMigration(stored)
+        && json.ignoresProperties(value, VersionEnvelope.parseBytes(unpackValue(stored)).content());
+  }
+
   /** Returns the codec of the next version. */
   public <N> VersionedCodec<N> addVersion(Codec<N> next, Function<? super T, ? extends N> step) {
     return new VersionedCodec<>(next, new Migration<T, N>(this, step));

@@ -108,7 +108,8 @@ final class AttemptEvaluator {
             - call.getTimeout().toMillis()
             - call.owner.getClockBounds().getLatestMillis(nowNanos);
     long delayMillis = Math.min(elapsedMillis, Math.min(overlapMillis, sendableMillis / 2));
-    return new Retry(retry.reason(), Math.max(retry.delayMillis(), delayMillis), /* isRequested= */ false);
+    return new Retry(
+        retry.reason(), Math.max(retry.delayMillis(), delayMillis), /* isRequested= */ false);
   }
 
   /**
@@ -120,11 +121,13 @@ final class AttemptEvaluator {
       return new Retry(
           reason,
           Math.clamp(retryAfterMillis, INITIAL_BACKOFF_MILLIS, MAX_RETRY_AFTER_MILLIS)
-              + random.nextLong(INITIAL_BACKOFF_MILLIS), /* isRequested= */ true);
+              + random.nextLong(INITIAL_BACKOFF_MILLIS),
+          /* isRequested= */ true);
     }
     long backoffMillis =
         Math.min(
             MAX_BACKOFF_MILLIS, INITIAL_BACKOFF_MILLIS << Math.min(call.getAttemptCount() - 1, 16));
-    return new Retry(reason, backoffMillis / 2 + random.nextLong(backoffMillis / 2), /* isRequested= */ false);
+    return new Retry(
+        reason, backoffMillis / 2 + random.nextLong(backoffMillis / 2), /* isRequested= */ false);
   }
 }

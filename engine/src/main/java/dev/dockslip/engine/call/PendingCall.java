@@ -133,7 +133,9 @@ public final class PendingCall {
     retryTime = Math.max(retryTime, time);
   }
 
-  /** Returns the epoch milliseconds until which the service has asked to wait, or 0. Thread-safe. */
+  /**
+   * Returns the epoch milliseconds until which the service has asked to wait, or 0. Thread-safe.
+   */
   public long getRetryTime() {
     return retryTime;
   }

@@ -4,7 +4,6 @@ import dev.dockslip.api.Application;
 import dev.dockslip.protocol.message.PermitMessage;
 import java.util.ArrayDeque;
 import java.util.List;
-
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

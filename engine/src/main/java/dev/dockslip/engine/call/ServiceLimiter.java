@@ -50,7 +50,9 @@ final class ServiceLimiter {
               Math.ceilDiv(overallLimit.maxSlotCount, 2) - timedOutSlotCount);
       case HANGING ->
           Math.min(
-              Math.min(overallLimit.countFreeSlots(0, nowNanos), hangingLimit.countFreeSlots(0, nowNanos)),
+              Math.min(
+                  overallLimit.countFreeSlots(0, nowNanos),
+                  hangingLimit.countFreeSlots(0, nowNanos)),
               failingLimit.maxSlotCount - failingLimit.usedSlotCount);
     };
   }
@@ -121,7 +123,8 @@ final class ServiceLimiter {
     int countFreeSlots(int exemptCount, long nowNanos) {
       return isProbing && nowNanos - nextProbeNanos < 0
           ? 0
-          : Math.max(0, Math.min(slotCount - usedSlotCount + exemptCount, maxSlotCount - usedSlotCount));
+          : Math.max(
+              0, Math.min(slotCount - usedSlotCount + exemptCount, maxSlotCount - usedSlotCount));
     }
 
     void addSlots(int count) {

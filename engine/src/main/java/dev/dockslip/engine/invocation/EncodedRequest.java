@@ -8,12 +8,19 @@ import java.util.Arrays;
 
 /** The request that a run passes to a call, and its bytes. */
 record EncodedRequest<Q>(Codec<Q> codec, Q value, byte[] body) {
-  /** An HTTP service reads the JSON itself, so its request need not decode to {@code value}. */
-  static <Q> EncodedRequest<Q> encode(Codec<Q> codec, Q value, ServiceEndpoint endpoint) {
-    byte[] body =
-        endpoint instanceof ServiceEndpoint.Http && codec instanceof JsonCodec<Q> json
-            ? json.encodeOneWay(value)
-            : codec.encode(value);
+  /**
+   * An HTTP service reads the JSON itself, so its request need not decode to {@code value}.
+   *
+   * @param usesFormat2 whether a node of data format 2 may have to replay the request
+   */
+  static <Q> EncodedRequest<Q> encode(
+      Codec<Q> codec, Q value, ServiceEndpoint endpoint, boolean usesFormat2) {
+    byte[] body;
+    if (endpoint instanceof ServiceEndpoint.Http && codec instanceof JsonCodec<Q> json) {
+      body = usesFormat2 ? json.encodeFormat2Request(value) : json.encodeOneWay(value);
+    } else {
+      body = codec.encode(value);
+    }
     return new EncodedRequest<>(codec, value, Limits.checkPayload("request", body));
   }
 
@@ -25,6 +32,13 @@ record EncodedRequest<Q>(Codec<Q> codec, Q value, byte[] body) {
   boolean matchesBody(byte[] journaledBody, boolean isSameCode) {
     return Arrays.equals(body, journaledBody)
         || (codec instanceof JsonCodec<Q> json
-            && json.matchesEarlierRequest(value, journaledBody, isSameCode));
+            && (Arrays.equals(json.encodeOneWay(value), journaledBody)
+                || json.matchesEarlierRequest(value, journaledBody, isSameCode)));
+  }
+
+  /** Returns whether {@code recordedBody} is this request in the form of data format 2. */
+  boolean matchesFormat2(byte[] recordedBody) {
+    return codec instanceof JsonCodec<Q> json
+        && Arrays.equals(json.encodeFormat2Request(value), recordedBody);
   }
 }

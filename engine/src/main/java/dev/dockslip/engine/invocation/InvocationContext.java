@@ -53,6 +53,7 @@ public final class InvocationContext implements Context {
   private long effectBytes;
   private int newIdCount;
   private boolean usesFormat2CallIds;
+  private RecordedEffects recordedEffects = RecordedEffects.NONE;
   private @Nullable RandomGenerator random;
   private StateListener stateListener = (_, _, _) -> {};
 
@@ -69,6 +70,10 @@ public final class InvocationContext implements Context {
     this.invocation = invocation;
     this.data = data;
     guard = new RunGuard(keyId);
+    // Unlike an invocation that waits for a call, this one can follow runs of a later version.
+    guard.canChangeVersion =
+        invocation.trigger() instanceof Trigger.AsyncResult
+            && !application.version().equals(environment.application().version());
     ids =
         new StableIds(
             environment.clusterId(), environment.firstInvocationTime(), keyId, invocation.id());
@@ -85,6 +90,11 @@ public final class InvocationContext implements Context {
       CallRequest first = recordedAsyncCalls.getFirst();
       usesFormat2CallIds = first.callId().equals(deriveFormat2CallId(first.name(), 0));
     }
+  }
+
+  /** Makes a replay accept the form in which an earlier release has recorded the same values. */
+  public void setRecordedEffects(Effects recorded) {
+    recordedEffects = new RecordedEffects(recorded);
   }
 
   private String deriveFormat2CallId(String name, int index) {
@@ -187,9 +197,10 @@ public final class InvocationContext implements Context {
   @Override
   public <T> void emit(Output<T> output, T value) {
     checkDeclared("output", output.name(), application.outputs());
-    effects.emits.add(
-        new Effects.OutputValue(
-            output.name(), countEffect("emit", "", output.codec().encode(value))));
+    byte[] payload =
+        recordedEffects.selectEmit(
+            effects.emits.size(), output.codec(), value, output.codec().encode(value));
+    effects.emits.add(new Effects.OutputValue(output.name(), countEffect("emit", "", payload)));
   }
 
   @Override
@@ -214,7 +225,8 @@ public final class InvocationContext implements Context {
   @Override
   public <T> void reply(Codec<T> codec, T value) {
     guard.checkActive();
-    effects.reply = Limits.checkPayload("reply", codec.encode(value));
+    effects.reply =
+        Limits.checkPayload("reply", recordedEffects.selectReply(value, codec.encode(value)));
   }
 
   @Override
@@ -232,8 +244,9 @@ public final class InvocationContext implements Context {
 
   @Override
   public <Q> String callAsync(String name, Service<Q, ?> service, Q request) {
-    byte[] body = countEffect("request", name, encodeRequest(name, service, request).body());
+    EncodedRequest<Q> encoded = encodeRequest(name, service, request);
     int index = effects.asyncCalls.size();
+    byte[] body = countEffect("request", name, recordedEffects.selectAsyncRequest(index, encoded));
     String callId =
         usesFormat2CallIds
             ? deriveFormat2CallId(name, index)
@@ -288,7 +301,8 @@ public final class InvocationContext implements Context {
     return EncodedRequest.encode(
         service.requestCodec(),
         request,
-        requireNonNull(application.services().get(service.name())).endpoint());
+        requireNonNull(application.services().get(service.name())).endpoint(),
+        environment.usesFormat2Requests().getAsBoolean());
   }
 
   private void checkDeclared(String kind, String name, Map<String, ?> declared) {

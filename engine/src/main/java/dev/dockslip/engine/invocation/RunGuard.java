@@ -30,6 +30,9 @@ final class RunGuard {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(RunGuard.class);
 
+  /** Whether the current version takes over if this run's version does not fit the state. */
+  boolean canChangeVersion;
+
   private final KeyId keyId;
   private final Thread ownerThread = Thread.currentThread();
   private @Nullable RunResult abortResult;
@@ -49,6 +52,13 @@ final class RunGuard {
   /** Aborts the run so that its key pauses. */
   Error abortWithPause(String error, @Nullable Throwable cause) {
     return abort(new RunResult.Failed(RunResult.Recovery.PAUSE, error, cause));
+  }
+
+  /** Aborts a run that cannot read its key's state. */
+  Error abortForState(String error, @Nullable Throwable cause) {
+    return canChangeVersion
+        ? abort(new RunResult.Failed(RunResult.Recovery.CHANGE_VERSION, error, cause))
+        : abortWithPause(error, cause);
   }
 
   /** Throws unless the run may still use its context. */

@@ -54,6 +54,8 @@ public sealed interface RunResult {
     RETRY,
     /** Follow the failure policy, but pause the key whatever its final action is. */
     RETRY_THEN_PAUSE,
+    /** The pinned version cannot read the state, so the current one runs the input. */
+    CHANGE_VERSION,
     /** The input can never succeed. */
     DEAD_LETTER,
     /** Only a person can tell what is right. */

@@ -170,11 +170,15 @@ final class StateViews {
 
   private static <T> T decodeState(String name, Codec<T> codec, byte[] bytes, RunGuard guard) {
     try {
-      return requireNonNull(
-          VersionedCodec.fromCodec(codec).decodeStored(bytes), "the codec returned null");
+      VersionedCodec<T> versioned = VersionedCodec.fromCodec(codec);
+      T value = requireNonNull(versioned.decodeStored(bytes), "the codec returned null");
+      if (guard.canChangeVersion && versioned.ignoresProperties(value, bytes)) {
+        throw new IllegalArgumentException("a write would drop the properties of another version");
+      }
+      return value;
     } catch (Throwable failure) {
       String error = RunResult.Failed.fromThrowable(RunResult.Recovery.PAUSE, failure).error();
-      throw guard.abortWithPause("state '" + name + "' cannot be decoded: " + error, failure);
+      throw guard.abortForState("state '" + name + "' cannot be decoded: " + error, failure);
     }
   }
 }

@@ -115,12 +115,16 @@ final class CallAttemptRows {
             ? sequence <= lastAttemptedSequence
             : !Arrays.equals(marker, encodeMarker(/* isSet= */ false));
     RetryState state = retryStates.remove(sequence);
-    call.postponeUntil(Math.max(storedCall.attempts().retryTime(), state == null ? 0 : state.retryTime()));
-    Long abandonNanos = mayHaveAttempt ? findAbandonNanos(storedCall, call.isAtMostOnce() ? null : state) : null;
+    call.postponeUntil(
+        Math.max(storedCall.attempts().retryTime(), state == null ? 0 : state.retryTime()));
+    Long abandonNanos =
+        mayHaveAttempt ? findAbandonNanos(storedCall, call.isAtMostOnce() ? null : state) : null;
     if (abandonNanos != null) {
       call.markInherited(
           abandonNanos,
-          context.services().getMaxProcessingTime(storedCall.request().service(), storedCall.origin()));
+          context
+              .services()
+              .getMaxProcessingTime(storedCall.request().service(), storedCall.origin()));
     }
   }
 

@@ -349,7 +349,8 @@ final class CallQueues {
       String lastError = pendingCall.getLastFailure();
       return new StoredCall.Attempts(
           inheritedAttempts.count() + pendingCall.getAttemptCount(),
-          lastError.isEmpty() ? inheritedAttempts.lastError() : lastError, pendingCall.getRetryTime());
+          lastError.isEmpty() ? inheritedAttempts.lastError() : lastError,
+          pendingCall.getRetryTime());
     }
 
     /** Adds the start time and the {@link Table#CALL_BY_KEY} row, which format 1 lacks. */
@@ -367,7 +368,8 @@ final class CallQueues {
         return;
       }
       queue.window.markFailing(sequence, requestBytes);
-      if (hasUnstoredRetryTime || getAttempts().count() > storedAttemptCount + storedAttemptCount / 4) {
+      if (hasUnstoredRetryTime
+          || getAttempts().count() > storedAttemptCount + storedAttemptCount / 4) {
         storeAttempts();
       }
     }

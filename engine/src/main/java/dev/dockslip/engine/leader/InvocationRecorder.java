@@ -95,6 +95,9 @@ final class InvocationRecorder {
       case RunResult.Succeeded(Effects effects) -> recordSuccess(run, effects);
       case RunResult.Suspended suspension ->
           recordIntent(run, suspension.request(), suspension.maxWait());
+      case RunResult.Failed failure when failure.recovery() == RunResult.Recovery.CHANGE_VERSION ->
+          keys.save(
+              pinInvocation(run, run.invocation.withFailedVersion(run.getApplication().version())));
       case RunResult.Failed failure -> recordFailedRun(run, failure);
     }
   }

@@ -57,19 +57,20 @@ record StoredCall(
   }
 
   static StoredCall readFrom(ByteReader reader) {
-    StoredCall call = new StoredCall(
-        KeyId.readFrom(reader),
-        CallRequest.readFrom(reader),
-        reader.readBoolean(),
-        reader.readVarint(),
-        TraceContext.readNullable(reader),
-        reader.hasRemaining() ? reader.readVarint() : UNKNOWN_START_TIME,
-        readOptionalTime(reader),
-        readOptionalTime(reader),
-        reader.hasRemaining()
-            ? new Attempts(reader.readVarint(), reader.readString())
-            : Attempts.NONE,
-        reader.hasRemaining() ? CallOrigin.readFrom(reader) : CallOrigin.UNKNOWN);
+    StoredCall call =
+        new StoredCall(
+            KeyId.readFrom(reader),
+            CallRequest.readFrom(reader),
+            reader.readBoolean(),
+            reader.readVarint(),
+            TraceContext.readNullable(reader),
+            reader.hasRemaining() ? reader.readVarint() : UNKNOWN_START_TIME,
+            readOptionalTime(reader),
+            readOptionalTime(reader),
+            reader.hasRemaining()
+                ? new Attempts(reader.readVarint(), reader.readString())
+                : Attempts.NONE,
+            reader.hasRemaining() ? CallOrigin.readFrom(reader) : CallOrigin.UNKNOWN);
     return reader.hasRemaining()
         ? call.withAttempts(
             new Attempts(call.attempts.count(), call.attempts.lastError(), reader.readVarint()))

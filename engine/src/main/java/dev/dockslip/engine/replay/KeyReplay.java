@@ -100,6 +100,7 @@ public final class KeyReplay {
         record.invocation().redriven() ? record.invocation().toRedriven() : record.invocation();
     InvocationContext context = new InvocationContext(environment, keyId, invocation, data);
     context.matchCallIdFormat(record.effects().asyncCalls);
+    context.setRecordedEffects(record.effects());
     context.setStateListener(migrations);
     RunResult result = context.runHandler(null);
     if (rows.getUnknownReadCount() > unknownReadCount) {
@@ -137,7 +138,9 @@ public final class KeyReplay {
               String.join("; ", Aspect.CALLS.describeElements(recorded)),
               failure.error());
       case RunResult.Failed failure
-          when failure.recovery() != RunResult.Recovery.PAUSE && !record.error().isEmpty() ->
+          when failure.recovery() != RunResult.Recovery.PAUSE
+              && failure.recovery() != RunResult.Recovery.CHANGE_VERSION
+              && !record.error().isEmpty() ->
           null;
       case RunResult.Failed failure ->
           createDifference(recorded, Aspect.OUTCOME, recordedOutcome, "failed: " + failure.error());

@@ -38,9 +38,19 @@ public record ApplicationJars(List<Path> files) {
     if (!Files.exists(path)) {
       throw new IllegalArgumentException("no such file or directory");
     }
-    return new ApplicationJars(
-        addIndirectLibraries(
-            Files.isDirectory(path) ? listDirectory(path) : listJarWithLibraries(path)));
+    return new ApplicationJars(addIndirectLibraries(listDirectJars(path)));
+  }
+
+  /** Returns the versions of {@code path} in data formats 1 and 2, which hashed fewer libraries. */
+  public static List<String> computeEarlierVersions(Path path) throws IOException {
+    List<Path> directJars = listDirectJars(path);
+    return List.of(
+        new ApplicationJars(Files.isDirectory(path) ? directJars : List.of(path)).computeVersion(),
+        new ApplicationJars(directJars).computeVersion());
+  }
+
+  private static List<Path> listDirectJars(Path path) throws IOException {
+    return Files.isDirectory(path) ? listDirectory(path) : listJarWithLibraries(path);
   }
 
   /** Returns a hash of the jars, so that no deployment can forget to change the version. */

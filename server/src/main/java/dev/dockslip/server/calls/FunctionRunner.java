@@ -162,21 +162,22 @@ final class FunctionRunner {
       } catch (RejectedExecutionException _) {
         return new AttemptResult.NotProcessed("the node is stopping", 0);
       }
-    boolean isOverlapping = runningAttemptCounts.merge(callId, 1, Integer::sum) > 1;
-    try {
-      AttemptResult functionResult = AttemptResult.runFunction(endpoint, callId, request);
-      boolean hasTimedOut = System.nanoTime() - deadlineNanos >= 0;
-      return functionResult instanceof AttemptResult.Refused(int status, _)
-              && (isOverlapping || hasTimedOut)
-          ? new AttemptResult.Ambiguous(
-              "refused with status " + status + ", but an attempt that timed out may still run", 0)
-          : functionResult;
-    } catch (Error error) {
-      return new AttemptResult.Ambiguous(error.toString(), 0);
-    } finally {
-      interruption.cancel(false);
-      runningAttemptCounts.computeIfPresent(callId, (_, count) -> count == 1 ? null : count - 1);
+      boolean isOverlapping = runningAttemptCounts.merge(callId, 1, Integer::sum) > 1;
+      try {
+        AttemptResult functionResult = AttemptResult.runFunction(endpoint, callId, request);
+        boolean hasTimedOut = System.nanoTime() - deadlineNanos >= 0;
+        return functionResult instanceof AttemptResult.Refused(int status, _)
+                && (isOverlapping || hasTimedOut)
+            ? new AttemptResult.Ambiguous(
+                "refused with status " + status + ", but an attempt that timed out may still run",
+                0)
+            : functionResult;
+      } catch (Error error) {
+        return new AttemptResult.Ambiguous(error.toString(), 0);
+      } finally {
+        interruption.cancel(false);
+        runningAttemptCounts.computeIfPresent(callId, (_, count) -> count == 1 ? null : count - 1);
+      }
     }
   }
-}
 }

@@ -104,7 +104,10 @@ final class HttpBodyDecoder {
     byte[] content = input.readNBytes(Limits.MAX_PAYLOAD_BYTES + 1);
     int unusedCount = content.length > Limits.MAX_PAYLOAD_BYTES ? 0 : unusedByteCount.getAsInt();
     for (int index = bytes.length - unusedCount; index < bytes.length; index++) {
-      if (bytes[index] != 0 && bytes[index] != '\r' && bytes[index] != '\n' && bytes[index] != ' ') {
+      if (bytes[index] != 0
+          && bytes[index] != '\r'
+          && bytes[index] != '\n'
+          && bytes[index] != ' ') {
         throw new IOException("the last " + unusedCount + " bytes are truncated or invalid");
       }
     }

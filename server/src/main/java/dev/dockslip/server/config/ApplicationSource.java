@@ -8,6 +8,8 @@ import dev.dockslip.server.application.ApplicationJars;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Driver;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -49,23 +51,32 @@ public record ApplicationSource(
    * Creates the application, with the provider from {@code classPathLoader} if {@code jar} is null.
    */
   public Application loadApplication(ClassLoader classPathLoader) {
+    Deque<Application> aliases = new ArrayDeque<>();
     Application application =
         jar == null
             ? createApplication(classPathLoader, null)
-            : loadVersion("application.jar", jar);
+            : loadVersion("application.jar", jar, aliases);
     for (Path other : otherJars) {
-      application = application.withOtherVersion(loadVersion("application.other-jars", other));
+      application =
+          application.withOtherVersion(loadVersion("application.other-jars", other, aliases));
+    }
+    // If only a library differs, the other jar is the one that an earlier release has run.
+    for (Application alias : aliases.reversed()) {
+      application = application.withOtherVersion(alias);
     }
     return application;
   }
 
-  private Application loadVersion(String settingName, Path path) {
+  /** Adds the same code to {@code aliases}, under the versions that earlier releases gave it. */
+  private Application loadVersion(String settingName, Path path, Deque<Application> aliases) {
     String setting = settingName + " = " + path;
     String version;
+    List<String> earlierVersions;
     ClassLoader loader;
     try {
       ApplicationJars jars = ApplicationJars.findJars(path);
       version = jars.computeVersion();
+      earlierVersions = ApplicationJars.computeEarlierVersions(path);
       loader = ApplicationClassLoader.createForJars(jars);
       if (!version.equals(ApplicationJars.findJars(path).computeVersion())) {
         throw new IllegalArgumentException("its files changed while the node opened them");
@@ -77,7 +88,9 @@ public record ApplicationSource(
       throw createFailure("setting " + setting, exception);
     }
     LOGGER.info("{} is application version {}", path, version);
-    return createApplication(loader, setting).withVersion(version);
+    Application application = createApplication(loader, setting);
+    earlierVersions.forEach(earlier -> aliases.add(application.withVersion(earlier)));
+    return application.withVersion(version);
   }
 
   private Application createApplication(ClassLoader loader, @Nullable String jarSetting) {

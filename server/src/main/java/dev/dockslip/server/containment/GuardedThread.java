@@ -40,7 +40,8 @@ public final class GuardedThread implements AutoCloseable {
   private volatile @Nullable Report report;
   private volatile long timeoutExtensionNanos;
 
-  private GuardedThread(long meteredThreadId, Duration timeout, Consumer<Violation> violationListener) {
+  private GuardedThread(
+      long meteredThreadId, Duration timeout, Consumer<Violation> violationListener) {
     this.meteredThreadId = meteredThreadId;
     startAllocatedBytes = ResourceGuard.THREADS.getThreadAllocatedBytes(meteredThreadId);
     this.violationListener = violationListener;

@@ -142,7 +142,8 @@ class HttpResponseTest {
   void framedGzipBodyMayHaveTrailingPadding() throws IOException {
     byte[] member = compressWithGzip(JSON);
 
-    assertResponse(receiveFramedResponse(200, GZIP, Arrays.copyOf(member, member.length + 2)), JSON);
+    assertResponse(
+        receiveFramedResponse(200, GZIP, Arrays.copyOf(member, member.length + 2)), JSON);
   }
 
   @Test

@@ -332,8 +332,11 @@ class ThreadedServiceTransportTest {
             }),
         ServicePolicy.DEFAULT.withTimeout(Duration.ofMinutes(5)));
     List<CompletableFuture<AttemptResult>> attempts =
-        IntStream.range(0, attemptCount).mapToObj(index -> startAttempt("id-" + index, "")).toList();
-    waitUntil("more functions compute than there are cores", () -> computingCount.get() > coreCount);
+        IntStream.range(0, attemptCount)
+            .mapToObj(index -> startAttempt("id-" + index, ""))
+            .toList();
+    waitUntil(
+        "more functions compute than there are cores", () -> computingCount.get() > coreCount);
     service =
         new Application.ServiceBinding(
             "texts", new ServiceEndpoint.Local((_, request) -> request), LONG_TIMEOUT);
@@ -430,7 +433,10 @@ class ThreadedServiceTransportTest {
             (_, request) -> {
               long carrierId =
                   Stream.of(threads.getThreadInfo(threads.getAllThreadIds()))
-                      .filter(info -> info != null && info.getThreadName().equals(Thread.currentThread().getName()))
+                      .filter(
+                          info ->
+                              info != null
+                                  && info.getThreadName().equals(Thread.currentThread().getName()))
                       .mapToLong(ThreadInfo::getThreadId)
                       .max()
                       .orElseThrow();

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.dockslip.api.Application;
 import dev.dockslip.server.ScriptedApplication;
 import dev.dockslip.server.TestJar;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,7 +62,6 @@ class ApplicationSourceTest {
 
   /** Format 1 named a version by its main jar alone. */
   @Test
-  @ExpectedFailure(bugs = "MIXED-F12", message = "other versions")
   void jarWithLibrariesAlsoRunsUnderTheHashOfFormat1() throws Exception {
     writeJar("library.jar", "1");
     Path jar =

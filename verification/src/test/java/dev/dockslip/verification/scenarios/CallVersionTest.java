@@ -13,7 +13,6 @@ import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.api.ValueState;
 import dev.dockslip.engine.spi.AttemptResult;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
@@ -72,7 +71,6 @@ class CallVersionTest extends SimulatedScenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedFailure(bugs = "RECORD-F2", message = "emits|v1 got v1")
   void resultRunsOnTheCurrentVersionIfThatHasAddedAFieldToTheState(boolean isLenient) {
     isStateLenient = isLenient;
     services.responder = _ -> RecordingServices.UNAVAILABLE;

@@ -72,8 +72,8 @@ class FailingCallsTest extends SimulatedScenario {
     List<String> keys = createNames("retried", 10);
 
     for (String key : keys) {
- var _ = submitEvent(key, "retried");
-}
+      var _ = submitEvent(key, "retried");
+    }
     runFor(Duration.ofSeconds(5));
 
     assertThat(keys).flatMap(key -> readKey(key).openCalls()).as("open calls").isEmpty();

@@ -9,7 +9,6 @@ import dev.dockslip.engine.replay.KeyReplay;
 import dev.dockslip.engine.replay.ReplayResult;
 import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.message.Response;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -54,7 +53,6 @@ class RequestFormatTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "MIXED-F5", message = "requests")
   void requestKeepsItsOldFormUntilTheFormatIsRaised() {
     services.responder = _ -> RecordingServices.UNAVAILABLE;
     startAtFormat2();
@@ -64,7 +62,8 @@ class RequestFormatTest extends SimulatedScenario {
     cluster.getNodes().forEach(node -> node.setMaxFormatVersion(FormatVersions.MAX));
     restartAllNodes(Duration.ofSeconds(1));
     pollUntil(
-        "the format is raised", () -> cluster.findNewestPlacement().formatVersion() > FormatVersions.MIN);
+        "the format is raised",
+        () -> cluster.findNewestPlacement().formatVersion() > FormatVersions.MIN);
     runFor(Duration.ofSeconds(1));
     services.responder = _ -> RecordingServices.answerWithIndex(services.getAttempts().getFirst());
     processEvent("new", "a");
@@ -88,20 +87,23 @@ class RequestFormatTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "EDGE-F3", message = "requests")
   void requestOfAConcreteSealedClassHasTheFieldsOfItsSubclass() {
     eventHandler =
-        (context, _) -> context.call("hold", Service.of(PAYMENTS.name(), Order.class), new RushOrder());
+        (context, _) ->
+            context.call("hold", Service.of(PAYMENTS.name(), Order.class), new RushOrder());
     startCluster();
 
     processEvent("key", "event");
 
-    assertThat(services.getRequests()).as("requests").singleElement().asString().contains("\"id\":1", "\"hours\":2");
+    assertThat(services.getRequests())
+        .as("requests")
+        .singleElement()
+        .asString()
+        .contains("\"id\":1", "\"hours\":2");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"call", "emit", "reply"})
-  @ExpectedFailure(bugs = "MIXED-F15", message = "difference")
   void replayAcceptsTheOldFormOfTheSameValueOnly(String effect) {
     services.responder = _ -> null;
     eventHandler =

@@ -111,7 +111,8 @@ class RetryDelayTest extends SimulatedScenario {
       if (isPlanned) {
         SimulatedNode target = findFollowers().getFirst();
         findLeader().transferLeadership(0, target);
-        waitUntil("the target leads", () -> cluster.findLeader(0).filter(target::equals).isPresent());
+        waitUntil(
+            "the target leads", () -> cluster.findLeader(0).filter(target::equals).isPresent());
       } else {
         failOver();
       }
