@@ -8,6 +8,8 @@ the handler the first member only.
 **Fix.** The coding proves completeness only if a member that is appended to the body is decoded too.
 Otherwise the classifier decides, as for an uncoded body.
 
+[RECORD-F4](bug-RECORD-F4-gzip-tail.md) has replaced this fix.
+
 **Test.** `HttpResponseTest.closeDelimitedBodyThatEndsWithinALaterGzipMemberIsAmbiguous`.
 
 **Cost and limits.** A close-delimited gzip body is decompressed three times. One that is cut exactly between

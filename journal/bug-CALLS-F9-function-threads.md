@@ -12,6 +12,8 @@ reported as not processed. A pool was rejected, because a late interruption coul
 After a stall of the event loop, an at-most-once attempt also gets one second for an answer that has already
 arrived.
 
+This caused [RECORD-F1](bug-RECORD-F1-function-timeout.md) and [RECORD-F3](bug-RECORD-F3-computing-functions.md).
+
 **Test.** `ThreadedServiceTransportTest`, `ServiceQueueTest`.
 
 **Cost and limits.** One thread start per attempt, and up to `maxConcurrency` threads per service. The

@@ -177,10 +177,14 @@ final class RunQueue {
     while (!backoffsByEnd.isEmpty() && nowNanos - backoffsByEnd.element().endNanos() >= 0) {
       Backoff backoff = backoffsByEnd.remove();
       if (backoffs.remove(backoff.keyId(), backoff)) {
-        keysAfterBackoff.add(backoff.keyId());
+        markBackoffEnded(backoff.keyId());
         add(backoff.keyId());
       }
     }
+  }
+
+  private void markBackoffEnded(KeyId keyId) {
+    keysAfterBackoff.add(keyId);
   }
 
   private void countDetachedRuns(Execution run, int count) {

@@ -13,6 +13,7 @@ import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.protocol.message.PermitMessage;
 import dev.dockslip.protocol.transport.EventLoop;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -67,6 +68,17 @@ class ServiceQueueTest {
     advanceClock(500);
 
     assertThat(results.size()).isEqualTo(200);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CALLS-F6", message = "uncommitted responses")
+  void firstResponsesOfABurstStayWithinTheBudget() {
+    automaticAnswer = new AttemptResult.Definite(0, new byte[1 << 20]);
+    submitCalls(1_000, false);
+
+    advanceClock(500);
+
+    assertThat(results.size()).as("uncommitted responses of 1 MiB").isLessThanOrEqualTo(72);
   }
 
   @Test

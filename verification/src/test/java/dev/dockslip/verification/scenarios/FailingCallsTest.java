@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -49,6 +50,17 @@ class FailingCallsTest extends SimulatedScenario {
         .as("longest latency")
         .isLessThan(paymentPolicy.timeout().plusSeconds(1));
     assertThat(latencies.get(HEALTHY_CALL_COUNT * 3 / 4)).isLessThan(LATENCY.multipliedBy(2));
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "K16", message = "longest latency")
+  void severalRoundsOfFirstAttemptsDelayHealthyCallsByOneTimeoutAtMost() {
+    paymentPolicy = ServicePolicy.DEFAULT.withMaxConcurrency(64);
+    startFailingCalls(256, null);
+
+    assertThat(measureHealthyCalls("first", Duration.ofMillis(300)).getLast())
+        .as("longest latency")
+        .isLessThan(paymentPolicy.timeout().plusSeconds(1));
   }
 
   @ParameterizedTest
