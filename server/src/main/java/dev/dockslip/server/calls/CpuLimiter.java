@@ -2,7 +2,6 @@ package dev.dockslip.server.calls;
 
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
-import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -32,7 +31,7 @@ final class CpuLimiter {
   }
 
   private final int coreCount = Runtime.getRuntime().availableProcessors();
-  private final Map<Task, Permit> permits = new IdentityHashMap<>();
+  private final IdentityHashMap<Task, Permit> permits = new IdentityHashMap<>();
   private final SequencedSet<Thread> resumingThreads = new LinkedHashSet<>();
   private final SequencedSet<Thread> startingThreads = new LinkedHashSet<>();
   private long sampleNanos = System.nanoTime();
