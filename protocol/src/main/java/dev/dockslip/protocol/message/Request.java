@@ -59,7 +59,9 @@ public sealed interface Request extends Message {
   /**
    * Opens a producer on a partition, and fences its earlier epochs there. A producer first opens on
    * the partition of its name with epoch 0, which allocates an epoch, and then on the others with
-   * that epoch. Answered by {@link Response.ProducerOpened}.
+   * that epoch. Answered by {@link Response.ProducerOpened}. A recovered partition refuses a named
+   * producer with {@code CONFLICT}, and then decodes {@link OpenNamedProducer} at any cluster
+   * format.
    *
    * @param instanceId random; a retry with the same value allocates no second epoch
    * @param ephemeral whether the partition forgets the producer after a day without a request.
@@ -324,6 +326,19 @@ public sealed interface Request extends Message {
    * Answered by {@link Response.Claimed}.
    */
   record Claim(int partition, String output, String subscription) implements ToSubscription {}
+
+  /**
+   * Replaces {@link Claim} from cluster format 3 on, so that a delayed attempt cannot fence a later
+   * one. Answered by {@link Response.ClaimResult}.
+   *
+   * @param expectedEpoch the subscription's current epoch, which is 0 before its first claim, or
+   *     {@link #UNKNOWN_VERSION}
+   */
+  record ConditionalClaim(int partition, String output, String subscription, long expectedEpoch)
+      implements ToSubscription {
+    /** The first cluster format whose nodes decode this request. */
+    public static final int MIN_FORMAT_VERSION = 3;
+  }
 
   /**
    * Reads about {@code maxBytes} of committed emits after {@code afterSequence}, waiting up to

@@ -236,6 +236,11 @@ public sealed interface Response extends Message {
   record Claimed(long epoch, long acknowledgedSequence, long historyId) implements Response {}
 
   /**
+   * Without {@code isClaimed}, nothing has changed, and {@code claim} has only the current epoch.
+   */
+  record ClaimResult(boolean isClaimed, Claimed claim) implements Response {}
+
+  /**
    * A block of consecutive {@link Emit}s, starting after the requested sequence. May be empty.
    *
    * @param historyId that of all these emits, or of the requested sequence if there are none
