@@ -11,6 +11,7 @@ final class KeyCommands {
   private final KeyStore keys;
   private final RunQueue runQueue;
   private final InvocationRecorder recorder;
+  private final CallResults callResults;
   private final DeadLetters deadLetters;
   private final IdempotencyTable idempotencyKeys;
 
@@ -18,11 +19,13 @@ final class KeyCommands {
       KeyStore keys,
       RunQueue runQueue,
       InvocationRecorder recorder,
+      CallResults callResults,
       DeadLetters deadLetters,
       IdempotencyTable idempotencyKeys) {
     this.keys = keys;
     this.runQueue = runQueue;
     this.recorder = recorder;
+    this.callResults = callResults;
     this.deadLetters = deadLetters;
     this.idempotencyKeys = idempotencyKeys;
   }
@@ -38,17 +41,21 @@ final class KeyCommands {
   CommandResult controlKey(KeyId keyId, Request.ControlKey request) {
     checkCommandId(request.commandId());
     KeyRow row = keys.load(keyId);
-    boolean isConditional =
-        request.action() != Request.KeyAction.REDRIVE
-            && request.action() != Request.KeyAction.DISCARD;
-    if (isConditional) {
-      long version = idempotencyKeys.findLastCommandId(row);
-      if (version == request.commandId()) {
-        return CommandResult.APPLIED;
-      }
-      if (version != request.expectedVersion()) {
-        return new CommandResult(/* applied= */ false, version);
-      }
+    boolean isForLetter =
+        request.action() == Request.KeyAction.REDRIVE
+            || request.action() == Request.KeyAction.DISCARD;
+    if (isForLetter && idempotencyKeys.hasLetterCommand(keyId, request.commandId())) {
+      return CommandResult.APPLIED;
+    }
+    long version =
+        isForLetter
+            ? deadLetters.getVersion(keyId, request.invocationId())
+            : idempotencyKeys.findLastCommandId(row);
+    if (!isForLetter && version == request.commandId()) {
+      return CommandResult.APPLIED;
+    }
+    if (version != request.expectedVersion()) {
+      return new CommandResult(/* applied= */ false, version);
     }
     switch (request.action()) {
       case PAUSE -> pauseKey(row);
@@ -57,7 +64,9 @@ final class KeyCommands {
       case REDRIVE -> redriveDeadLetter(row, request.invocationId());
       case DISCARD -> deadLetters.remove(keyId, request.invocationId());
     }
-    if (isConditional) {
+    if (isForLetter) {
+      idempotencyKeys.putLetterCommand(keyId, request.commandId());
+    } else {
       idempotencyKeys.putLastCommandId(keyId, request.commandId());
     }
     return CommandResult.APPLIED;
@@ -111,6 +120,9 @@ final class KeyCommands {
     String error = row.describeError();
     row.isSuspended = false;
     row.isPausedByOperator = false;
+    if (row.expiredCallCount > 0) {
+      row.error = callResults.describeFirstUnresolvedCall(row);
+    }
     recorder.recordFailure(
         row,
         invocation,
