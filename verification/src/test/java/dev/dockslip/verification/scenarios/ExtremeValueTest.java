@@ -107,6 +107,8 @@ class ExtremeValueTest extends SimulatedScenario {
     waitUntil("the call is sent", () -> !services.getAttempts().isEmpty());
     runFor(Duration.ofSeconds(1));
     failOver();
+    runFor(Duration.ofSeconds(590));
+    assertThat(services.getAttempts()).as("attempts within the longest Retry-After").hasSize(1);
 
     awaitProcessed(List.of(outcome.orElseThrow()));
     assertEmits("key", "[entry=answer 2]");
