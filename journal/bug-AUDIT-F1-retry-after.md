@@ -10,4 +10,7 @@ planned handover has every delay.
 
 **Test.** `RetryDelayTest.retryAfterOutlastsChangesOfLeader`.
 
+`ExtremeValueTest` relied on a failover to end its `Retry-After` of `Long.MAX_VALUE`. That value has moved to
+`RetryDelayTest.largestRetryAfterEndsTenMinutesLaterAfterAFailover`.
+
 **Cost and limits.** Each such answer rewrites the call's row. A crash before that commit still loses the delay.

@@ -38,6 +38,19 @@ class RetryDelayTest extends SimulatedScenario {
   }
 
   @Test
+  void largestRetryAfterEndsTenMinutesLaterAfterAFailover() {
+    startCall(new AttemptResult.Ambiguous("HTTP status 503", Long.MAX_VALUE));
+    runFor(Duration.ofSeconds(1));
+
+    failOver();
+    runFor(Duration.ofMinutes(9));
+
+    assertEmits("key", "answer 1");
+    Duration maxDelay = Duration.ofMinutes(10);
+    assertThat(getAttemptSpan()).isBetween(maxDelay, maxDelay.plus(TOLERANCE));
+  }
+
+  @Test
   void refusalIsFinalAfterHandoversIfNoAttemptWasUnknown() {
     AttemptResult throttling = new AttemptResult.NotProcessed("429", 0);
     startCall(throttling);
