@@ -4,6 +4,7 @@ import java.lang.management.ThreadInfo;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
@@ -28,8 +29,8 @@ final class HeapPolicy {
   /** Whether a collection has confirmed that such callbacks fill the heap, and they still do. */
   private volatile boolean isShedding;
 
-  HeapPolicy(Set<Long> guardedThreadIds) {
-    unguardedThreads = new UnguardedThreads(guardedThreadIds, collector.getThreadId());
+  HeapPolicy(Map<Long, GuardedThread> guardedThreads) {
+    unguardedThreads = new UnguardedThreads(guardedThreads, collector.getThreadId());
   }
 
   /** Starts a sample, and returns its estimate. */

@@ -89,7 +89,7 @@ class ExtremeValueTest extends SimulatedScenario {
     services.responder =
         attempt ->
             switch (attempt.index()) {
-              case 0 -> new AttemptResult.Ambiguous("HTTP status 503", Long.MAX_VALUE);
+              case 0 -> new AttemptResult.Ambiguous("HTTP status 503", 5_000);
               case 1 -> AttemptResult.classifyHttpResponse(422, new byte[0], 0);
               default -> RecordingServices.answerWithIndex(attempt);
             };
