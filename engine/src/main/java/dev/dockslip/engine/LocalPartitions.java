@@ -18,10 +18,12 @@ final class LocalPartitions {
   private final int nodeId;
   private final Map<Integer, Partition> partitions = new LinkedHashMap<>();
   private volatile Placement placement;
+  private long shareCount;
 
   LocalPartitions(int nodeId, Placement placement) {
     this.nodeId = nodeId;
     this.placement = placement;
+    shareCount = countShares(placement, nodeId);
   }
 
   /**
@@ -34,6 +36,7 @@ final class LocalPartitions {
   /** Adopts {@code newPlacement}, and forgets the partitions that have left this node. */
   void setPlacement(Placement newPlacement) {
     placement = newPlacement;
+    shareCount = countShares(newPlacement, nodeId);
     partitions.keySet().removeIf(id -> !newPlacement.getGroup(id).replicas().contains(nodeId));
   }
 
@@ -60,9 +63,18 @@ final class LocalPartitions {
     }
   }
 
-  void tick(long nowNanos, ShortageReports shortages) {
+  /** Returns one replica's share of {@code maxRowBytes}. */
+  long computeShare(long maxRowBytes) {
+    return Math.ceilDiv(maxRowBytes, shareCount);
+  }
+
+  void tick(long nowNanos, ShortageReports shortages, long maxRowBytes) {
+    long shareBytes = computeShare(maxRowBytes);
     partitions.forEach(
-        (id, partition) -> partition.tick(nowNanos, shortages.describeShortage(placement, id)));
+        (id, partition) -> {
+          partition.setMaxDirtyBytes(shareBytes);
+          partition.tick(nowNanos, shortages.findShortage(placement, id));
+        });
     // Deletions end a shortage only once they are checkpointed.
     if (shortages.hasLocalShortage()) {
       partitions.values().forEach(partition -> partition.reclaimSpaceIfDue(nowNanos));
@@ -98,5 +110,19 @@ final class LocalPartitions {
 
   void close() {
     partitions.values().forEach(Partition::close);
+  }
+
+  /** A node that is still being filled will end up with about the average number of replicas. */
+  private static long countShares(Placement placement, int nodeId) {
+    long localCount =
+        placement.partitions().stream()
+            .filter(partition -> partition.replicas().contains(nodeId))
+            .count();
+    if (localCount == 0) {
+      return 1;
+    }
+    int replicaCount = placement.partitions().size() * placement.getReplicaCount();
+    long eligibleCount = placement.members().stream().filter(Placement.Member::isEligible).count();
+    return Math.max(localCount, replicaCount / Math.max(1, eligibleCount));
   }
 }

@@ -180,11 +180,16 @@ public final class Node {
     long nowNanos = environment.eventLoop().getNanoTime();
     shortages.tick(nowNanos, partitions.getPlacement());
     replication.setDiskSpaceLow(shortages.isDiskSpaceLow());
-    partitions.tick(nowNanos, shortages);
+    replication.setDiskReserveExhausted(shortages.isDiskReserveExhausted());
+    partitions.tick(nowNanos, shortages, getMaxRowBytes());
     callScheduler.tick();
     shutdown.tick(nowNanos, partitions.getPlacement());
     controlPlane.tick(nowNanos);
     environment.eventLoop().schedule(TICK_NANOS, this::tick);
+  }
+
+  private long getMaxRowBytes() {
+    return Math.min(settings.maxDirtyBytes(), environment.maxRowBytes().getAsLong());
   }
 
   private List<Response.GroupStatus> listLedGroups() {
@@ -193,20 +198,11 @@ public final class Node {
 
   private NodeServices createServices() {
     Placement placement = partitions.getPlacement();
-    // A node that is still being filled will end up with about the average number of replicas.
-    int replicaCount = placement.partitions().size() * placement.getReplicaCount();
-    long eligibleCount = placement.members().stream().filter(Placement.Member::isEligible).count();
-    long partitionCount =
-        Math.max(
-            placement.partitions().stream()
-                .filter(partition -> partition.replicas().contains(nodeId))
-                .count(),
-            replicaCount / Math.max(1, eligibleCount));
     return new NodeServices(
         nodeId,
         partitions::getPlacement,
         settings,
-        Math.ceilDiv(settings.maxDirtyBytes(), partitionCount),
+        partitions.computeShare(getMaxRowBytes()),
         memoryBudgets,
         environment,
         checkpointExecutor,

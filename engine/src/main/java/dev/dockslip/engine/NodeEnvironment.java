@@ -23,6 +23,8 @@ import java.util.random.RandomGenerator;
  * @param backgroundExecutor runs checkpoints and snapshots, which block on the disk
  * @param scanExecutor runs journal reads, each on several threads if it has them
  * @param shortages polled on the event loop; see {@link ShortageReports}
+ * @param maxRowBytes polled on the event loop; replaces {@link NodeSettings#maxDirtyBytes} while it
+ *     is lower, because the disk or the heap has no room for that many rows
  * @param fatalErrorHandler must stop the node; called on any thread
  */
 public record NodeEnvironment(
@@ -37,5 +39,6 @@ public record NodeEnvironment(
     WorkerScheduler workerScheduler,
     ServiceTransport serviceTransport,
     Supplier<Set<Shortage>> shortages,
+    LongSupplier maxRowBytes,
     Consumer<Throwable> fatalErrorHandler)
     implements PartitionEnvironment {}

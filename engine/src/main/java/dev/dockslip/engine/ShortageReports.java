@@ -1,5 +1,7 @@
 package dev.dockslip.engine;
 
+import dev.dockslip.engine.limit.PartitionShortage;
+import dev.dockslip.engine.limit.PartitionShortage.Restriction;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.FrameCodec;
@@ -20,6 +22,13 @@ import org.jspecify.annotations.Nullable;
 final class ShortageReports {
   private static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long REPORT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final List<Shortage> MOST_RESTRICTIVE_FIRST =
+      List.of(
+          Shortage.DISK_RESERVE,
+          Shortage.ROW_INDEX_RESERVE,
+          Shortage.DISK_SPACE,
+          Shortage.ROW_INDEX_MEMORY);
 
   private record Report(int peerId, Shortage shortage) {}
 
@@ -43,7 +52,9 @@ final class ShortageReports {
     localShortages = environment.shortages().get();
     if (!localShortages.isEmpty() && nowNanos - nextReportNanos >= 0) {
       nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
-      localShortages.forEach(shortage -> sendReports(placement, shortage));
+      localShortages.stream()
+          .filter(shortage -> shortage.getMinFormatVersion() <= placement.formatVersion())
+          .forEach(shortage -> sendReports(placement, shortage));
     }
   }
 
@@ -55,6 +66,10 @@ final class ShortageReports {
     return localShortages.contains(Shortage.DISK_SPACE);
   }
 
+  boolean isDiskReserveExhausted() {
+    return localShortages.contains(Shortage.DISK_RESERVE);
+  }
+
   void onReport(int peerId, Shortage shortage) {
     expiryNanosByReport.put(
         new Report(peerId, shortage),
@@ -62,26 +77,50 @@ final class ShortageReports {
   }
 
   /**
-   * Returns why {@code partition} must refuse input while this node leads it, or null.
+   * Returns what restricts {@code partition} while this node leads it, or null.
    *
    * <p>A minority of followers may fill their disks: they then stop, like any failed node, instead
    * of making their partitions unavailable. One full row index suffices, because a node whose index
    * outgrows its heap cannot open its rows again.
    */
-  @Nullable String describeShortage(Placement placement, int partition) {
+  @Nullable PartitionShortage findShortage(Placement placement, int partition) {
     if (localShortages.isEmpty() && expiryNanosByReport.isEmpty()) {
       return null;
     }
     List<Integer> replicas = placement.getGroup(partition).replicas();
-    List<Integer> lowDiskIds = listAffectedNodeIds(replicas, Shortage.DISK_SPACE);
-    if (isDiskSpaceLow() || 2 * lowDiskIds.size() >= replicas.size()) {
-      return "is low on disk space on nodes " + lowDiskIds;
+    for (Shortage shortage : MOST_RESTRICTIVE_FIRST) {
+      List<Integer> nodeIds = listAffectedNodeIds(replicas, shortage);
+      boolean isTolerated =
+          (shortage == Shortage.DISK_SPACE || shortage == Shortage.DISK_RESERVE)
+              && !localShortages.contains(shortage)
+              && 2 * nodeIds.size() < replicas.size();
+      if (!nodeIds.isEmpty() && !isTolerated) {
+        return describeShortage(shortage, nodeIds);
+      }
     }
-    List<Integer> fullIndexIds = listAffectedNodeIds(replicas, Shortage.ROW_INDEX_MEMORY);
-    return fullIndexIds.isEmpty()
-        ? null
-        : "has reached limits.row-index on nodes %s, which need a larger heap or fewer keys"
-            .formatted(fullIndexIds);
+    return null;
+  }
+
+  private static PartitionShortage describeShortage(Shortage shortage, List<Integer> nodeIds) {
+    return switch (shortage) {
+      case DISK_RESERVE ->
+          new PartitionShortage(
+              Restriction.HANDLERS,
+              "is low on disk space on nodes %s, and runs no handler until space is freed"
+                  .formatted(nodeIds));
+      case ROW_INDEX_RESERVE ->
+          new PartitionShortage(
+              Restriction.HANDLERS,
+              "has reached twice limits.row-index on nodes %s, and runs no handler until they have a larger heap or fewer replicas"
+                  .formatted(nodeIds));
+      case DISK_SPACE ->
+          new PartitionShortage(Restriction.INPUT, "is low on disk space on nodes " + nodeIds);
+      case ROW_INDEX_MEMORY ->
+          new PartitionShortage(
+              Restriction.NEW_KEYS,
+              "has reached limits.row-index on nodes %s, which need a larger heap or fewer keys, and takes no new key"
+                  .formatted(nodeIds));
+    };
   }
 
   private List<Integer> listAffectedNodeIds(List<Integer> nodeIds, Shortage shortage) {

@@ -264,6 +264,7 @@ public final class DockslipServer implements AutoCloseable {
         scheduler,
         serviceTransport,
         shortageSampler::getShortages,
+        shortageSampler::getMaxRowBytes,
         this::haltAfterFatalError);
   }
 

@@ -4,7 +4,6 @@ import dev.dockslip.protocol.message.Shortage;
 import dev.dockslip.protocol.transport.EventLoop;
 import dev.dockslip.server.config.ServerConfiguration;
 import java.time.Duration;
-import java.util.EnumSet;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -16,16 +15,23 @@ import org.slf4j.LoggerFactory;
  */
 final class ShortageSampler {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShortageSampler.class);
-  private static final Duration INTERVAL = Duration.ofSeconds(1);
+  private static final Duration INTERVAL = Duration.ofMillis(250);
 
   private final ServerConfiguration configuration;
   private final EventLoop eventLoop;
+  private final ResourceLimits limits;
   private volatile Set<Shortage> shortages = Set.of();
   private volatile long rowIndexBytes;
+  private volatile long maxRowBytes = Long.MAX_VALUE;
 
   ShortageSampler(ServerConfiguration configuration, EventLoop eventLoop) {
     this.configuration = configuration;
     this.eventLoop = eventLoop;
+    limits =
+        new ResourceLimits(
+            configuration.minFreeDiskBytes(),
+            configuration.maxRowIndexBytes(),
+            configuration.nodeSettings().maxDirtyBytes());
   }
 
   /** Returns the shortages of the latest sample. Thread-safe. */
@@ -36,6 +42,11 @@ final class ShortageSampler {
   /** Thread-safe. */
   long getRowIndexBytes() {
     return rowIndexBytes;
+  }
+
+  /** Thread-safe. See {@link ResourceLimits#computeMaxRowBytes}. */
+  long getMaxRowBytes() {
+    return maxRowBytes;
   }
 
   /** Samples on {@code executor} until it or the event loop is closed. */
@@ -49,14 +60,9 @@ final class ShortageSampler {
   }
 
   private void updateShortages() {
-    Set<Shortage> current = EnumSet.noneOf(Shortage.class);
-    if (configuration.dataDirectory().toFile().getUsableSpace()
-        < configuration.minFreeDiskBytes()) {
-      current.add(Shortage.DISK_SPACE);
-    }
-    if (rowIndexBytes >= configuration.maxRowIndexBytes()) {
-      current.add(Shortage.ROW_INDEX_MEMORY);
-    }
+    long freeDiskBytes = configuration.dataDirectory().toFile().getUsableSpace();
+    maxRowBytes = limits.computeMaxRowBytes(freeDiskBytes, rowIndexBytes);
+    Set<Shortage> current = limits.listShortages(freeDiskBytes, rowIndexBytes);
     current.stream().filter(shortage -> !shortages.contains(shortage)).forEach(this::logShortage);
     shortages = current;
   }
@@ -69,9 +75,17 @@ final class ShortageSampler {
               configuration.dataDirectory());
       case ROW_INDEX_MEMORY ->
           LOGGER.warn(
-              "The index of the stored keys needs {} bytes of heap, and limits.row-index is {}; this node's partitions refuse input. Enlarge the heap, add nodes or delete keys",
+              "The index of the stored keys needs {} bytes of heap, and limits.row-index is {}; this node's partitions refuse input for new keys. Enlarge the heap, add nodes or delete keys",
               rowIndexBytes,
               configuration.maxRowIndexBytes());
+      case DISK_RESERVE ->
+          LOGGER.warn(
+              "The free space of {} is nearly used up; running no handler and receiving no snapshot. Enlarge the volume or lower log.retention",
+              configuration.dataDirectory());
+      case ROW_INDEX_RESERVE ->
+          LOGGER.warn(
+              "The index of the stored keys needs {} bytes of heap, twice limits.row-index; this node's partitions run no handler. Enlarge the heap or add nodes",
+              rowIndexBytes);
     }
   }
 }

@@ -13,7 +13,10 @@ public interface CallOwner {
   /** Returns whether calls wait for an operator, after a forced recovery. */
   boolean areCallsSuspended();
 
-  /** Returns false if an attempt that times out at {@code endNanos} would delay a handover. */
+  /**
+   * Returns false if an attempt that times out at {@code endNanos} would delay a handover, or the
+   * partition has no room for its result.
+   */
   default boolean allowsAttemptUntil(long endNanos) {
     return true;
   }

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -91,7 +92,9 @@ final class ReplicaPlanner {
 
   private void repairGroup(int group, boolean isSpreading) {
     List<Integer> sourceIds = new ArrayList<>(layout.getTarget(group));
-    sourceIds.sort(Comparator.comparing(zonesByNodeId::containsKey));
+    sourceIds.sort(
+        Comparator.<Integer, Boolean>comparing(zonesByNodeId::containsKey)
+            .thenComparing(nodeId -> !isDead(nodeId)));
     for (int sourceId : sourceIds) {
       boolean isEligible = zonesByNodeId.containsKey(sourceId);
       if (!isEligible || (isSpreading && !fitsZone(group, sourceId, sourceId))) {
@@ -104,9 +107,24 @@ final class ReplicaPlanner {
                         nodeId -> Math.max(layout.getReplicaCount(nodeId) + 1, maxReplicaCount))
                     .thenComparingInt(nodeId -> layout.countNewPeers(group, sourceId, nodeId))
                     .thenComparingInt(layout::getReplicaCount))
+            .or(() -> isDead(sourceId) ? findLeavingReplica(group) : Optional.empty())
             .ifPresent(receiverId -> moveReplica(group, sourceId, receiverId));
       }
     }
+  }
+
+  /**
+   * Returns a live replica that a running move would remove. Without a spare node it has to stay in
+   * place of a dead one, because a move with a dead target never ends.
+   */
+  private Optional<Integer> findLeavingReplica(int group) {
+    return placement.getGroup(group).leaving().stream()
+        .filter(nodeId -> !isDead(nodeId) && !layout.getTarget(group).contains(nodeId))
+        .findFirst();
+  }
+
+  private boolean isDead(int nodeId) {
+    return requireNonNull(placement.findMember(nodeId)).dead();
   }
 
   private void balanceReplicas() {

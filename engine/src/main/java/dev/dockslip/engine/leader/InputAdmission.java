@@ -12,6 +12,7 @@ import dev.dockslip.storage.state.RowCache;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -200,7 +201,7 @@ final class InputAdmission {
             Limits.checkPayload("event", submission.payload());
           });
       row = keys.load(request.keyIds().getFirst());
-      partitionQuota.checkCapacity(() -> idempotencyKeys.isRepeat(row, submission));
+      partitionQuota.checkCapacity(() -> idempotencyKeys.isRepeat(row, submission), row::isEmpty);
       event = idempotencyKeys.admitEvent(request.caller(), row, submission);
     } catch (RequestException exception) {
       context.respondAfterCommit(request.caller(), exception.toFailure());
@@ -223,9 +224,13 @@ final class InputAdmission {
   private void beginRequest(QueuedRequest head) {
     try {
       if (head.request() instanceof Request.Produce batch) {
-        if (!head.caller().session().isPeer()) {
+        if (head.caller().session().isPeer()) {
+          partitionQuota.checkMessageCapacity();
+        } else {
           RequestException.validate(() -> checkInputs(batch));
-          partitionQuota.checkCapacity(() -> isRepeat(batch, head.caller().session()));
+          partitionQuota.checkCapacity(
+              () -> isRepeat(batch, head.caller().session()),
+              () -> loadKeysOfNewInputs(batch, head.caller().session()).anyMatch(KeyRow::isEmpty));
           checkInboxes(batch, head.caller().session());
         }
         producer = producers.beginBatch(batch, head.caller().session());
@@ -312,11 +317,15 @@ final class InputAdmission {
     if (batch.allowsRefusedInputs() || !inboxQuota.mayHaveFullInbox()) {
       return;
     }
+    loadKeysOfNewInputs(batch, session).forEach(inboxQuota::checkNotFull);
+  }
+
+  private Stream<KeyRow> loadKeysOfNewInputs(Request.Produce batch, Session session) {
     long lastPosition = getLastPosition(batch, session);
-    batch.inputs().stream()
+    return batch.inputs().stream()
         .filter(input -> input.position() > lastPosition)
         .map(input -> new KeyId(input.keyType(), input.key()))
         .distinct()
-        .forEach(keyId -> inboxQuota.checkNotFull(keys.load(keyId)));
+        .map(keys::load);
   }
 }

@@ -78,8 +78,16 @@ public final class Leader {
   /** The shares while only the detached runs that are reserved for timers are left. */
   private final WorkShares timerShares;
 
+  /** The shares while a shortage stops the handlers. Admission then refuses every input. */
+  private final WorkShares shortageShares;
+
+  private final PartitionQuota partitionQuota;
   private final WorkShares housekeeping;
   private OverdueTimers overdueTimers;
+
+  /** Sampled once per round, so that a step is taken from the shares that selected it. */
+  private boolean areHandlersStopped;
+
   private int roundStepCount;
   private long lastTickNanos;
   private long nextSampleNanos;
@@ -128,6 +136,7 @@ public final class Leader {
             calls.queues(),
             deadLetters,
             recentRecords);
+    partitionQuota = new PartitionQuota(context, inboxQuota, streams);
     admission =
         new InputAdmission(
             context,
@@ -137,7 +146,7 @@ public final class Leader {
             keyLoader,
             starter,
             inboxQuota,
-            new PartitionQuota(context, inboxQuota, streams),
+            partitionQuota,
             arrivals,
             spill);
     subscriptions = new Subscriptions(context, streams);
@@ -190,6 +199,11 @@ public final class Leader {
             STEPS_PER_TURN, calls.timeouts()::hasDueTimeout, calls.timeouts()::handleNextTimeout);
     WorkShares.Share housekeepingShare =
         new WorkShares.Share(2, housekeeping::selectShare, housekeeping::runStep);
+    shortageShares =
+        new WorkShares(
+            List.of(
+                new WorkShares.Share(STEPS_PER_TURN, admission::hasWork, admission::admitNext),
+                housekeepingShare));
     timerShares =
         new WorkShares(
             List.of(spillShare, urgentKeyShare, dueTimerShare, timeoutShare, housekeepingShare));
@@ -268,8 +282,10 @@ public final class Leader {
     timers.getCurrentCursor().hasHint();
     keyLoader.startBatch();
     roundStepCount = 0;
+    areHandlersStopped = partitionQuota.areHandlersStopped();
     shares.advanceTime(clock.getNanoTime());
     timerShares.advanceTime(clock.getNanoTime());
+    shortageShares.advanceTime(clock.getNanoTime());
     if (clock.getNanoTime() - lastTickNanos >= BUSY_TICK_NANOS) {
       tick(clock.getNanoTime(), handledNanos);
     }
@@ -372,6 +388,9 @@ public final class Leader {
   }
 
   private WorkShares getActiveShares() {
+    if (areHandlersStopped) {
+      return runQueue.canDetachRun() ? shortageShares : housekeeping;
+    }
     if (runQueue.canDetachRun()) {
       return shares;
     }

@@ -4,6 +4,7 @@ import dev.dockslip.engine.call.CallOwner;
 import dev.dockslip.engine.call.PendingCall;
 import dev.dockslip.engine.limit.MemoryAccount;
 import dev.dockslip.engine.limit.MemoryUse;
+import dev.dockslip.engine.limit.PartitionShortage;
 import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.spi.OptionalTask;
 import dev.dockslip.protocol.Placement;
@@ -87,8 +88,8 @@ public interface LeaderHost extends CallOwner {
    */
   long getLeaderlessNanos();
 
-  /** Describes the lack of disk space or memory that forbids new input, or returns null. */
-  @Nullable String getShortageDescription();
+  /** Returns the lack of disk space or memory that restricts the partition, or null. */
+  @Nullable PartitionShortage getShortage();
 
   EngineMetrics getMetrics();
 

@@ -2,6 +2,8 @@ package dev.dockslip.engine.leader;
 
 import dev.dockslip.engine.journal.BacklogParts;
 import dev.dockslip.engine.journal.Table;
+import dev.dockslip.engine.limit.PartitionShortage;
+import dev.dockslip.engine.limit.PartitionShortage.Restriction;
 import dev.dockslip.protocol.message.ErrorCode;
 import java.util.Collections;
 import java.util.Comparator;
@@ -9,8 +11,8 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /**
- * Decides whether a partition takes external input, and names what fills it. Messages are never
- * refused here, so partitions that message each other cannot deadlock.
+ * Decides whether a partition takes external input, and names what fills it. The backlog never
+ * refuses messages, so partitions that message each other cannot deadlock.
  */
 final class PartitionQuota {
   private final LeaderContext context;
@@ -24,11 +26,11 @@ final class PartitionQuota {
   }
 
   void checkCapacity() {
-    checkCapacity(() -> false);
+    checkCapacity(/* isRepeat= */ () -> false, /* addsKey= */ () -> true);
   }
 
   /** A repeated input adds nothing to the backlog, but still needs memory and disk space. */
-  void checkCapacity(BooleanSupplier isRepeat) {
+  void checkCapacity(BooleanSupplier isRepeat, BooleanSupplier addsKey) {
     context.checkUnsentResponses(/* isRead= */ false);
     long backlogBytes = context.journal().getHeader().backlogBytes;
     if (backlogBytes >= context.settings().maxBacklogBytes() && !isRepeat.getAsBoolean()) {
@@ -36,10 +38,24 @@ final class PartitionQuota {
           "holds a backlog of %d bytes, and its quota is %d"
               .formatted(backlogBytes, context.settings().maxBacklogBytes()));
     }
-    String shortage = context.host().getShortageDescription();
-    if (shortage != null) {
-      throw createRefusal(shortage);
+    PartitionShortage shortage = context.host().getShortage();
+    if (shortage != null
+        && (shortage.restriction() != Restriction.NEW_KEYS
+            || (addsKey.getAsBoolean() && !isRepeat.getAsBoolean()))) {
+      throw createRefusal(shortage.description());
     }
+  }
+
+  /** Refuses messages while no handler runs. Their sender keeps them, and tries again. */
+  void checkMessageCapacity() {
+    if (areHandlersStopped()) {
+      checkCapacity();
+    }
+  }
+
+  boolean areHandlersStopped() {
+    PartitionShortage shortage = context.host().getShortage();
+    return shortage != null && shortage.stopsHandlers();
   }
 
   private RequestException createRefusal(String condition) {

@@ -11,6 +11,7 @@ import dev.dockslip.engine.leader.LogScan;
 import dev.dockslip.engine.leader.ReadResponses;
 import dev.dockslip.engine.limit.MemoryAccount;
 import dev.dockslip.engine.limit.MemoryUse;
+import dev.dockslip.engine.limit.PartitionShortage;
 import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.replication.ClockBounds;
 import dev.dockslip.engine.spi.OptionalTask;
@@ -254,8 +255,8 @@ final class Leadership implements LeaderHost {
   }
 
   @Override
-  public @Nullable String getShortageDescription() {
-    return partition.getShortageDescription();
+  public @Nullable PartitionShortage getShortage() {
+    return partition.getShortage();
   }
 
   @Override
@@ -281,11 +282,17 @@ final class Leadership implements LeaderHost {
 
   @Override
   public boolean allowsAttemptUntil(long endNanos) {
-    return callDrain.allowsAttemptUntil(endNanos);
+    return callDrain.allowsAttemptUntil(endNanos) && hasRoomForResults();
   }
 
   @Override
   public ClockBounds getClockBounds() {
     return requireNonNull(partition.getClockBounds());
+  }
+
+  /** A result cannot be dropped, so its attempt waits while the rows or the disk are full. */
+  private boolean hasRoomForResults() {
+    PartitionShortage shortage = partition.getShortage();
+    return engine.getCheckpointWaitNanos() == 0 && (shortage == null || !shortage.stopsHandlers());
   }
 }

@@ -18,7 +18,7 @@ import java.util.function.Supplier;
  * What the partitions of a node share.
  *
  * @param placementSupplier returns the current placement; thread-safe
- * @param maxDirtyBytes one partition's share of {@link NodeSettings#maxDirtyBytes}
+ * @param maxDirtyBytes one partition's initial share of {@link NodeSettings#maxDirtyBytes}
  * @param serialExecutor runs background tasks one at a time
  * @param leaderCount the partitions that this node serves
  * @param scanPermits one for each journal read that may run on this node

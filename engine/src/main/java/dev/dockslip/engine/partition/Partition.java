@@ -5,6 +5,7 @@ import dev.dockslip.engine.leader.LeaderHost;
 import dev.dockslip.engine.leader.OutboxRoute;
 import dev.dockslip.engine.limit.MemoryAccount;
 import dev.dockslip.engine.limit.MemoryUse;
+import dev.dockslip.engine.limit.PartitionShortage;
 import dev.dockslip.engine.replication.ClockBounds;
 import dev.dockslip.engine.replication.Replica;
 import dev.dockslip.engine.replication.ReplicaListener;
@@ -65,6 +66,7 @@ public final class Partition implements ReplicaListener {
   private boolean isElected;
   private boolean isServing;
   private long nextReclamationNanos;
+  private long maxDirtyBytes;
 
   /** The latest term with a committed command. A leader that still replays its log has none. */
   private long servedTerm;
@@ -80,7 +82,7 @@ public final class Partition implements ReplicaListener {
   /** Whether {@link #clockBounds} date from the latest election or later. */
   private volatile boolean areClockBoundsCurrent;
 
-  private volatile @Nullable String shortageDescription;
+  private volatile @Nullable PartitionShortage shortage;
 
   public Partition(int id, Replica replica, NodeServices services) {
     this.id = id;
@@ -94,6 +96,7 @@ public final class Partition implements ReplicaListener {
     nextReclamationNanos = services.environment().eventLoop().getNanoTime();
     lastActiveNanos = nextReclamationNanos;
     staleLeaderEndNanos = nextReclamationNanos;
+    maxDirtyBytes = services.maxDirtyBytes();
     engine = new PartitionEngine(this, services);
   }
 
@@ -133,8 +136,8 @@ public final class Partition implements ReplicaListener {
   }
 
   /** Wakes the leader if it has timers or timeouts to attend to. */
-  public void tick(long nowNanos, @Nullable String shortageDescription) {
-    this.shortageDescription = shortageDescription;
+  public void tick(long nowNanos, @Nullable PartitionShortage shortage) {
+    this.shortage = shortage;
     loadSampler.tick(nowNanos);
     requestMemory.setUsedBytes(engine.getQueuedBytes());
     detectPause(nowNanos);
@@ -144,6 +147,14 @@ public final class Partition implements ReplicaListener {
     }
     if (isElected) {
       engine.wakeIfDue(nowNanos);
+    }
+  }
+
+  /** Sets this partition's share of the node's memory for rows. */
+  public void setMaxDirtyBytes(long byteCount) {
+    if (byteCount != maxDirtyBytes) {
+      maxDirtyBytes = byteCount;
+      engine.post(() -> engine.setMaxDirtyBytes(byteCount));
     }
   }
 
@@ -309,8 +320,8 @@ public final class Partition implements ReplicaListener {
   }
 
   /** Thread-safe. */
-  @Nullable String getShortageDescription() {
-    return shortageDescription;
+  @Nullable PartitionShortage getShortage() {
+    return shortage;
   }
 
   /** Runs {@code action} unless a snapshot has replaced the store that it is about. */

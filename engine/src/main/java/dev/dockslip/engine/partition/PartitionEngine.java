@@ -55,6 +55,7 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   /** A time before which every posted task has run. */
   private long handledNanos;
 
+  private long maxDirtyBytes;
   private boolean isInRound;
   private @Nullable Execution inlineRun;
   private boolean isClosed;
@@ -63,6 +64,7 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
     this.partition = partition;
     this.services = services;
     eventLoop = services.environment().eventLoop();
+    maxDirtyBytes = services.maxDirtyBytes();
     handledNanos = eventLoop.getNanoTime();
     nextRoundNanos = handledNanos;
     wakeAction = services.environment().workerScheduler().register(this);
@@ -191,7 +193,14 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
     releaseRows();
     // Multiples of the golden ratio spread evenly, however many there are.
     double phase = (3L * partition.getId() + services.nodeId()) * GOLDEN_RATIO % 1;
-    rows = new ReplicatedRows(store, services.maxDirtyBytes(), phase, this);
+    rows = new ReplicatedRows(store, maxDirtyBytes, phase, this);
+  }
+
+  void setMaxDirtyBytes(long byteCount) {
+    maxDirtyBytes = byteCount;
+    if (rows != null) {
+      rows.setMaxDirtyBytes(byteCount);
+    }
   }
 
   void applyEntries(List<Entry> entries) {

@@ -54,7 +54,6 @@ final class ReplicatedRows {
   private static final int MAX_COPIES_PER_DIRTY_BYTE = 128;
 
   private final PartitionStore store;
-  private final long maxDirtyBytes;
   private final Listener listener;
 
   private final ArrayDeque<Entry> committedEntries = new ArrayDeque<>();
@@ -64,6 +63,7 @@ final class ReplicatedRows {
 
   private final ArrayDeque<List<Runnable>> speculativeCommitActions = new ArrayDeque<>();
 
+  private long maxDirtyBytes;
   private boolean isLoadingEntries;
   private RowCache cache;
   private Checkpoint applied;
@@ -76,8 +76,8 @@ final class ReplicatedRows {
 
   private int frozenSpeculativeCount;
 
-  /** The dirty bytes at which the next checkpoint starts. */
-  private long checkpointBytes;
+  /** The fraction of {@link #getHalfBytes} at which the next checkpoint starts. */
+  private double checkpointFraction;
 
   /** Starts the checkpoint that is being written ahead of its turn. */
   private @Nullable Runnable expediteAction;
@@ -93,7 +93,7 @@ final class ReplicatedRows {
    *     rate, and would otherwise all write their checkpoints at the same time
    */
   ReplicatedRows(PartitionStore store, long maxDirtyBytes, double phase, Listener listener) {
-    checkpointBytes = (long) Math.ceil((1 - phase) * maxDirtyBytes / 2);
+    checkpointFraction = 1 - phase;
     this.store = store;
     this.maxDirtyBytes = maxDirtyBytes;
     this.listener = listener;
@@ -103,6 +103,12 @@ final class ReplicatedRows {
 
   RowCache getCache() {
     return cache;
+  }
+
+  /** Changes the bound of the constructor. The next checkpoint writes what exceeds it. */
+  void setMaxDirtyBytes(long byteCount) {
+    maxDirtyBytes = byteCount;
+    cache.setMaxActiveBytes(getHalfBytes());
   }
 
   long getAppliedIndex() {
@@ -184,9 +190,9 @@ final class ReplicatedRows {
         && frozenChanges == null
         && hasProgress
         && (isRequested
-            || cache.getActiveBytes() >= checkpointBytes
+            || cache.getActiveBytes() >= checkpointFraction * maxDirtyBytes / 2
             || cache.getCopiedBytes() / MAX_COPIES_PER_DIRTY_BYTE >= maxDirtyBytes)) {
-      checkpointBytes = getHalfBytes();
+      checkpointFraction = 1;
       frozenChanges = cache.freezeChanges();
       frozenSpeculativeCount = speculativeEntryCount;
       writeCheckpointIfCommitted();

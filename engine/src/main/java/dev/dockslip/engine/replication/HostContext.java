@@ -58,6 +58,9 @@ final class HostContext {
   boolean isHandingOver;
   boolean isDiskSpaceLow;
 
+  /** While set, the node receives no snapshot. */
+  boolean isDiskReserveExhausted;
+
   /**
    * Creates a context that passes the previous placement to {@code placementChangeHandler}, and
    * runs {@code foundingHandler} when a {@link FoundingQuorum} is reached.

@@ -164,6 +164,11 @@ public final class ReplicationHost {
     host.isDiskSpaceLow = isLow;
   }
 
+  /** While {@code isExhausted}, the node abandons the snapshots that it receives. */
+  public void setDiskReserveExhausted(boolean isExhausted) {
+    host.isDiskReserveExhausted = isExhausted;
+  }
+
   /** Returns whether other nodes have taken over every group that they can. */
   public boolean isHandoverComplete() {
     return host.replicas.values().stream().allMatch(PartitionReplica::isHandoverComplete);

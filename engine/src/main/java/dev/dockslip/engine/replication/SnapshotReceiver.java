@@ -97,6 +97,12 @@ final class SnapshotReceiver implements PeerConnections.Handler {
       throw new MalformedDataException(
           "snapshot exceeds the window of " + WINDOW_CHUNKS + " chunks");
     }
+    if (host.isDiskReserveExhausted && !isEndReceived) {
+      LOGGER.debug(
+          "Discarding a snapshot of partition {}: the disk is nearly full", offer.partition());
+      close();
+      return;
+    }
     switch (message) {
       case JournalChunk chunk -> writeEntries(chunk.entries());
       case SnapshotChunk chunk -> executor.execute(() -> writeChunk(chunk.chunk()));

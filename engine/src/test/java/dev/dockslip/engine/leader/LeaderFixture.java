@@ -12,6 +12,7 @@ import dev.dockslip.engine.limit.EngineLimits;
 import dev.dockslip.engine.limit.MemoryAccount;
 import dev.dockslip.engine.limit.MemoryBudgets;
 import dev.dockslip.engine.limit.MemoryUse;
+import dev.dockslip.engine.limit.PartitionShortage;
 import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.replication.ClockBounds;
 import dev.dockslip.engine.spi.OptionalTask;
@@ -212,7 +213,7 @@ final class LeaderFixture {
     }
 
     @Override
-    public String getShortageDescription() {
+    public PartitionShortage getShortage() {
       return null;
     }
 

@@ -188,7 +188,8 @@ final class ConfigurationParser {
     return new WriteAheadLog.Settings(
         (int) segmentBytes,
         retentionBytes,
-        reader.readBytes("log.cache-size", 0, defaults.cacheBytes()));
+        reader.readBytes("log.cache-size", 0, defaults.cacheBytes()),
+        memoryDefaults.getLogIndexBytes());
   }
 
   private Path parsePath(String text) {

@@ -19,6 +19,11 @@ record MemoryDefaults(long heapBytes) {
     return getScalableBytes() / 16 * 3;
   }
 
+  /** Returns the memory for the index of the write-ahead log. */
+  long getLogIndexBytes() {
+    return heapBytes / 8;
+  }
+
   /** Returns the default of {@code limits.buffers}. */
   long getBufferBytes() {
     return heapBytes / 4;

@@ -43,7 +43,9 @@ class ServerConfigurationTest {
         .allMatch(partition -> partition.replicas().size() == 2);
     assertThat(configuration.nodeSettings().handlerTimeout())
         .isEqualTo(NodeSettings.DEFAULT.handlerTimeout());
-    assertThat(configuration.logSettings()).isEqualTo(WriteAheadLog.Settings.DEFAULT);
+    assertThat(configuration.logSettings())
+        .isEqualTo(
+            WriteAheadLog.Settings.DEFAULT.withIndexBytes(Runtime.getRuntime().maxMemory() / 8));
   }
 
   @Test

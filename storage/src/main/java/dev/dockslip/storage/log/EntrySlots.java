@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * gaps until recovery is complete.
  */
 final class EntrySlots {
+  /** The heap of one entry in arrays that have just doubled. */
+  static final int BYTES_PER_ENTRY = 48;
+
   private static final int MIN_CAPACITY = 16;
 
   private long[] terms = new long[MIN_CAPACITY];

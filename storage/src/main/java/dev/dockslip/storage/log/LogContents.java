@@ -19,6 +19,12 @@ final class LogContents {
     return partitions.values();
   }
 
+  /** Returns the heap that the index of all retained entries needs. */
+  long estimateIndexBytes() {
+    return EntrySlots.BYTES_PER_ENTRY
+        * partitions.values().stream().mapToLong(log -> log.slots.getSlotCount()).sum();
+  }
+
   /** Returns the encoded bytes of all records that may not be discarded. */
   long getLiveBytes() {
     long liveBytes = 0;

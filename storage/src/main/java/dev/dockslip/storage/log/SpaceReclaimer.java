@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  *
  * The log therefore levels off at the retention or at twice its live bytes, whichever is larger.
+ * The retention is shorter than the configured one if the entries are too many for their index.
  */
 final class SpaceReclaimer {
   private final LogContents contents;
@@ -44,6 +45,11 @@ final class SpaceReclaimer {
   /** Likewise for the second request, which an expired segment causes. */
   private long repeatedAddress;
 
+  private long retentionBytes;
+
+  /** The start address of the head when {@link #retentionBytes} was computed. */
+  private long retentionHeadAddress = -1;
+
   SpaceReclaimer(
       LogContents contents,
       SegmentChain segments,
@@ -57,6 +63,7 @@ final class SpaceReclaimer {
     this.reader = reader;
     this.scheduler = scheduler;
     this.settings = settings;
+    retentionBytes = settings.retentionBytes();
   }
 
   void setListener(LogStore.Listener listener) {
@@ -65,7 +72,10 @@ final class SpaceReclaimer {
 
   /** Reacts to the growth of the log. */
   void onBatchDurable() {
-    long ageBytes = settings.retentionBytes() / 2;
+    if (!isBusy && retentionHeadAddress != segments.getHead().startAddress) {
+      updateRetention();
+    }
+    long ageBytes = retentionBytes / 2;
     while (listener != null && isOlderThan(findSegmentFrom(requestedAddress), ageBytes)) {
       Segment segment = findSegmentFrom(requestedAddress);
       requestedAddress = segment.endAddress;
@@ -76,9 +86,7 @@ final class SpaceReclaimer {
 
   /** Schedules a step if a segment has expired. It runs as its own task on the event loop. */
   void scheduleStep() {
-    if (!isBusy
-        && listener != null
-        && isOlderThan(segments.getOldest(), settings.retentionBytes())) {
+    if (!isBusy && listener != null && isOlderThan(segments.getOldest(), retentionBytes)) {
       isBusy = true;
       scheduler.runOnEventLoop(this::runStep);
     }
@@ -86,7 +94,20 @@ final class SpaceReclaimer {
 
   private void finishStep() {
     isBusy = false;
+    updateRetention();
     scheduleStep();
+  }
+
+  /** Must not run while a step is scheduled, which relies on an expired segment. */
+  private void updateRetention() {
+    retentionHeadAddress = segments.getHead().startAddress;
+    double headroomRatio =
+        (double) settings.indexBytes() / Math.max(1, contents.estimateIndexBytes());
+    retentionBytes =
+        Math.clamp(
+            (long) (headroomRatio * Math.max(segments.getUsedBytes(), settings.segmentBytes())),
+            2L * settings.segmentBytes(),
+            settings.retentionBytes());
   }
 
   private Segment findSegmentFrom(long address) {
@@ -105,7 +126,7 @@ final class SpaceReclaimer {
   private void runStep() {
     List<Segment> expired =
         segments.getSegments().stream()
-            .takeWhile(segment -> isOlderThan(segment, settings.retentionBytes()))
+            .takeWhile(segment -> isOlderThan(segment, retentionBytes))
             .toList();
     List<Segment> released = expired.stream().takeWhile(this::isReleased).toList();
     boolean isMostlyGarbage = segments.getUsedBytes() > 2 * contents.getLiveBytes();

@@ -28,8 +28,10 @@ public final class WriteAheadLog implements LogStore {
    * @param segmentBytes the length of a segment file: at least 32 whole blocks of the disk
    * @param retentionBytes the length at which the log levels off: at least two segments
    * @param cacheBytes the memory for recent entries, which entries that are not durable may exceed
+   * @param indexBytes the memory for the index of entries. The retention is shortened to fit it,
+   *     down to two segments
    */
-  public record Settings(int segmentBytes, long retentionBytes, long cacheBytes) {
+  public record Settings(int segmentBytes, long retentionBytes, long cacheBytes, long indexBytes) {
     /** Segments of 32 MiB, a retention of 4 GiB and a cache of 32 MiB. */
     public static final Settings DEFAULT = new Settings(32 << 20, 4L << 30, 32L << 20);
 
@@ -50,6 +52,18 @@ public final class WriteAheadLog implements LogStore {
       if (cacheBytes < 0) {
         throw new IllegalArgumentException("cacheBytes must not be negative, but is " + cacheBytes);
       }
+      if (indexBytes < 0) {
+        throw new IllegalArgumentException("indexBytes must not be negative, but is " + indexBytes);
+      }
+    }
+
+    /** Creates settings without a bound on the index. */
+    public Settings(int segmentBytes, long retentionBytes, long cacheBytes) {
+      this(segmentBytes, retentionBytes, cacheBytes, Long.MAX_VALUE);
+    }
+
+    public Settings withIndexBytes(long byteCount) {
+      return new Settings(segmentBytes, retentionBytes, cacheBytes, byteCount);
     }
   }
 

@@ -49,6 +49,7 @@ final class Database implements AutoCloseable {
   private final RocksDB rocksDb;
   private final ReentrantReadWriteLock lifecycleLock = new ReentrantReadWriteLock();
   private final Set<AbstractNativeReference> resources = ConcurrentHashMap.newKeySet();
+  private volatile boolean isClosing;
   private boolean closed;
 
   private Database(StoreDirectory directory, RocksDbOptions options, long hashSeed)
@@ -203,9 +204,15 @@ final class Database implements AutoCloseable {
     return new ColumnFamilyDescriptor(name, options.columnFamily);
   }
 
+  /** Returns whether {@link #close} was called, so that long operations should end early. */
+  boolean isClosing() {
+    return isClosing;
+  }
+
   /** Waits for running operations, and then frees all native objects. */
   @Override
   public void close() {
+    isClosing = true;
     lifecycleLock.writeLock().lock();
     try {
       if (!closed) {

@@ -16,11 +16,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.SstFileMetaData;
+import org.rocksdb.Status;
 
 /**
  * The rows of a partition from one snapshot installation to the next, with the point rows in a
@@ -54,12 +57,16 @@ final class Generation {
 
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private volatile Checkpoint checkpoint = Checkpoint.EMPTY;
+  private volatile boolean isCompactionSuspended;
 
   /** False while no ordered row has been deleted since {@link #reclaimSpace}. */
   private final AtomicBoolean mayHaveDeletedRows = new AtomicBoolean(true);
 
   /** Whether {@link #pointRows} may be ahead of {@link #checkpoint}. Guarded by this. */
   private boolean hasUnfinishedCheckpoint;
+
+  /** Whether RocksDB may have stored the latest checkpoint, even if it failed. Guarded by this. */
+  private boolean hasStartedCommit;
 
   private Generation(Database database, ColumnFamilyHandle columnFamily, String[] nameFields) {
     this.database = database;
@@ -176,12 +183,7 @@ final class Generation {
         db -> {
           waitForCompaction(db);
           hasUnfinishedCheckpoint = true;
-          SegmentManifest manifest = pointRows.writeChanges(changes.pointRows);
-          if (changes.orderedRows.needsRangeDeletion(this::scan, MAX_PREFIX_TOMBSTONE_COUNT)) {
-            flushChanges(db, newCheckpoint, manifest, changes.orderedRows);
-          } else {
-            ingestChanges(newCheckpoint, manifest, changes.orderedRows);
-          }
+          storeChanges(db, newCheckpoint, changes);
           hasUnfinishedCheckpoint = false;
           pointRows.removeEmptySegments();
           deleteObsoleteFiles(db);
@@ -192,13 +194,55 @@ final class Generation {
     database.run(
         "compact a partition",
         db -> {
-          // A compaction rewrites all ordered rows, and needs space for them meanwhile.
           if (mayHaveDeletedRows.getAndSet(false)) {
-            database.options.raiseCompactionRate();
-            db.compactRange(columnFamily);
+            compactRows(db);
           }
           deleteObsoleteFiles(db);
         });
+  }
+
+  boolean isCompacting() {
+    return database.call(
+        "list table files",
+        db ->
+            db.getColumnFamilyMetaData(columnFamily).levels().stream()
+                .flatMap(level -> level.files().stream())
+                .anyMatch(SstFileMetaData::beingCompacted));
+  }
+
+  long getTableFileBytes() {
+    return database.call(
+        "list table files", db -> db.getLongProperty(columnFamily, "rocksdb.live-sst-files-size"));
+  }
+
+  boolean isCompactionSuspended() {
+    return isCompactionSuspended;
+  }
+
+  /** While suspended, only {@link #reclaimSpace} compacts, and checkpoints wait for none. */
+  void setCompactionSuspended(boolean isSuspended) {
+    isCompactionSuspended = isSuspended;
+    database.run(
+        "set the options of a partition",
+        db ->
+            db.setOptions(
+                columnFamily,
+                MutableColumnFamilyOptions.builder()
+                    .setDisableAutoCompactions(isSuspended)
+                    .build()));
+  }
+
+  private void compactRows(RocksDB db) throws RocksDBException {
+    database.options.raiseCompactionRate();
+    try {
+      db.compactRange(columnFamily);
+    } catch (RocksDBException e) {
+      // The CompactionGuard or the closing of the store has aborted it.
+      if (e.getStatus() == null || e.getStatus().getCode() != Status.Code.Incomplete) {
+        throw e;
+      }
+      mayHaveDeletedRows.set(true);
+    }
   }
 
   /** Patches are not idempotent, so rows must never be newer than their checkpoint. */
@@ -207,6 +251,29 @@ final class Generation {
       throw new StateStoreException(
           "a checkpoint of partition " + partition + " has failed; the store must be reopened",
           null);
+    }
+  }
+
+  private void storeChanges(RocksDB db, Checkpoint newCheckpoint, RowChanges changes)
+      throws RocksDBException, IOException {
+    hasStartedCommit = false;
+    try {
+      SegmentManifest manifest = pointRows.writeChanges(changes.pointRows);
+      if (changes.orderedRows.needsRangeDeletion(this::scan, MAX_PREFIX_TOMBSTONE_COUNT)) {
+        flushChanges(db, newCheckpoint, manifest, changes.orderedRows);
+      } else {
+        ingestChanges(newCheckpoint, manifest, changes.orderedRows);
+      }
+    } catch (RocksDBException | IOException | RuntimeException failure) {
+      // The next opening would delete them too, but on a full disk it fails before that.
+      if (!hasStartedCommit) {
+        try {
+          pointRows.unlinkNewSegments();
+        } catch (IOException e) {
+          failure.addSuppressed(e);
+        }
+      }
+      throw failure;
     }
   }
 
@@ -220,6 +287,7 @@ final class Generation {
       changes.writeTo(this::scan, writer);
       Path file = writer.finish();
       loadIntoPageCache(file);
+      hasStartedCommit = true;
       ingestFiles(List.of(file), newCheckpoint);
       if (writer.getDeletionCount() > manifestDeletionCount) {
         mayHaveDeletedRows.set(true);
@@ -230,6 +298,7 @@ final class Generation {
   private void flushChanges(
       RocksDB db, Checkpoint newCheckpoint, SegmentManifest manifest, OrderedRowChanges changes)
       throws RocksDBException {
+    hasStartedCommit = true;
     try (CheckpointBatch batch = new CheckpointBatch(database, columnFamily)) {
       batch.writeCheckpoint(db, newCheckpoint, manifest, changes);
     }
@@ -301,6 +370,8 @@ final class Generation {
       database.options.raiseCompactionRate();
     }
     while (countLevel0Files(db) >= MAX_LEVEL0_FILE_COUNT
+        && !database.isClosing()
+        && !isCompactionSuspended
         && db.getLongProperty("rocksdb.background-errors") == 0) {
       database.options.raiseCompactionRate();
       LockSupport.parkNanos(COMPACTION_POLL_INTERVAL.toNanos());

@@ -3,6 +3,7 @@ package dev.dockslip.storage.state;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -39,6 +40,9 @@ final class PointRowStore {
   private final StampedLock lock = new StampedLock();
 
   private SegmentManifest manifestChanges = new SegmentManifest();
+
+  /** The numbers of the files that the latest {@link #writeChanges} has created. */
+  private final List<Long> newSegmentNumbers = new ArrayList<>();
 
   PointRowStore(SegmentDirectory directory, KeyHasher hasher) {
     this.directory = directory;
@@ -94,6 +98,7 @@ final class PointRowStore {
    */
   SegmentManifest writeChanges(PointRowTable changes) throws IOException {
     manifestChanges = new SegmentManifest();
+    newSegmentNumbers.clear();
     index.reserve(changes.getUnstoredRowCount());
     Appender appender = new Appender();
     changes.visitChanges(
@@ -114,6 +119,16 @@ final class PointRowStore {
     appender.finishSegment();
     directory.sync();
     return manifestChanges;
+  }
+
+  /**
+   * Unlinks the files of the latest {@link #writeChanges}, whose result will never be stored. Their
+   * rows stay readable until the directory is closed, which frees their space.
+   */
+  void unlinkNewSegments() throws IOException {
+    for (long number : newSegmentNumbers) {
+      Files.deleteIfExists(directory.getPath(number));
+    }
   }
 
   void removeEmptySegments() {
@@ -231,6 +246,7 @@ final class PointRowStore {
     void addRow(PointRow row, long previousSlot) {
       if (writer == null) {
         writer = new SegmentWriter(directory);
+        newSegmentNumbers.add(writer.number);
       }
       writer.addRow(row);
       previousSlots.add(previousSlot);

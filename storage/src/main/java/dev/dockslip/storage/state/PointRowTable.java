@@ -19,6 +19,7 @@ final class PointRowTable {
   private final RowArena arena = new RowArena();
   private final HashSlots slots = new HashSlots();
   private int unstoredRowCount;
+  private boolean hasChanges;
 
   /** Keeps the compiler from removing the loads of {@link #prefetchRows}. */
   @SuppressWarnings("UnusedVariable")
@@ -95,6 +96,7 @@ final class PointRowTable {
       unstoredRowCount += isNew ? 1 : 0;
     }
     arena.markChanged(address);
+    hasChanges = true;
   }
 
   /** Returns an upper bound on the rows that a checkpoint adds to the store. */
@@ -111,6 +113,19 @@ final class PointRowTable {
     slots.clear();
     arena.clear();
     unstoredRowCount = 0;
+    hasChanges = false;
+  }
+
+  long getAllocatedBytes() {
+    return arena.getAllocatedBytes() + (long) slots.getSize() * SLOT_BYTES_PER_ROW;
+  }
+
+  /** Frees unused memory, and also the rows if they exceed {@code maxBytes} and none is changed. */
+  void trimMemory(long maxBytes) {
+    if (!hasChanges && getUsedBytes() > maxBytes) {
+      clear();
+    }
+    arena.freeUnusedSlabs();
   }
 
   /** Returns rows and tombstones, as {@link HashSlots#listSlots} selects them. */

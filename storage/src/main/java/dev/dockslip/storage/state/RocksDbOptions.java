@@ -66,6 +66,8 @@ final class RocksDbOptions implements AutoCloseable {
             .setRateLimiter(rateLimiter)
             .setMaxOpenFiles(MAX_OPEN_FILE_COUNT)
             .setBytesPerSync(WRITEBACK_INTERVAL_BYTES)
+            // Each output file would take 70 MiB at once, between two samples of the free space.
+            .setAllowFAllocate(false)
             .setAvoidUnnecessaryBlockingIO(true)
             .setMaxLogFileSize(MAX_INFO_LOG_BYTES)
             .setKeepLogFileNum(MAX_INFO_LOG_COUNT);

@@ -2,9 +2,10 @@ package dev.dockslip.storage.state;
 
 import java.nio.file.Path;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.rocksdb.RocksDB;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +30,7 @@ public final class RocksDbStateStore implements StateStore {
   private final Database database;
 
   /** Holds one reference to each generation. */
-  private final Map<Integer, Generation> currentGenerations = new HashMap<>();
+  private final Map<Integer, Generation> currentGenerations = new ConcurrentHashMap<>();
 
   private long lastGenerationNumber;
 
@@ -48,6 +49,9 @@ public final class RocksDbStateStore implements StateStore {
     RocksDbStateStore store =
         new RocksDbStateStore(Database.open(new StoreDirectory(directory), settings, hashSeed));
     try {
+      new CompactionGuard(
+              store.database, store.currentGenerations.values(), directory.toFile()::getUsableSpace)
+          .startPolling();
       store.recoverGenerations();
     } catch (RuntimeException e) {
       store.close();
@@ -85,9 +89,13 @@ public final class RocksDbStateStore implements StateStore {
         * currentGenerations.values().stream().mapToLong(Generation::getPointRowCount).sum();
   }
 
-  /** Waits for running operations. Handles and snapshots then refuse all calls but their close. */
+  /**
+   * Aborts compactions, and waits for other operations. Handles and snapshots then refuse all calls
+   * but their close.
+   */
   @Override
   public void close() {
+    database.runCleanup("abort compactions", RocksDB::abortAllCompactions);
     database.close();
   }
 

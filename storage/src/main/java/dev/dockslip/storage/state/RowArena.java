@@ -130,10 +130,17 @@ final class RowArena {
     return usedBytes;
   }
 
+  long getAllocatedBytes() {
+    return Arrays.stream(slabs).mapToLong(slab -> slab.length).sum();
+  }
+
+  void freeUnusedSlabs() {
+    slabs = Arrays.copyOf(slabs, usedSlabCount);
+  }
+
   /** Removes all rows. Keeps the slabs that held them and frees the rest. */
   void clear() {
-    slabs = Arrays.copyOf(slabs, usedSlabCount);
-
+    freeUnusedSlabs();
     usedSlabCount = 0;
     usedBytes = 0;
   }

@@ -40,16 +40,19 @@ public final class RowCache implements RowReader {
   /** The positions of {@link #listPointKeys} are below this. */
   public static final long POSITION_COUNT = 1L << Integer.SIZE;
 
+  /** A table that filled at the current bound stays below this multiple of it, as a rule. */
+  private static final double MAX_RETAINED_TABLE_RATIO = 1.5;
+
   private final int[] prefetchHashes = new int[PREFETCH_BATCH_SIZE];
 
   private final PartitionStore store;
-  private final long maxActiveBytes;
   private final KeyHasher hasher;
   private final ScanCache storedRows;
   private final EmptyRanges emptyRanges;
   private RowChanges active = new RowChanges(new PointRowTable());
   private @Nullable RowChanges frozen;
   private PointRowTable previousPointRows = new PointRowTable();
+  private long maxActiveBytes;
   private long copiedBytes;
 
   public RowCache(PartitionStore store) {
@@ -210,6 +213,16 @@ public final class RowCache implements RowReader {
     active.orderedRows.deletePrefix(prefix);
   }
 
+  /** Changes the bound of the constructor. A lower one evicts rows that the store has too. */
+  public void setMaxActiveBytes(long byteCount) {
+    boolean isLower = byteCount < maxActiveBytes;
+    maxActiveBytes = byteCount;
+    if (isLower) {
+      active.pointRows.trimMemory(byteCount);
+      evictOversizedTable();
+    }
+  }
+
   /** Returns the memory of the rows that were used since the last {@link #freezeChanges}. */
   public long getActiveBytes() {
     return active.pointRows.getUsedBytes() + active.orderedRows.getUsedBytes();
@@ -245,6 +258,14 @@ public final class RowCache implements RowReader {
     frozen.release();
     storedRows.clear();
     frozen = null;
+    evictOversizedTable();
+  }
+
+  private void evictOversizedTable() {
+    if (frozen == null
+        && previousPointRows.getAllocatedBytes() > MAX_RETAINED_TABLE_RATIO * maxActiveBytes) {
+      previousPointRows = new PointRowTable();
+    }
   }
 
   private byte @Nullable [] getPointRow(byte[] key) {

@@ -66,7 +66,7 @@ final class SegmentDirectory implements AutoCloseable {
 
   void deleteFile(long number) throws IOException {
     try (var _ = openChannels.remove(number)) {
-      Files.delete(getPath(number));
+      Files.deleteIfExists(getPath(number));
     }
   }
 

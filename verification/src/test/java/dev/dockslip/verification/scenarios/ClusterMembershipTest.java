@@ -101,6 +101,26 @@ class ClusterMembershipTest extends SimulatedScenario {
   }
 
   @Test
+  void replicasOfANodeThatDiesDuringADrainAreRebuilt() {
+    joiningNodeCount = 1;
+    partitionCount = 12;
+    startCluster();
+    processEvents(KEYS, "before");
+    awaitConvergence(_ -> client.getPlacement().members().size() == 4);
+    setMemberState(1, MemberState.DRAINING);
+    getNode(2).losePower();
+
+    runFor(ClusterSettings.DEFAULT.deadNodeTimeout().plusMinutes(1));
+
+    assertThat(cluster.findNewestPlacement().listGroups())
+        .allSatisfy(group -> assertThat(group.replicas()).containsExactlyInAnyOrder(1, 3, 4));
+    getNode(2).start();
+    awaitDrained(1);
+    processEvents(KEYS, "after");
+    assertEmitsOfEach(KEYS, "before", "after");
+  }
+
+  @Test
   void nodeGetsTheSamePartitionsAgainAfterADrain() {
     joiningNodeCount = 1;
     partitionCount = 8;

@@ -62,6 +62,21 @@ public record ClusterConfiguration(
         snapshotChunkBytes);
   }
 
+  public ClusterConfiguration withLogSettings(WriteAheadLog.Settings settings) {
+    return new ClusterConfiguration(
+        nodeCount,
+        joiningNodeCount,
+        clusterSettings,
+        replicaCount,
+        partitionIds,
+        nodeSettings,
+        settings,
+        networkSettings,
+        workerSettings,
+        maxDiskLatencyMillis,
+        snapshotChunkBytes);
+  }
+
   public ClusterConfiguration withJoiningNodes(int count) {
     return new ClusterConfiguration(
         nodeCount,

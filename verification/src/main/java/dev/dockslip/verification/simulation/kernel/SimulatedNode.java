@@ -47,6 +47,7 @@ public final class SimulatedNode {
   private Application application;
   private int maxFormatVersion = FormatVersions.MAX;
   private long clockOffsetNanos;
+  private long maxRowBytes = Long.MAX_VALUE;
   private long diskStalledUntilNanos;
   private long stateStoreStalledUntilNanos;
   private final Set<Shortage> shortages = EnumSet.noneOf(Shortage.class);
@@ -148,6 +149,11 @@ public final class SimulatedNode {
   /** Models another release, from the node's next start on. */
   public void setMaxFormatVersion(int version) {
     maxFormatVersion = version;
+  }
+
+  /** See {@link NodeEnvironment#maxRowBytes}. */
+  public void setMaxRowBytes(long byteCount) {
+    maxRowBytes = byteCount;
   }
 
   public void setDiskSpaceLow(boolean isLow) {
@@ -302,6 +308,7 @@ public final class SimulatedNode {
                         traceContext,
                         result -> process.execute(() -> callback.accept(result))),
             () -> EnumSet.copyOf(shortages),
+            () -> maxRowBytes,
             this::handleError);
     Placement founding = cluster.getPlacement();
     boolean isFounder = founding.members().contains(member);

@@ -66,6 +66,37 @@ final class LogSpaceTest {
   }
 
   @Test
+  void retainsOnlyAsManyEntriesAsItsIndexHolds() throws IOException {
+    int maxEntryCount = ENTRIES_PER_RETENTION / 4;
+    disk.losePower();
+    process = new LogProcess(disk, SETTINGS.withIndexBytes(48L * maxEntryCount));
+
+    for (int round = 0; round < 40; round++) {
+      runBusyPartition(10);
+      PartitionLog log = process.store.getLog(0);
+      // The head's entries are counted when the next segment begins.
+      assertThat(log.getLastIndex() - log.getBaseIndex())
+          .isLessThanOrEqualTo(maxEntryCount + SEGMENT_BYTES / 256);
+    }
+
+    assertThat(process.readEntries(0)).hasSizeGreaterThan(maxEntryCount / 2);
+  }
+
+  @Test
+  void indexBoundDiscardsNoUnreleasedEntry() throws IOException {
+    disk.losePower();
+    process = new LogProcess(disk, SETTINGS.withIndexBytes(0));
+
+    for (int i = 0; i < 50; i++) {
+      appendEntry(1);
+      runBusyPartition(5);
+    }
+
+    openLog();
+    assertThat(process.readEntries(1)).hasSize(50);
+  }
+
+  @Test
   void reusesItsFilesOnceItHasLevelledOff() {
     runBusyPartition(2 * ENTRIES_PER_RETENTION);
     List<String> names = disk.listFiles();

@@ -1,0 +1,181 @@
+package dev.dockslip.storage.state;
+
+import static dev.dockslip.storage.state.TestRows.POINT;
+import static dev.dockslip.storage.state.TestRows.readAllRows;
+import static dev.dockslip.storage.state.TestRows.toText;
+import static dev.dockslip.storage.state.TestRows.writeRows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.RocksDB;
+
+/** Compactions and checkpoints of a store whose disk is nearly full. */
+final class DiskSpaceTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @TempDir Path directory;
+  private Database database;
+  private Generation generation;
+  private PartitionStore store;
+
+  @BeforeEach
+  void createPartition() {
+    database = openDatabase();
+    Generation.create(database, 0, 1);
+    reopenPartition();
+  }
+
+  @AfterEach
+  void closeDatabase() {
+    database.close();
+  }
+
+  @Test
+  void compactionThatWouldFillTheDiskIsSuspendedUntilThereIsSpace() {
+    AtomicLong freeBytes = new AtomicLong(3000);
+    // Every compaction fills this disk at once.
+    new CompactionGuard(
+            database,
+            List.of(generation),
+            () -> freeBytes.get() - (countRunningCompactions() > 0 ? 3000 : 0))
+        .startPolling();
+    Map<String, String> rows = new HashMap<>();
+    waitUntil(
+        "the compaction is suspended",
+        () -> {
+          writeRandomRows(rows, 400);
+          return generation.isCompactionSuspended();
+        });
+
+    // These are more files than checkpoints or RocksDB's writes otherwise tolerate.
+    IntStream.range(0, 40).forEach(_ -> writeRandomRows(rows, 1));
+    assertThat(listTableFiles()).hasSizeGreaterThan(40);
+    assertThat(readAllRows(store)).isEqualTo(rows);
+
+    freeBytes.set(1L << 40);
+    waitUntil("the files are compacted", () -> listTableFiles().size() < 20);
+    assertThat(readAllRows(store)).isEqualTo(rows);
+  }
+
+  @Test
+  void abortedReclamationIsNoFailure() {
+    Map<String, String> rows = new HashMap<>();
+    IntStream.range(0, 3).forEach(_ -> writeRandomRows(rows, 10));
+    database.run("abort compactions", RocksDB::abortAllCompactions);
+
+    store.reclaimSpace();
+
+    assertThat(listTableFiles()).hasSize(3);
+    assertThat(readAllRows(store)).isEqualTo(rows);
+  }
+
+  @Test
+  void closeEndsTheWaitOfACheckpointForCompaction() throws Exception {
+    database.run("abort compactions", RocksDB::abortAllCompactions);
+    CompletableFuture<Void> writes = new CompletableFuture<>();
+    Thread writer =
+        Thread.ofPlatform()
+            .daemon()
+            .start(
+                () -> {
+                  try {
+                    for (int index = 1; ; index++) {
+                      writeRows(store, index, Map.of("k", "v"));
+                    }
+                  } catch (RuntimeException e) {
+                    writes.completeExceptionally(e);
+                  }
+                });
+    waitUntil("the checkpoint waits", () -> writer.getState() == Thread.State.TIMED_WAITING);
+
+    Thread closer = Thread.ofPlatform().daemon().start(database::close);
+
+    assertThat(closer.join(TIMEOUT)).as("close has returned").isTrue();
+    assertThatThrownBy(() -> writes.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS))
+        .hasMessageContaining("is closed");
+  }
+
+  @Test
+  void failedCheckpointLeavesNoSegmentFile() throws IOException {
+    writeRows(store, 1, Map.of(POINT + "old", "value"));
+    Map<String, String> rows = new HashMap<>();
+    IntStream.range(0, 100).forEach(index -> rows.put(POINT + index, "value"));
+    // The table file, which follows the segments, cannot be created.
+    Files.delete(directory.resolve("scratch"));
+
+    assertThatThrownBy(() -> writeRows(store, 2, rows)).isInstanceOf(StateStoreException.class);
+
+    assertThat(directory.resolve("segments").toFile().list()).containsExactly("1.rows");
+    reopenPartition();
+    assertThat(readAllRows(store)).isEqualTo(Map.of(POINT + "old", "value"));
+  }
+
+  /** Checkpoints new values of the first {@code rowCount} keys, and adds them to {@code rows}. */
+  private void writeRandomRows(Map<String, String> rows, int rowCount) {
+    Map<String, String> changes = new HashMap<>();
+    for (int key = 0; key < rowCount; key++) {
+      byte[] value = new byte[10_000];
+      random.nextBytes(value);
+      changes.put("k" + key, toText(value));
+    }
+    writeRows(store, store.getCheckpoint().index() + 1, changes);
+    rows.putAll(changes);
+  }
+
+  private long countRunningCompactions() {
+    AtomicLong count = new AtomicLong();
+    database.runCleanup(
+        "count compactions",
+        db -> count.set(db.getLongProperty("rocksdb.num-running-compactions")));
+    return count.get();
+  }
+
+  private static void waitUntil(String description, BooleanSupplier condition) {
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    while (!condition.getAsBoolean()) {
+      assertThat(System.nanoTime() - deadlineNanos).as("time until %s", description).isNegative();
+      LockSupport.parkNanos(1_000_000);
+    }
+  }
+
+  private List<String> listTableFiles() {
+    return database.call(
+        "list files",
+        db -> db.getLiveFilesMetaData().stream().map(LiveFileMetaData::fileName).toList());
+  }
+
+  private void reopenPartition() {
+    database.close();
+    database = openDatabase();
+    generation = Generation.open(database, database.initialColumnFamilies.getFirst());
+    generation.loadCheckpoint();
+    generation.loadPointRows();
+    store = new RocksDbPartitionStore(generation);
+  }
+
+  private Database openDatabase() {
+    return Database.open(
+        new StoreDirectory(directory), new StateStoreSettings(1 << 20), /* hashSeed= */ 0);
+  }
+}

@@ -1,0 +1,250 @@
+package dev.dockslip.verification.scenarios;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.api.ValueState;
+import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.client.Submission;
+import dev.dockslip.engine.NodeSettings;
+import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.protocol.Placement.MemberState;
+import dev.dockslip.protocol.message.ErrorCode;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Shortage;
+import dev.dockslip.storage.log.WriteAheadLog;
+import dev.dockslip.testsupport.ExpectedFailure;
+import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
+import dev.dockslip.verification.simulation.kernel.NodeStorage;
+import dev.dockslip.verification.simulation.kernel.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A node at a disk or memory limit stops growing, and still accepts the remedy. */
+class ResourceLimitTest extends SimulatedScenario {
+  private static final ValueState<String> TEXT = ValueState.of("text", String.class);
+  private static final int VALUE_BYTES = 10_000;
+  private static final Request NEW_KEY_EVENT =
+      new Request.SubmitEvent(0, "item", "new", "id", new byte[1], 0);
+
+  /** With a long log, only the memory for rows causes checkpoints. */
+  private boolean hasLongLog;
+
+  @Override
+  ClusterConfiguration createConfiguration() {
+    ClusterConfiguration configuration = super.createConfiguration();
+    return hasLongLog
+        ? configuration.withLogSettings(new WriteAheadLog.Settings(1 << 20, 128 << 20, 256 << 10))
+        : configuration;
+  }
+
+  @Test
+  void keysCanBeDeletedWhileTheRowIndexIsFull() {
+    eventHandler =
+        (context, event) -> {
+          countAndEmit(context, event);
+          if (event.equals("delete")) {
+            context.deleteKey();
+          }
+        };
+    startCluster();
+    processEvents(List.of("batch", "single"), "create");
+    findFollowers().getLast().setShortage(Shortage.ROW_INDEX_MEMORY, true);
+    runFor(Duration.ofSeconds(1));
+
+    processEvent("batch", "delete");
+    for (int attempt = 0; attempt < 2; attempt++) {
+      awaitResult(
+          client.submitEvent(
+              Submission.of(ITEMS, "single", "delete"), "id", Duration.ofSeconds(5)));
+    }
+    var delayed = submitEvent("batch", "create");
+
+    assertEmitsOfEach(List.of("batch", "single"), "create", "delete");
+    assertThat(delayed).isNotDone();
+    connectToLeader().assertRefused(NEW_KEY_EVENT, ErrorCode.OVERLOADED, "limits.row-index");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DISK_RESERVE", "ROW_INDEX_RESERVE"})
+  void timersAndMessagesStopAtTheReserveAndResumeWithoutLoss(Shortage shortage) {
+    partitionCount = 3;
+    List<String> keys = createNames("key", 12);
+    eventHandler =
+        (context, event) -> {
+          if (event.equals("start")) {
+            context.timers().set("0", Duration.ofMillis(500));
+          } else {
+            context.emit(LOG, event);
+          }
+        };
+    timerHandler =
+        (context, timer) -> {
+          keys.forEach(key -> context.send(ITEMS, key, timer.name()));
+          int number = Integer.parseInt(timer.name());
+          if (number < 19) {
+            context.timers().set(Integer.toString(number + 1), Duration.ofMillis(500));
+          }
+        };
+    startCluster();
+    pollUntil("the format is raised", () -> cluster.findNewestPlacement().formatVersion() >= 3);
+    processEvent("sender", "start");
+    runFor(Duration.ofSeconds(2));
+
+    // The leader of partition 0 learns of the shortage only from reports.
+    List<SimulatedNode> affectedNodes = findFollowers();
+    affectedNodes.forEach(node -> node.setShortage(shortage, true));
+    runFor(Duration.ofSeconds(2));
+    List<List<String>> emits = keys.stream().map(consumer::getEmits).map(List::copyOf).toList();
+    runFor(Duration.ofSeconds(20));
+
+    assertThat(keys.stream().map(consumer::getEmits).toList()).isEqualTo(emits);
+    connectToLeader().assertRefused(NEW_KEY_EVENT, ErrorCode.OVERLOADED, "runs no handler");
+    awaitResult(client.getAdmin().pauseKey("item", "other"));
+    assertThat(readKey("other").paused()).isTrue();
+
+    affectedNodes.forEach(node -> node.setShortage(shortage, false));
+    assertEmitsOfEach(keys, createNames("", 20).toArray(String[]::new));
+  }
+
+  @Test
+  void lowerMemoryForRowsCheckpointsIdleReplicas() {
+    hasLongLog = true;
+    eventHandler = (context, event) -> context.state(TEXT).set(event);
+    startCluster();
+    writeValues(100);
+    assertThat(cluster.getNodes()).allMatch(node -> countStoredValues(node) == 0);
+
+    cluster.getNodes().forEach(node -> node.setMaxRowBytes(20L * VALUE_BYTES));
+    runFor(Duration.ofSeconds(1));
+
+    assertThat(cluster.getNodes()).allMatch(node -> countStoredValues(node) == 100);
+  }
+
+  @Test
+  void replicasThatANodeGainsShareItsMemoryForRows() {
+    hasLongLog = true;
+    foundingNodeCount = 12;
+    partitionCount = 12;
+    limitDirtyBytes(240L * VALUE_BYTES);
+    eventHandler = (context, event) -> context.state(TEXT).set(event);
+    startCluster();
+    for (int nodeId = 4; nodeId <= 12; nodeId++) {
+      int drainedId = nodeId;
+      awaitResult(client.getClusterAdmin().setMemberState(drainedId, MemberState.DRAINING));
+      waitUntil(
+          "the node is drained",
+          () -> cluster.findNewestPlacement().listGroups(drainedId).isEmpty());
+    }
+
+    // Half of the memory is for rows that are being written, and no checkpoint is in progress.
+    for (int round = 1; round <= 10; round++) {
+      createNames("round" + round + "-", 60)
+          .forEach(key -> processEvent(key, createRandomText(VALUE_BYTES)));
+      runFor(Duration.ofSeconds(1));
+      for (SimulatedNode node : cluster.getNodes().subList(0, 3)) {
+        assertThat(60L * round - countStoredValues(node)).isLessThanOrEqualTo(120);
+      }
+    }
+  }
+
+  @Test
+  void callsWaitWhileTheirResultsHaveNoRoomInMemory() {
+    hasLongLog = true;
+    startsConsumer = false;
+    limitDirtyBytes(40L * VALUE_BYTES);
+    byte[] response = createRandomText(VALUE_BYTES).getBytes(UTF_8);
+    services.responder = _ -> new AttemptResult.Definite(0, response);
+    services.latency = Duration.ofMillis(100);
+    textPolicy = textPolicy.withMaxConcurrency(4);
+    eventHandler =
+        (context, event) ->
+            createNames("call", 400).forEach(name -> context.callAsync(name, TEXTS, event));
+    startCluster();
+    cluster.getNodes().forEach(node -> node.stallStateStore(TimeUnit.SECONDS.toNanos(20)));
+
+    var _ = submitEvent("key", "event");
+    runFor(Duration.ofSeconds(15));
+
+    assertThat(services.getCallIds().size()).isLessThan(100);
+    startConsumer();
+    waitUntil("all results are handled", () -> consumer.getEmits("key").size() == 400);
+  }
+
+  @Test
+  void nodeWithoutDiskReserveInstallsNoSnapshotUntilItHasSpace() {
+    eventHandler = (context, event) -> context.state(TEXT).set(event);
+    startCluster();
+    writeValues(300);
+    SimulatedNode follower = findFollowers().getLast();
+    follower.replaceStorage(NodeStorage.createEmpty(simulator));
+    follower.setShortage(Shortage.DISK_RESERVE, true);
+    follower.start();
+
+    runFor(Duration.ofSeconds(20));
+    assertThat(countStoredValues(follower)).isZero();
+    processEvent("key", "event");
+
+    follower.setShortage(Shortage.DISK_RESERVE, false);
+    waitUntilReady();
+    assertThat(countStoredValues(follower)).isPositive();
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "K7", message = "the input of another key is processed")
+  void emitsOfOneKeyDoNotBlockAnother() {
+    limitBacklog(64 << 10);
+    startsConsumer = false;
+    eventHandler =
+        (context, event) -> {
+          if (context.key().equals("noisy")) {
+            context.emit(LOG, event);
+          }
+        };
+    startCluster();
+    var noisyProducer = openProducer(ProducerSettings.anonymous());
+    for (int count = 0; count < 100; count++) {
+      var _ = noisyProducer.trySubmit(Submission.of(ITEMS, "noisy", createRandomText(1_000)));
+      runFor(Duration.ofMillis(50));
+    }
+
+    var outcome = submitEvent("quiet", "event");
+    runFor(Duration.ofSeconds(10));
+
+    assertThat(outcome.isDone()).as("the input of another key is processed").isTrue();
+  }
+
+  private void writeValues(int count) {
+    createNames("key", count).forEach(key -> processEvent(key, createRandomText(VALUE_BYTES)));
+  }
+
+  /** Counts the checkpointed values that have at least {@link #VALUE_BYTES}. */
+  private long countStoredValues(SimulatedNode node) {
+    long count = 0;
+    for (int partition = 0; partition < partitionCount; partition++) {
+      try (var store = node.getStorage().stateStore().openPartition(partition)) {
+        count +=
+            store.listPointKeys(0, Integer.MAX_VALUE).stream()
+                .filter(key -> store.get(key).length >= VALUE_BYTES)
+                .count();
+      }
+    }
+    return count;
+  }
+
+  private void limitDirtyBytes(long byteCount) {
+    nodeSettings =
+        new NodeSettings(
+            byteCount,
+            nodeSettings.maxQueuedInputBytes(),
+            nodeSettings.maxBufferBytes(),
+            nodeSettings.maxBacklogBytes(),
+            nodeSettings.timerGracePeriod(),
+            nodeSettings.handlerTimeout(),
+            nodeSettings.limits());
+  }
+}
