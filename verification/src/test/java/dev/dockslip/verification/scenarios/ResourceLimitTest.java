@@ -141,15 +141,20 @@ class ResourceLimitTest extends SimulatedScenario {
           () -> cluster.findNewestPlacement().listGroups(drainedId).isEmpty());
     }
 
-    // Half of the memory is for rows that are being written, and no checkpoint is in progress.
-    for (int round = 1; round <= 10; round++) {
-      createNames("round" + round + "-", 60)
-          .forEach(key -> processEvent(key, createRandomText(VALUE_BYTES)));
-      runFor(Duration.ofSeconds(1));
-      for (SimulatedNode node : cluster.getNodes().subList(0, 3)) {
-        assertThat(60L * round - countStoredValues(node)).isLessThanOrEqualTo(120);
-      }
+    SimulatedNode founder = cluster.getNodes().getFirst();
+    List<String> keys =
+        createNames("key", 2000).stream()
+            .filter(key -> client.getPlacement().findPartition(ITEMS.name(), key).id() == 0)
+            .limit(60)
+            .toList();
+
+    // The replica has 1/12 of the memory, and half of that is for rows that are being written.
+    for (int index = 0; index < keys.size(); index++) {
+      processEvent(keys.get(index), createRandomText(VALUE_BYTES));
+      runFor(Duration.ofMillis(200));
+      assertThat(index + 1 - countStoredValues(founder)).isLessThanOrEqualTo(10);
     }
+    assertThat(countStoredValues(founder)).isPositive();
   }
 
   @Test
