@@ -2,6 +2,8 @@ package dev.dockslip.raft;
 
 import dev.dockslip.raft.Message.VoteKind;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Predicate;
 
 /** The state that a replica keeps across roles, and the transitions between roles. */
 final class RaftContext {
@@ -21,6 +23,8 @@ final class RaftContext {
   private final ArrayDeque<DeferredMessage> deferredMessages = new ArrayDeque<>();
   int preferredLeaderId;
   long preferredLeaderDelay = Timeouts.PREFERRED_LEADER_DELAY;
+  List<Integer> replicaIds = List.of();
+  int replicaGeneration;
   private HardState hardState;
   private long hardStatePosition;
   private long recoveryEndPosition;
@@ -34,9 +38,9 @@ final class RaftContext {
     this.preferredLeaderId = options.preferredLeaderId();
     this.storage = storage;
     this.transport = transport;
-    this.log = new RaftLog(storage);
-    this.timer = new ElectionTimer(options.random(), now, nodeId == preferredLeaderId);
     this.hardState = storage.getHardState();
+    this.log = new RaftLog(storage, this::excludeMissingMembers);
+    this.timer = new ElectionTimer(options.random(), now, nodeId == preferredLeaderId);
     this.durablePosition = storage.getWrittenPosition();
     this.role = new Follower(this);
   }
@@ -116,16 +120,51 @@ final class RaftContext {
     isBlockingElection = isBlocking;
   }
 
+  /** Returns whether the next election is the first of a forced recovery or a restore. */
+  boolean isFirstElection() {
+    return Terms.getRecoveryId(getTerm()) > 0
+        && !hardState.recovering()
+        && Terms.isBeforeRecovery(log.getLastId().term(), getTerm());
+  }
+
+  private Membership excludeMissingMembers(Membership membership) {
+    if (!isFirstElection()) {
+      return membership;
+    }
+    boolean hasMoved = replicaGeneration > 0 && replicaGeneration >= membership.generation();
+    Predicate<Integer> isPresent =
+        id -> !hardState.lostIds().contains(id) && (!hasMoved || replicaIds.contains(id));
+    List<Integer> voters = membership.voters().stream().filter(isPresent).toList();
+    if (voters.isEmpty()
+        || (hardState.lostIds().isEmpty()
+            && membership.getMembers().stream().allMatch(isPresent))) {
+      return membership;
+    }
+    // Generation 0 accepts any placement, because the control group may have lost its newest one.
+    return new Membership(voters, membership.learners().stream().filter(isPresent).toList());
+  }
+
+  /** Returns whether this replica knows a leader, and a commit in that leader's term. */
+  boolean hasCurrentCommit() {
+    return role.getLeaderId() != 0
+        && log.getCommitIndex() >= log.getBaseIndex()
+        && log.getId(log.getCommitIndex()).term() == getTerm();
+  }
+
+  /**
+   * In the first election of a recovery, a learner campaigns too, because it may hold the newest
+   * log.
+   */
   boolean canCampaign() {
     return getHealth().compareTo(Health.STALLED) < 0
-        && (isBlockingElection || log.getMembership().isVoter(nodeId))
-        && newestLogPoll.findBlockingVoters() == null;
+        && (isBlockingElection || isFirstElection() || log.getMembership().isVoter(nodeId))
+        && newestLogPoll.permitsCampaign();
   }
 
   /** Becomes a follower in {@code term}, which is at least the current term. */
   Follower becomeFollower(long term) {
     if (term > getTerm()) {
-      saveHardState(new HardState(term, 0, hardState.recovering()));
+      saveHardState(hardState.withVote(term, 0));
     }
     if (role instanceof Leader) {
       timer.restart(0);
@@ -137,7 +176,7 @@ final class RaftContext {
 
   void becomeCandidate(VoteKind kind) {
     if (kind != VoteKind.PRE_VOTE) {
-      saveHardState(new HardState(getTerm() + 1, nodeId, false));
+      saveHardState(hardState.withVote(getTerm() + 1, nodeId).withRestoreId(0));
     }
     timer.restart(0);
     Candidate candidate = new Candidate(this, kind);
@@ -147,6 +186,10 @@ final class RaftContext {
 
   void becomeLeader() {
     isBlockingElection = false;
+    if (log.hasFilteredMembership()) {
+      byte[] survivors = log.getMembership().encode();
+      log.append(new Entry(log.getLastIndex() + 1, getTerm(), Entry.Type.MEMBERSHIP, survivors));
+    }
     Leader leader = new Leader(this);
     role = leader;
     leader.append(Entry.Type.NO_OP, new byte[0]);

@@ -41,11 +41,14 @@ final class Producer {
   /** The partition's recovery id when {@link #epoch} was opened. */
   long recoveryId;
 
-  /** The first epoch that was opened with {@link #recoveryId}, or 0 without a recovery. */
+  /** The first epoch whose client has checked its resume position against a recovery, or 0. */
   long firstEpoch;
 
   /** The latest epoch that has reported {@link #settledPosition}. */
   long settledEpoch;
+
+  /** The end of the last gap of lost messages that this leader has logged. Not stored. */
+  long reportedGapPosition;
 
   /** Where outcomes of accepted inputs are sent. Not stored. */
   @Nullable Session session;

@@ -1,6 +1,7 @@
 package dev.dockslip.engine.replication;
 
 import dev.dockslip.engine.limit.MemoryBudgets;
+import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.transport.Connection;
 import dev.dockslip.protocol.transport.ConnectionListener;
@@ -43,6 +44,7 @@ public final class ReplicationHost {
   private static final int RECOVERY_WARNING_INTERVAL_TICKS = 600;
   private static final int RECOVERY_WARNING_DELAY_TICKS = 40;
   private static final int PLACEMENT_FETCH_INTERVAL_TICKS = 4;
+  private static final int PLACEMENT_EXCHANGE_INTERVAL_TICKS = 10;
 
   /**
    * What the host runs on.
@@ -134,6 +136,21 @@ public final class ReplicationHost {
     }
   }
 
+  /** Makes this node and a member, if it runs, learn each other's placement. */
+  public void exchangePlacement(int nodeId) {
+    if (nodeId != host.nodeId) {
+      host.getOutboundLink(nodeId).exchangePlacement();
+    }
+  }
+
+  /** Tries the address that an unreachable member reports, until the placement has a new one. */
+  public void offerAddress(Placement.Member reported) {
+    if (!host.isConnected(reported.id()) && host.placement.findMember(reported.id()) != null) {
+      host.reportedMembers.put(reported.id(), reported);
+      host.getOutboundLink(reported.id()).onPlacementChanged();
+    }
+  }
+
   /** Asks the next seed or member for a newer placement. */
   public void fetchPlacement() {
     seedRotation.fetchPlacement();
@@ -216,7 +233,7 @@ public final class ReplicationHost {
    * votes: after the loss of its disk, or because it is new.
    */
   public boolean isRecovering() {
-    return host.placement.version() == 0
+    return (host.placement.version() == 0 && host.foundingQuorum == null)
         || !localReplicas.listRecoveringGroups(/* includesJoining= */ true).isEmpty();
   }
 
@@ -258,7 +275,15 @@ public final class ReplicationHost {
     }
   }
 
+  /** The earlier releases cannot join the cluster any more, so they need not open the log. */
+  private void raiseLogFormatIfPossible() {
+    if (host.placement.formatVersion() >= FormatVersions.LOG_FORMAT_2) {
+      host.logStore.raiseFormatVersion();
+    }
+  }
+
   private void openReplicas() {
+    raiseLogFormatIfPossible();
     if (host.placement.version() > 0) {
       listener.onPlacementChanged(host.placement);
     }
@@ -269,6 +294,7 @@ public final class ReplicationHost {
 
   private void applyPlacement(Placement previous) {
     if (host.placement.formatVersion() > previous.formatVersion()) {
+      raiseLogFormatIfPossible();
       // On every link, the new version precedes the first message in its format.
       host.outboundLinks.values().forEach(OutboundLink::sendPlacement);
     }
@@ -294,6 +320,11 @@ public final class ReplicationHost {
     }
     if (host.placement.version() == 0 && tickCount % PLACEMENT_FETCH_INTERVAL_TICKS == 0) {
       fetchPlacement();
+    }
+    if (tickCount % PLACEMENT_EXCHANGE_INTERVAL_TICKS == 0
+        && host.replicas.values().stream().anyMatch(PartitionReplica::isAwaitingFirstElection)) {
+      // Any member may know of later replicas, or be about to recover from former ones.
+      host.placement.members().forEach(member -> exchangePlacement(member.id()));
     }
     if (tickCount % RECOVERY_WARNING_INTERVAL_TICKS == RECOVERY_WARNING_DELAY_TICKS) {
       warnIfWaiting();

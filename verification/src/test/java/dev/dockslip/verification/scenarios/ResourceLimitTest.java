@@ -144,7 +144,7 @@ class ResourceLimitTest extends SimulatedScenario {
     SimulatedNode founder = cluster.getNodes().getFirst();
     List<String> keys =
         createNames("key", 2000).stream()
-            .filter(key -> client.getPlacement().findPartition(ITEMS.name(), key).id() == 0)
+            .filter(key -> client.getPlacement().findPartition(key).id() == 0)
             .limit(60)
             .toList();
 
