@@ -5,5 +5,5 @@
 - **Fix:** a node that awaits the first election of a recovery exchanges placements with all members, and the controller does so with silent ones. Node 3 learns of the move within the 3 s before its election. If it has served nevertheless, its log has a recovery that the other history lacks, and `HistoryGuard` stops it instead of deleting the replica.
 - **Failed attempt:** the controller first contacted only dead members, which left node 3 alone until `cluster.dead-node-timeout`.
 - **What cannot be fixed:** while node 4 is down or cut off, node 3 cannot tell this run from one in which it is the last survivor, and must serve. The same holds after `node remove`, once node 4's own recovery has ended, because nobody contacts a removed node then.
-- **Tests:** `StaleCopyTest.forcedRecoveryOnAFormerReplicaElectsNoSecondLeader`, `formerReplicaThatHasServedAloneIsNotDeleted` and `formerReplicaThatMissedARecoveryDeletesItsReplica`.
+- **Tests:** `StaleCopyTest.forcedRecoveryOnAFormerReplicaElectsNoSecondLeader`, `formerReplicaIsToldOfAReplacementThatItDoesNotKnow`, `formerReplicaThatHasServedAloneIsNotDeleted` and `formerReplicaThatMissedARecoveryDeletesItsReplica`.
 - **Cost:** one connection attempt per silent member and report interval.

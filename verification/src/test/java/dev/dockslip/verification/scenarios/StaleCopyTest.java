@@ -24,7 +24,7 @@ class StaleCopyTest extends RecoveryScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CLUSTER-F3", message = "leader without the newest replica")
+  @ExpectedFailure(bugs = "CLUSTER-F3, CLUSTER-F9", message = "leader without the newest replica")
   void copiesFromBeforeAMoveWaitForTheNewReplica() {
     List<NodeStorage> copies = copyAndReplaceNode3();
     cluster.getNodes().forEach(SimulatedNode::losePower);
@@ -77,6 +77,29 @@ class StaleCopyTest extends RecoveryScenario {
 
     assertThat(cluster.getNodes().stream().filter(node -> node.getLeadingTerm(0) != 0))
         .containsExactly(getNode(4));
+  }
+
+  @Test
+  void formerReplicaIsToldOfAReplacementThatItDoesNotKnow() {
+    startCluster();
+    processAndWait("before the move");
+    getNode(3).losePower();
+    SimulatedNode replacement = cluster.startReplacement(4, "new-host");
+    runFor(Duration.ofSeconds(5));
+    awaitResult(client.getClusterAdmin().setMemberState(3, MemberState.DRAINING));
+    waitUntil(
+        "node 3 holds no replica", () -> cluster.findNewestPlacement().listGroups(3).isEmpty());
+    runFor(Duration.ofSeconds(5));
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    replacement.losePower();
+    List.of(getNode(3), replacement).forEach(node -> node.forceRecover(Set.of(1, 2)));
+    replacement.start();
+    runFor(Duration.ofSeconds(20));
+
+    startNodes(3);
+
+    assertThat(getNode(3).getLeadingTerm(0)).isZero();
+    assertThat(replacement.getLeadingTerm(0)).isPositive();
   }
 
   @Test
