@@ -17,5 +17,8 @@ public final class FormatVersions {
   /** The first version at which a node's write-ahead log has format 2. */
   public static final int LOG_FORMAT_2 = 3;
 
+  /** The first version at which a request holds the subtype of every sealed type's value. */
+  public static final int REQUEST_SUBTYPES = 3;
+
   private FormatVersions() {}
 }
