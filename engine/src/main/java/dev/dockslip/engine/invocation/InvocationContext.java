@@ -74,9 +74,10 @@ public final class InvocationContext implements Context {
             environment.clusterId(), environment.firstInvocationTime(), keyId, invocation.id());
     // A journaled request can contain the id of an asynchronous call, so the form must not change.
     usesFormat2CallIds =
-        !invocation.calls().isEmpty()
-            && ids.isFormat2CallId(invocation.calls().getFirst().request());
-    calls = new CallReplay(invocation, application.version(), ids, guard);
+        invocation.calls().isEmpty()
+            ? environment.usesFormat2Requests().getAsBoolean()
+            : ids.isFormat2CallId(invocation.calls().getFirst().request());
+    calls = new CallReplay(invocation, application.version(), ids, usesFormat2CallIds, guard);
   }
 
   public void setStateListener(StateListener listener) {

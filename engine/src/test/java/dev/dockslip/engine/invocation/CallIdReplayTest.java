@@ -87,6 +87,22 @@ class CallIdReplayTest {
     assertThat(result).isInstanceOf(RunResult.Succeeded.class);
   }
 
+  @Test
+  void newCallHasAnIdOfFormat2WhileSuchANodeMayReplayIt() {
+    Application application =
+        createApplication((context, event) -> context.call("call", SERVICE, event));
+    InvocationEnvironment environment =
+        new InvocationEnvironment(CLUSTER_ID, 1, application, NO_WATCHERS, () -> true);
+
+    RunResult result =
+        new InvocationContext(environment, KEY, createInvocation(), createKeyData())
+            .runHandler(null);
+
+    UUID expectedId =
+        new StableIds(CLUSTER_ID, 1, KEY, 1).deriveId(StableIds.Purpose.CALL, "call", 0);
+    assertThat(result).asString().contains(expectedId.toString());
+  }
+
   private static Application createApplication(KeyedHandler<byte[]> handler) {
     return Application.builder()
         .addKeyType(new KeyType<>("item", Codec.bytes()), handler)

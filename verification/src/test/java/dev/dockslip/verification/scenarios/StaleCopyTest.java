@@ -24,7 +24,9 @@ class StaleCopyTest extends RecoveryScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CLUSTER-F3, CLUSTER-F9", message = "leader without the newest replica")
+  @ExpectedFailure(
+      bugs = {"CLUSTER-F3", "CLUSTER-F9"},
+      message = "leader without the newest replica")
   void copiesFromBeforeAMoveWaitForTheNewReplica() {
     List<NodeStorage> copies = copyAndReplaceNode3();
     cluster.getNodes().forEach(SimulatedNode::losePower);
