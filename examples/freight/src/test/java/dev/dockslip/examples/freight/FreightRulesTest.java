@@ -120,6 +120,47 @@ class FreightRulesTest {
   }
 
   @Test
+  void approachDuringOpenHoldBooksDockOnceItIsPlaced() {
+    submitDuringPaymentOutage(
+        createMessage(CarrierMessage.APPROACHING),
+        createMessage(CarrierMessage.APPROACHING),
+        createMessage("delayed"));
+
+    assertThat(runtime.getCalls(Services.DOCKS)).hasSize(1);
+    assertThat(getShipment().dockBookingId).isEqualTo("booking-1");
+  }
+
+  @Test
+  void shipmentThatIsDeliveredDuringOpenHoldBooksNoDock() {
+    submitDuringPaymentOutage(
+        createMessage(CarrierMessage.APPROACHING), createMessage(CarrierMessage.DELIVERED));
+
+    assertThat(runtime.getCalls(Services.DOCKS)).isEmpty();
+  }
+
+  @Test
+  void checkInWithoutDeviceTextsDriverOfOpenHold() {
+    submitDuringPaymentOutage(new GpsPing("ping", 1, 0, 0, 0, null, 0));
+
+    assertThat(runtime.getCalls(Services.TEXTS))
+        .extracting(call -> call.request().recipient())
+        .containsExactly("+15550100");
+  }
+
+  private void submitDuringPaymentOutage(ShipmentEvent... events) {
+    runtime.fakeService(Services.PAYMENTS, FreightRulesTest::failAttempt);
+    runtime.submitBatch(SHIPMENTS, KEY, List.of(createTender("CAR-1")));
+    runtime.advanceTime(Duration.ofMinutes(2));
+    List.of(events).forEach(this::submit);
+    runtime.advanceTime(Duration.ofMinutes(121));
+    assertThat(getShipment().contract).isNull();
+
+    fakeServices(runtime);
+    runtime.advanceTime(Duration.ofMinutes(20));
+    assertThat(getShipment().contract).isNotNull();
+  }
+
+  @Test
   void checkInFiresWhileBookingIsOpen() {
     runtime.fakeService(Services.DOCKS, FreightRulesTest::failAttempt);
     submit(createTender("CAR-1"));
