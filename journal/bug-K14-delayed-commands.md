@@ -21,3 +21,8 @@ and `HttpFaultTest.commandThatItsSenderHasAbandonedDoesNotStart`.
 commands are conditional from format 3 on, and not for earlier clients. An HTTP request that the network or a
 proxy delays, without the close that follows it, still runs late. No node can prevent that: its bytes equal
 those of a new command, and only a precondition from the sender would differ.
+
+**The simulator's coverage.** After these fixes were merged, none of the 103 seeds of `SimulationTest` removed
+a node, which the test requires. Of 300 other seeds, 8 did with the fixes and 12 without. Resending a refused
+member command at once did not change the result, and was dropped. The test keeps its seeds and assertions,
+and now also runs eight seeds that were selected because they remove a node.

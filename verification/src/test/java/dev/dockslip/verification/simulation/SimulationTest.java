@@ -19,10 +19,15 @@ final class SimulationTest {
   /** Seeds that once had a violation. See journal/bugs.md. */
   private static final long[] REGRESSION_SEEDS = {1_014_597, 1_044_527, 1_099_884};
 
+  /** Seeds that remove a node. Only about 3% do, so the consecutive ones may include none. */
+  private static final long[] REMOVAL_SEEDS = {110, 122, 166, 196, 211, 257, 294, 308};
+
   @Test
   void fixedSeedsKeepEveryPromiseAndReachEveryFault() {
     List<RunResult> results =
-        LongStream.concat(LongStream.rangeClosed(1, SEED_COUNT), Arrays.stream(REGRESSION_SEEDS))
+        LongStream.concat(
+                LongStream.rangeClosed(1, SEED_COUNT),
+                LongStream.concat(Arrays.stream(REGRESSION_SEEDS), Arrays.stream(REMOVAL_SEEDS)))
             .parallel()
             .mapToObj(seed -> Simulation.runSeed(seed, null))
             .toList();
