@@ -38,17 +38,10 @@ public final class Leader {
 
   private static final int STEPS_PER_TURN = 64;
 
-  /**
-   * The turn of late timers doubles up to this many times. That of a spill always has this size.
-   */
-  private static final int MAX_TURN_DOUBLING_COUNT = 6;
+  private static final int SPILL_STEPS_PER_TURN = 4096;
 
-  /**
-   * The lateness of timers at which their turn first doubles, and the interval of the doublings.
-   */
-  private static final long FIRST_DOUBLING_MILLIS = 1000;
-
-  private static final long DOUBLING_INTERVAL_MILLIS = 400;
+  /** The lateness from which due timers get most of the partition's time, which delays input. */
+  private static final long PRIORITY_LATENESS_MILLIS = 1000;
 
   private static final int ROW_BYTES_PER_RECORD_INDEX_BYTE = 32;
   private static final long BUSY_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -73,6 +66,7 @@ public final class Leader {
   private final InboxSpill spill;
   private final Subscriptions subscriptions;
   private final RequestRouter router;
+  private final WorkShares.Share dueTimerShare;
   private final WorkShares shares;
 
   /** The shares while only the detached runs that are reserved for timers are left. */
@@ -182,7 +176,7 @@ public final class Leader {
                     producerExpiry::isDue, producerExpiry::scanNextPage)));
     WorkShares.Share spillShare =
         new WorkShares.Share(
-            STEPS_PER_TURN << MAX_TURN_DOUBLING_COUNT,
+            SPILL_STEPS_PER_TURN,
             () -> spill.isActive() && admission.hasWork(),
             admission::admitNext);
     WorkShares.Share urgentKeyShare =
@@ -190,9 +184,9 @@ public final class Leader {
             2 * STEPS_PER_TURN,
             runQueue::hasUrgentKeys,
             () -> startWaitingInput(runQueue.removeFirstUrgent()));
-    WorkShares.Share dueTimerShare =
+    dueTimerShare =
         new WorkShares.Share(
-            this::countTimerSteps,
+            STEPS_PER_TURN,
             () -> timers.getCurrentCursor().hasHint(),
             () -> starter.startTimer(timers.getCurrentCursor()));
     WorkShares.Share timeoutShare =
@@ -284,6 +278,10 @@ public final class Leader {
     keyLoader.startBatch();
     roundStepCount = 0;
     areHandlersStopped = partitionQuota.areHandlersStopped();
+    boolean areTimersLate =
+        timers.getCurrentCursor().getFirstTime() <= handledTime - PRIORITY_LATENESS_MILLIS;
+    shares.setPriorityShare(areTimersLate ? dueTimerShare : null);
+    timerShares.setPriorityShare(areTimersLate ? dueTimerShare : null);
     shares.advanceTime(clock.getNanoTime());
     timerShares.advanceTime(clock.getNanoTime());
     shortageShares.advanceTime(clock.getNanoTime());
@@ -410,16 +408,6 @@ public final class Leader {
   private @Nullable Execution startWaitingInput(KeyId keyId) {
     spill.countStartedInput();
     return starter.startWaitingInput(keyId);
-  }
-
-  /** Lengthens the turn of due timers as they become late, which delays input instead. */
-  private int countTimerSteps() {
-    long latenessMillis = arrivals.getHandledTime() - timers.getCurrentCursor().getFirstTime();
-    long doublingCount =
-        latenessMillis < FIRST_DOUBLING_MILLIS
-            ? 0
-            : 1 + (latenessMillis - FIRST_DOUBLING_MILLIS) / DOUBLING_INTERVAL_MILLIS;
-    return STEPS_PER_TURN << Math.min(doublingCount, MAX_TURN_DOUBLING_COUNT);
   }
 
   private boolean isRoundFull() {

@@ -14,7 +14,6 @@ import dev.dockslip.engine.limit.MemoryUse;
 import dev.dockslip.protocol.message.Input;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,7 +76,6 @@ class TimerOrderTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "REVIEW-F1", message = "latency of the input")
   void lateTimersDoNotStarveInput() {
     for (int index = 0; index < 10_000; index++) {
       submitEvent("fast" + index, "arm slow");
@@ -90,7 +88,7 @@ class TimerOrderTest {
       fixture.nowNanos += RUN_DURATION.toNanos();
     }
 
-    for (int index = 0; index < 500; index++) {
+    for (int index = 0; index < 2_000; index++) {
       submitEvent("fast input" + index, "work");
     }
     submitEvent("driver", "work");
@@ -165,6 +163,21 @@ class TimerOrderTest {
     processEvent("driver", "arm");
     fixture.nowNanos += TIMER_DELAY.toNanos();
     submitBacklog(10_000);
+
+    assertTimerIsTimely("arm", "timer");
+  }
+
+  @Test
+  void lateTimersGetMostOfTheTimeBesideSlowerInputs() {
+    for (int index = 0; index < 1_500; index++) {
+      processEvent("fast" + index, "arm slow");
+    }
+    runFor(Duration.ofMillis(1));
+    processEvent("driver", "arm");
+    fixture.nowNanos += TIMER_DELAY.toNanos();
+    for (int index = 0; index < 1_000; index++) {
+      submitEvent("other" + index, "slow work");
+    }
 
     assertTimerIsTimely("arm", "timer");
   }
@@ -380,6 +393,7 @@ class TimerOrderTest {
         case "arm" -> context.timers().set("check-in", TIMER_DELAY);
         case "arm slow" -> context.timers().set("slow", TIMER_DELAY);
         case "cancel" -> context.timers().cancel("check-in");
+        case "slow work" -> fixture.nowNanos += RUN_DURATION.multipliedBy(4).toNanos();
         case "arm many" -> {
           for (int index = 0; index < 1_000; index++) {
             context.timers().set("timer" + index, TIMER_DELAY);

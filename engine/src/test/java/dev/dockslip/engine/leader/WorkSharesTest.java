@@ -15,6 +15,20 @@ class WorkSharesTest {
   void turnEndsAtItsStepCountOrDuration(long stepMillis, String expectedSteps) {
     WorkShares shares = new WorkShares(List.of(createShare('a', 4), createShare('b', 2)));
 
+    assertSteps(shares, stepMillis, expectedSteps);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "100"})
+  void otherTurnsTakeAFifthOfThePriorityTurn(int stepCount) {
+    WorkShares.Share priorityShare = createShare('a', 1);
+    WorkShares shares = new WorkShares(List.of(priorityShare, createShare('b', stepCount)));
+    shares.setPriorityShare(priorityShare);
+
+    assertSteps(shares, /* stepMillis= */ 25, "aaaaaaaaaabb".repeat(2));
+  }
+
+  private void assertSteps(WorkShares shares, long stepMillis, String expectedSteps) {
     for (int index = 0; index < expectedSteps.length(); index++) {
       shares.advanceTime(Duration.ofMillis(index * stepMillis).toNanos());
       assertThat(shares.selectShare()).isTrue();
