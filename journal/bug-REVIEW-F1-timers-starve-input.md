@@ -1,13 +1,21 @@
-# REVIEW-F1: late timers starve live input
+# REVIEW-F1: late timers starved live input
 
-**Open. Found by** the independent tester of the timer fixes. With 60,000 timers of 0.2 ms due at once in one partition, input waited up to
-15.8 s, against 0.5 s at `3f50a6f`. The latest timer improved only from 22.3 to 19.9 s. The fix of K1 caused it.
+**Found by** the independent tester of the timer fixes.
 
-**Cause.** `Leader.countTimerSteps` grows the timers' turn to 4,096 steps, while admission keeps 64 steps per cycle, however cheap they are.
+**Symptom.** With 60,000 timers of 0.2 ms due at once in one partition, input waited up to 15.8 s, against 0.5 s at `3f50a6f`.
+The fix of K1 caused it.
 
-**Why K1's fix stays.** Without it, overload makes timers tens of seconds late, which is a missed check-in. This bug delays input and loses nothing.
+**Cause.** The timers' turn grew to 4,096 steps or 250 ms, while admission kept 64 steps per cycle, however cheap they were. Counting
+steps was wrong in the other direction too: 64 inputs of 4 ms also took 250 ms, and left the timers only half of the time.
 
-**To try.** A minimum share of time for admission. Ending the doubling after 5 s looks unstable, because overload would then keep
-the timers late for good; it was not run.
+**Fix.** From 1 s of lateness, `WorkShares` measures turns in time. Every other share, including call timeouts and housekeeping, gets a fifth of
+the timers' previous turn, and at least one round. In the tester's script, the highest input latency fell from 10.4 to 0.8 s,
+and the latest timer from 15.1 to 13.2 s, in one run each on a loaded machine.
 
-**Test.** `TimerOrderTest.lateTimersDoNotStarveInput`, an expected failure.
+**Rejected without a run.** A fixed 50 ms for input: the timers' turn ends at each page of keys that are not in memory, so they
+would fire one page per 50 ms. Ending the priority after 5 s: overload would then keep the timers late for good.
+
+**Test.** `TimerOrderTest.lateTimersDoNotStarveInput`, `lateTimersGetMostOfTheTimeBesideSlowerInputs` and `WorkSharesTest`. With its
+original 500 inputs, the first one passed without the fix, so it now has 2,000.
+
+**Cost.** Input that needs over a sixth of the partition's time still queues during a storm. A storm beside it lasts a fifth longer.
