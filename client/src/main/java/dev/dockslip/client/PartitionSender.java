@@ -7,6 +7,7 @@ import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +62,7 @@ final class PartitionSender implements Route.Observer {
   private final ProducerBuffer.PartitionQueue queue;
   private final InputLedger ledger;
   private final Backoff backoff;
+  private final InputAnnouncer announcer;
   private State state = State.UNOPENED;
   private @Nullable PartitionCall<?> openCall;
   private int inFlightCount;
@@ -99,6 +101,7 @@ final class PartitionSender implements Route.Observer {
             byteCount -> buffer.releaseBytes(queue, byteCount),
             this::handleRefusal);
     backoff = Backoff.createForOverload(loop.getRandom());
+    announcer = new InputAnnouncer(router, route, session, this::listUnacceptedAfter);
     lastQueryTimeNanos = loop.getNanoTime();
     pipeliningTimeNanos = lastQueryTimeNanos;
     if (inherited != null) {
@@ -147,6 +150,9 @@ final class PartitionSender implements Route.Observer {
                       overloadMessage.isEmpty() ? route.describeState() : overloadMessage)));
       return;
     }
+    if (unaccepted != null && state != State.STOPPED) {
+      announcer.announceIfBehind(unaccepted, nowNanos);
+    }
     PendingInput accepted = ledger.findOldestAccepted();
     if (accepted != null
         && nowNanos - accepted.getSubmitTimeNanos() >= QUERY_INTERVAL_NANOS
@@ -186,6 +192,7 @@ final class PartitionSender implements Route.Observer {
     backingOff = false;
     overloadMessage = "";
     ledger.prepareResend();
+    announcer.onRouteReset();
     sendBatches();
   }
 
@@ -347,6 +354,16 @@ final class PartitionSender implements Route.Observer {
   private @Nullable PendingInput findOldestUnaccepted() {
     PendingInput unanswered = ledger.findOldestUnanswered();
     return unanswered != null ? unanswered : buffer.peekInput(queue);
+  }
+
+  private List<PendingInput> listUnacceptedAfter(long position) {
+    return Stream.concat(
+            ledger.getBatches().stream()
+                .filter(batch -> !batch.isQuery() && batch.getLastPosition() > position)
+                .flatMap(batch -> batch.getInputs().stream())
+                .filter(input -> input.getPosition() > position),
+            buffer.listInputsAfter(queue, position).stream())
+        .toList();
   }
 
   private static long getPositionBefore(@Nullable PendingInput input) {

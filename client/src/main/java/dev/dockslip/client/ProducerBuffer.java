@@ -3,6 +3,8 @@ package dev.dockslip.client;
 import dev.dockslip.protocol.message.Input;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Condition;
@@ -169,6 +171,23 @@ final class ProducerBuffer {
     } finally {
       lock.unlock();
     }
+  }
+
+  /** Returns the queued inputs after {@code position}, in order. */
+  List<PendingInput> listInputsAfter(PartitionQueue queue, long position) {
+    List<PendingInput> inputs = new ArrayList<>();
+    lock.lock();
+    try {
+      Iterator<PendingInput> newestFirst = queue.inputs.descendingIterator();
+      PendingInput input;
+      while (newestFirst.hasNext() && (input = newestFirst.next()).getPosition() > position) {
+        inputs.add(input);
+      }
+    } finally {
+      lock.unlock();
+    }
+    Collections.reverse(inputs);
+    return inputs;
   }
 
   void releaseBytes(PartitionQueue queue, long byteCount) {

@@ -60,6 +60,7 @@ final class CallResults {
         row, keys.getOpenInvocation(row).withWaitTimeout(call.request().callId()));
     row.isWaitingForCall = false;
     keys.save(row);
+    keys.expediteKey(call.keyId());
   }
 
   /** Gives an awaited call whose row has no version the one that its invocation is pinned to. */
@@ -175,6 +176,7 @@ final class CallResults {
       row.isWaitingForCall = false;
     }
     keys.save(row);
+    keys.expediteKey(call.keyId());
   }
 
   static byte[] createExpiredKey(KeyId keyId, String callId) {

@@ -47,6 +47,10 @@ final class InboxQuota {
     return context.journal().getHeader().backlogBytes < context.settings().maxBacklogBytes() / 4;
   }
 
+  boolean hasHalfOfSpareCapacity() {
+    return context.journal().getHeader().backlogBytes < context.settings().maxBacklogBytes() / 8;
+  }
+
   boolean isFull(KeyRow row) {
     long freeBytes = context.settings().maxBacklogBytes() - getCountedBytes();
     return row.inboxBytes >= Math.max(freeBytes, getMinFullBytes());

@@ -4,13 +4,14 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Decides when queued inputs move to their keys' inboxes without being run, which is much faster
- * than slow handlers are. That lets an input pass those of other keys, in two cases:
+ * than slow handlers are. That lets an input pass those of other keys, in three cases:
  *
  * <ul>
  *   <li>A late timer waits for it. The spilled inputs count as queued until they have run, so that
  *       new input is still refused.
  *   <li>A producer resends after an outage. It has to send its whole buffer within the grace
  *       period, or its later inputs cannot cancel their timers.
+ *   <li>A timer waits for an {@link Announcements announced} input, so its producer has to send its buffer up to that input.
  * </ul>
  */
 final class InboxSpill {
@@ -34,14 +35,17 @@ final class InboxSpill {
   void update(long waitNanos) {
     isResendSlow =
         clock.isInGracePeriod(clock.getTime()) && (isResendSlow || waitNanos >= SLOW_RESEND_NANOS);
+    if (isProducerUrgent()) {
+      clearSpilledInputs();
+    }
   }
 
   boolean isActive() {
-    return (isResendSlow || arrivals.hasUrgentRequest()) && inboxQuota.hasSpareCapacity();
+    return isProducerUrgent() || ((isResendSlow || arrivals.hasUrgentRequest()) && inboxQuota.hasSpareCapacity());
   }
 
   void countSpilledInput(int byteCount) {
-    if (!isResendSlow) {
+    if (!isResendSlow && !isProducerUrgent()) {
       spilledBytes += byteCount;
       spilledCount++;
     }
@@ -54,7 +58,7 @@ final class InboxSpill {
     }
   }
 
-  /** Forgets the spilled inputs, because none of them is runnable. */
+  /** Stops counting the spilled inputs as queued. */
   void clearSpilledInputs() {
     spilledBytes = 0;
     spilledCount = 0;
@@ -62,5 +66,10 @@ final class InboxSpill {
 
   long getSpilledBytes() {
     return spilledBytes;
+  }
+
+  /** This case ends earlier than the others, so that lasting overload leaves capacity for them. */
+  private boolean isProducerUrgent() {
+    return arrivals.getAnnouncements().hasUrgentProducer() && inboxQuota.hasHalfOfSpareCapacity();
   }
 }

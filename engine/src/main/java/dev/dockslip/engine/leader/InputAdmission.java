@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * advances in the same log entry that holds the input, so a position alone identifies duplicates.
  */
 final class InputAdmission {
+  /** The spilled inputs of such a request do not wait for those of producers that are behind. */
+  private static final int MAX_SMALL_REQUEST_INPUT_COUNT = 128;
 
   /** Input, or an {@code OpenProducer}, which must not overtake the batches it fences. */
   private record QueuedRequest(
@@ -89,6 +91,19 @@ final class InputAdmission {
     queuedBytes += byteCount;
   }
 
+  /** Takes an announcement at once, even if its producer's opening is still queued. */
+  void announceInputs(Caller caller, Request.AnnounceInputs request, long arrivalNanos) {
+    RequestException.validate(() -> Limits.checkKey("producer name", request.producer()));
+    Producer announcer =
+        producers.getProducer(Producer.createId(request.producer(), caller.session()));
+    if (request.epoch() >= announcer.epoch) {
+      arrivals
+          .getAnnouncements()
+          .addInputs(request, caller.session(), announcer, context.clock().getTimerTime(arrivalNanos));
+    }
+    context.host().respond(caller, new Response.Done());
+  }
+
   long getQueuedBytes() {
     return queuedBytes + spill.getSpilledBytes();
   }
@@ -139,6 +154,8 @@ final class InputAdmission {
       return null;
     }
     producer.lastPosition = input.position();
+    long arrivalTime =
+        Math.min(head.arrivalTime(), arrivals.getAnnouncements().removeAdmittedInputs(producer));
     KeyRow row = keys.load(keyId);
     Trigger.Event event =
         new Trigger.Event(producer.id, input.position(), input.payload(), input.traceContext());
@@ -147,7 +164,7 @@ final class InputAdmission {
       producers.reportRefused(keyId, event);
       return null;
     }
-    Execution run = startEvent(row, event, head, isSpilling);
+    Execution run = startEvent(row, event, head, arrivalTime, isSpilling);
     if (run != null && decodedEvents != null) {
       run.decodedEvent = decodedEvents.takeEvent(inputIndex - 1);
     }
@@ -208,16 +225,19 @@ final class InputAdmission {
       return null;
     }
     recordLatencyAfterCommit(request);
-    return event == null ? null : startEvent(row, event, request, isSpilling);
+    return event == null ? null : startEvent(row, event, request, request.arrivalTime(), isSpilling);
   }
 
   private @Nullable Execution startEvent(
-      KeyRow row, Trigger.Event event, QueuedRequest request, boolean isSpilling) {
+      KeyRow row, Trigger.Event event, QueuedRequest request, long arrivalTime, boolean isSpilling) {
     if (!isSpilling) {
-      return starter.startEvent(row, event, request.arrivalTime());
+      return starter.startEvent(row, event, arrivalTime);
     }
     spill.countSpilledInput(request.byteCount() / request.keyIds().size());
-    starter.appendEvent(row, event, request.arrivalTime());
+    starter.appendEvent(row, event, arrivalTime);
+    if (request.keyIds().size() <= MAX_SMALL_REQUEST_INPUT_COUNT) {
+      keys.expediteKey(row.id);
+    }
     return null;
   }
 

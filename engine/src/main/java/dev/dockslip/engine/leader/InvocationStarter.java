@@ -82,7 +82,7 @@ final class InvocationStarter {
 
   /**
    * Starts the first due timer of the key at {@code cursor}. The cursor advances when that key is
-   * busy, has an earlier input in the queue, has no due timer left or has had its turn, and the
+   * busy, has an earlier queued or announced input, has no due timer left or has had its turn, and the
    * hint is then replaced.
    */
   @Nullable Execution startTimer(TimerIndex.Cursor cursor) {
@@ -91,15 +91,12 @@ final class InvocationStarter {
     if (row.hintTime == hint.time()) {
       long dueTime = row.data.getFirstDueTime();
       boolean isDue = !keys.mustWait(row) && dueTime <= timers.getHorizon();
-      boolean isBehindQueuedInput = isDue && arrivals.hasInputBefore(row.id, dueTime);
-      if (isDue && !isBehindQueuedInput && cursor.admitFiring(context.clock().getNanoTime())) {
+      long delayMillis = isDue ? deferTimer(row.id, dueTime) : 0;
+      if (isDue && delayMillis == 0 && cursor.admitFiring(context.clock().getNanoTime())) {
         return startInvocation(row, row.data.getFirstTimer(), Execution.Source.TIMER);
       }
-      if (isBehindQueuedInput) {
-        arrivals.markUrgentBefore(dueTime);
-      }
       timers.removeHint(row);
-      keys.save(row, isBehindQueuedInput ? DEFERRED_HINT_DELAY_MILLIS : 0);
+      keys.save(row, delayMillis);
     }
     cursor.advance();
     return null;
@@ -112,6 +109,15 @@ final class InvocationStarter {
       timers.removeHint(row);
       keys.save(row);
     }
+  }
+
+  /** Makes a timer wait for its key's earlier inputs. Returns the delay of its hint, or 0. */
+  private long deferTimer(KeyId keyId, long dueTime) {
+    if (arrivals.hasInputBefore(keyId, dueTime)) {
+      arrivals.markUrgentBefore(dueTime);
+      return DEFERRED_HINT_DELAY_MILLIS;
+    }
+    return arrivals.getAnnouncements().deferTimer(keyId, dueTime, timers.getHorizon());
   }
 
   private Execution startInvocation(KeyRow row, Trigger trigger, Execution.Source source) {

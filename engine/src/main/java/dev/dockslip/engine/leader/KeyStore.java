@@ -90,6 +90,11 @@ final class KeyStore {
     }
   }
 
+  /** Lets the next run of a saved key pass the keys that wait in turn. */
+  void expediteKey(KeyId keyId) {
+    runQueue.expediteKey(keyId);
+  }
+
   /** Returns whether a new input or a due timer of the key has to wait. */
   boolean mustWait(KeyRow row) {
     return row.isBusy() || runQueue.isHeld(row.id);

@@ -110,7 +110,7 @@ public final class Leader {
     InboxQuota inboxQuota = new InboxQuota(context);
     idempotencyKeys = new IdempotencyTable(context, inboxQuota);
     streams = new Streams(context);
-    arrivals = new QueuedArrivals(clock.getTimerTime(clock.getNanoTime()));
+    arrivals = new QueuedArrivals(clock.getTimerTime(clock.getNanoTime()), new Announcements(context));
     spill = new InboxSpill(clock, arrivals, inboxQuota);
     KeyStore keys = new KeyStore(context, timers, runQueue, inboxQuota, arrivals);
     calls = Calls.resume(context, keys);
@@ -210,6 +210,10 @@ public final class Leader {
                     2 * STEPS_PER_TURN,
                     () -> !runQueue.isEmpty(),
                     () -> startWaitingInput(runQueue.removeFirst())),
+                new WorkShares.Share(
+                    2 * STEPS_PER_TURN,
+                    runQueue::hasExpeditedKeys,
+                    () -> startWaitingInput(runQueue.removeFirstExpedited())),
                 new WorkShares.Share(STEPS_PER_TURN, admission::hasWork, admission::admitNext),
                 spillShare,
                 urgentKeyShare,
@@ -270,7 +274,7 @@ public final class Leader {
         Math.clamp(
             arrivals.getOldestTime(), handledTime - MAX_SHARED_QUEUE_DELAY_MILLIS, handledTime));
     spill.update(admission.getWaitNanos());
-    if (spill.getSpilledBytes() > 0 && runQueue.isEmpty()) {
+    if (spill.getSpilledBytes() > 0 && runQueue.isEmpty() && !runQueue.hasExpeditedKeys()) {
       spill.clearSpilledInputs();
     }
     // The keys of due timers join those of the new inputs.
@@ -421,6 +425,7 @@ public final class Leader {
     lastTickNanos = nowNanos;
     runQueue.endBackoffs(nowNanos);
     overdueTimers.tick(nowNanos);
+    arrivals.getAnnouncements().expireProducers(timers.getHorizon());
     recorder.checkDetachedRuns(nowNanos, handledNanos);
     subscriptions.answerWaitingFetches();
     idempotencyKeys.expireEntries(nowNanos);

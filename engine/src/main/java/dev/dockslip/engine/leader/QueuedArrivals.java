@@ -26,6 +26,7 @@ final class QueuedArrivals {
     }
   }
 
+  private final Announcements announcements;
   private final ArrayDeque<Arrival> indexedArrivals = new ArrayDeque<>();
   private final ArrayDeque<Arrival> unindexedArrivals = new ArrayDeque<>();
   private final Map<KeyId, ArrayDeque<Arrival>> arrivalsByKey = new HashMap<>();
@@ -36,8 +37,13 @@ final class QueuedArrivals {
   /** The latest arrival time of an input that keeps a late timer waiting. */
   private long urgentTime = Long.MIN_VALUE;
 
-  QueuedArrivals(long handledTime) {
+  QueuedArrivals(long handledTime, Announcements announcements) {
     this.handledTime = handledTime;
+    this.announcements = announcements;
+  }
+
+  Announcements getAnnouncements() {
+    return announcements;
   }
 
   void advanceHandledTime(long time) {
@@ -82,11 +88,15 @@ final class QueuedArrivals {
 
   /** Returns whether an input of {@code keyId} that arrived before {@code time} is queued. */
   boolean hasInputBefore(KeyId keyId, long time) {
-    return getOldestTime() < time && findNextArrivalTime(keyId) < time;
+    return getOldestTime() < time && findNextQueuedTime(keyId) < time;
   }
 
   /** Returns a lower bound on the arrival time of the next input of {@code keyId}. */
   long findNextArrivalTime(KeyId keyId) {
+    return Math.min(findNextQueuedTime(keyId), announcements.findFirstTime(keyId));
+  }
+
+  private long findNextQueuedTime(KeyId keyId) {
     while (!unindexedArrivals.isEmpty()) {
       Arrival arrival = unindexedArrivals.remove();
       indexedArrivals.add(arrival);

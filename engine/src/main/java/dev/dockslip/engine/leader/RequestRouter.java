@@ -52,6 +52,8 @@ final class RequestRouter {
             Request.OpenProducer _,
             Request.OpenNamedProducer _ ->
             admission.enqueueRequest(caller, request, arrivalNanos, byteCount);
+        case Request.AnnounceInputs announcement ->
+            admission.announceInputs(caller, announcement, arrivalNanos);
         case Request.Fetch fetch -> subscriptions.fetchEmits(caller, fetch);
         case Request.PeekEmits peek -> subscriptions.peekEmits(caller, peek);
         case Request.JoinSubscription join ->

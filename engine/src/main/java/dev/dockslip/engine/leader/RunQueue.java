@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The keys that have an open invocation or inbox item to run, served in turn. A key is held back
  * while it has a detached run or is in backoff. <em>Urgent</em> keys, whose inputs keep a due timer
- * waiting, have a queue of their own.
+ * waiting, have a queue of their own. So have <em>expedited</em> keys, which pass a backlog of spilled inputs once.
  *
  * <p>{@link Table#RUNNABLE_KEY} lists them all. While they exceed the queue's memory, it is filled
  * from that table, in cyclic scans of one page at a time.
@@ -41,6 +41,7 @@ final class RunQueue {
   private final MemoryAccount reservedRunMemory;
   private final LinkedHashSet<KeyId> keys = new LinkedHashSet<>();
   private final LinkedHashSet<KeyId> urgentKeys = new LinkedHashSet<>();
+  private final LinkedHashSet<KeyId> expeditedKeys = new LinkedHashSet<>();
   private final Map<KeyId, Execution> detachedRuns = new LinkedHashMap<>();
   private final Map<KeyId, Backoff> backoffs = new HashMap<>();
   private final PriorityQueue<Backoff> backoffsByEnd =
@@ -66,18 +67,25 @@ final class RunQueue {
   }
 
   void add(KeyId keyId, boolean hasDueTimer) {
-    // One page of urgent keys is allowed even if the other keys have taken all the memory.
-    if (hasDueTimer && !isHeld(keyId) && (urgentKeys.size() < limits.pageRowCount() || !isFull())) {
+    if (hasDueTimer && !isHeld(keyId) && hasCapacity(urgentKeys)) {
       keys.remove(keyId);
+      expeditedKeys.remove(keyId);
       urgentKeys.add(keyId);
     } else {
       add(keyId);
     }
   }
 
+  void expediteKey(KeyId keyId) {
+    if (!isHeld(keyId) && !urgentKeys.contains(keyId) && hasCapacity(expeditedKeys)) {
+      keys.remove(keyId);
+      expeditedKeys.add(keyId);
+    }
+  }
+
   /** Queues a key. It must not overtake those that wait for a scan, so it may join them instead. */
   void add(KeyId keyId) {
-    if (isHeld(keyId) || keys.contains(keyId) || urgentKeys.contains(keyId)) {
+    if (isHeld(keyId) || keys.contains(keyId) || urgentKeys.contains(keyId) || expeditedKeys.contains(keyId)) {
       return;
     }
     hasUnqueuedKeys |= scanKey != null || isFull();
@@ -103,6 +111,14 @@ final class RunQueue {
 
   KeyId removeFirstUrgent() {
     return removeFirst(urgentKeys);
+  }
+
+  boolean hasExpeditedKeys() {
+    return !expeditedKeys.isEmpty();
+  }
+
+  KeyId removeFirstExpedited() {
+    return removeFirst(expeditedKeys);
   }
 
   /** Returns whether a run may start, given that any run may have to be detached. */
@@ -203,13 +219,18 @@ final class RunQueue {
     urgentKeys.remove(keyId);
   }
 
+  /** One page of keys is allowed even if the other queues have taken all the memory. */
+  private boolean hasCapacity(Set<KeyId> queue) {
+    return queue.size() < limits.pageRowCount() || !isFull();
+  }
+
   private boolean isFull() {
     updateKeyMemory();
     return keyMemory.isExhausted();
   }
 
   private void updateKeyMemory() {
-    keyMemory.setUsedBytes(((long) keys.size() + urgentKeys.size()) * QUEUED_KEY_BYTES);
+    keyMemory.setUsedBytes(((long) keys.size() + urgentKeys.size() + expeditedKeys.size()) * QUEUED_KEY_BYTES);
   }
 
   private void scanNextPage() {

@@ -99,6 +99,19 @@ public sealed interface Request extends Message {
   }
 
   /**
+   * Names inputs that wait in a producer's buffer, in position order. For the order with timers,
+   * they count as having arrived now. Answered by {@link Response.Done}, from cluster format 3 on.
+   * The leader keeps them in memory, until its term or the connection ends.
+   */
+  record AnnounceInputs(int partition, String producer, long epoch, List<AnnouncedInput> inputs)
+      implements ToPartition {
+    /** The first cluster format whose nodes decode this request. */
+    public static final int MIN_FORMAT_VERSION = 3;
+
+    public static final int MAX_INPUT_COUNT = 4096;
+  }
+
+  /**
    * Submits inputs, in position order. Positions that the partition has already accepted are not
    * applied again, and their current outcome is reported. Answered by {@link Response.Produced}.
    *

@@ -44,6 +44,23 @@ final class RequestFormats {
                       reader.readLong(),
                       reader.readBoolean())),
           new MessageFormat<>(
+              70,
+              Request.AnnounceInputs.class,
+              (request, writer) ->
+                  writer
+                      .writeVarint(request.partition())
+                      .writeString(request.producer())
+                      .writeVarint(request.epoch())
+                      .writeList(
+                          request.inputs(),
+                          (input, inputWriter) -> inputWriter.writeVarint(input.position()).writeLong(input.keyHash())),
+              reader ->
+                  new Request.AnnounceInputs(
+                      reader.readVarintAsInt(),
+                      reader.readString(),
+                      reader.readVarint(),
+                      reader.readList(inputReader -> new AnnouncedInput(inputReader.readVarint(), inputReader.readLong())))),
+          new MessageFormat<>(
               60,
               Request.OpenNamedProducer.class,
               (request, writer) ->

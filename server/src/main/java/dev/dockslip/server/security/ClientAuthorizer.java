@@ -32,6 +32,7 @@ final class ClientAuthorizer implements ConnectionListener {
           entry(Request.GetMetadata.class, Role.PUBLIC),
           entry(Request.OpenProducer.class, Role.PRODUCE),
           entry(Request.OpenNamedProducer.class, Role.PRODUCE),
+          entry(Request.AnnounceInputs.class, Role.PRODUCE),
           entry(Request.Produce.class, Role.PRODUCE),
           entry(Request.ListFailedInputs.class, Role.PRODUCE),
           entry(Request.SubmitEvent.class, Role.PRODUCE),

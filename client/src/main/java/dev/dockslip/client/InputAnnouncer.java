@@ -1,0 +1,86 @@
+package dev.dockslip.client;
+
+import dev.dockslip.protocol.message.AnnouncedInput;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
+
+/**
+ * Tells a partition which keys have input in the buffer of a producer that is behind, so that their
+ * timers wait for that input. One request is in flight at a time.
+ */
+final class InputAnnouncer {
+  /** A producer is behind once an input has not been accepted for this long. */
+  private static final long MIN_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final Router router;
+  private final Route route;
+  private final ProducerSession session;
+
+  /** Lists the unaccepted inputs after a position, in order. */
+  private final LongFunction<List<PendingInput>> inputLister;
+
+  private long announcedPosition;
+  private long retryTimeNanos;
+  private boolean isInFlight;
+
+  InputAnnouncer(
+      Router router,
+      Route route,
+      ProducerSession session,
+      LongFunction<List<PendingInput>> inputLister) {
+    this.router = router;
+    this.route = route;
+    this.session = session;
+    this.inputLister = inputLister;
+    retryTimeNanos = router.getLoop().getNanoTime();
+  }
+
+  /** Announces the new inputs, if {@code oldestInput} has waited long enough. */
+  void announceIfBehind(PendingInput oldestInput, long nowNanos) {
+    if (nowNanos - oldestInput.getSubmitTimeNanos() >= MIN_LAG_NANOS
+        && nowNanos - retryTimeNanos >= 0
+        && !isInFlight
+        && route.isConnected()
+        && router.getPlacement().formatVersion() >= Request.AnnounceInputs.MIN_FORMAT_VERSION) {
+      sendPage(inputLister.apply(announcedPosition), 0);
+    }
+  }
+
+  /** A leader keeps announcements only for its term, and for the life of the connection. */
+  void onRouteReset() {
+    announcedPosition = 0;
+    isInFlight = false;
+    retryTimeNanos = router.getLoop().getNanoTime();
+  }
+
+  private void sendPage(List<PendingInput> inputs, int startIndex) {
+    int endIndex = Math.min(inputs.size(), startIndex + Request.AnnounceInputs.MAX_INPUT_COUNT);
+    isInFlight = startIndex < endIndex;
+    if (!isInFlight) {
+      return;
+    }
+    List<AnnouncedInput> page = new ArrayList<>(endIndex - startIndex);
+    for (PendingInput input : inputs.subList(startIndex, endIndex)) {
+      page.add(AnnouncedInput.fromInput(input.getInput()));
+    }
+    ProducerIdentity identity = session.getIdentity();
+    route.send(
+        new Request.AnnounceInputs(route.getPartition(), identity.name(), identity.epoch(), page),
+        response -> {
+          if (response instanceof Response.Done) {
+            announcedPosition = inputs.get(endIndex - 1).getPosition();
+            sendPage(inputs, endIndex);
+          } else {
+            // The batches themselves report any failure that matters to the producer.
+            isInFlight = false;
+            retryTimeNanos = router.getLoop().getNanoTime() + RETRY_DELAY_NANOS;
+          }
+        });
+  }
+}

@@ -1,0 +1,161 @@
+package dev.dockslip.verification.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.client.Outcome;
+import dev.dockslip.client.Producer;
+import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
+import dev.dockslip.verification.simulation.kernel.SimulatedWorkerScheduler;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Timers and calls of a partition whose producer has over 10 s of input in its buffer. */
+class BufferedInputTest extends SimulatedScenario {
+  private static final Duration MAX_LATENESS = Duration.ofSeconds(5);
+
+  private final Map<String, Duration> latenessByKey = new HashMap<>();
+  private Instant dueTime = Instant.EPOCH;
+  private int workCount;
+
+  BufferedInputTest() {
+    EngineLimits limits = EngineLimits.DEFAULT;
+    nodeSettings = nodeSettings.withLimits(new EngineLimits(limits.fullEntryBytes(), limits.maxEntryBytes(), limits.maxUncommittedEntryCount(), limits.maxRoundStepCount(), /* maxDetachedRunCount= */ 20, limits.pageRowCount(), limits.maxBlockBytes(), limits.maxDetailBytes(), limits.maxCallWindowCount(), limits.maxUndeliveredBytesPerKey()));
+    eventHandler =
+        (context, event) -> {
+          switch (event) {
+            case "arm" -> context.timers().set("check-in", dueTime);
+            case "cancel" -> context.timers().cancel("check-in");
+            case "call" -> context.call("text", TEXTS, event);
+            case "call async" -> context.callAsync("text", TEXTS, event);
+            default -> workCount++;
+          }
+        };
+    timerHandler =
+        (context, _) -> latenessByKey.put(context.key(), Duration.between(dueTime, getTrueTime()));
+  }
+
+  /** Every run is detached, so that about 1,000 end per second. */
+  @Override
+  ClusterConfiguration createConfiguration() {
+    ClusterConfiguration defaults = super.createConfiguration();
+    return new ClusterConfiguration(
+        defaults.nodeCount(),
+        defaults.joiningNodeCount(),
+        defaults.clusterSettings(),
+        defaults.replicaCount(),
+        defaults.partitionIds(),
+        defaults.nodeSettings(),
+        defaults.logSettings(),
+        defaults.networkSettings(),
+        new SimulatedWorkerScheduler.Settings(0.1, 1, 200),
+        defaults.maxDiskLatencyMillis(),
+        defaults.snapshotChunkBytes());
+  }
+
+  @Test
+  void bufferedInputCancelsATimerOnlyIfItWasSubmittedBeforeTheDueTime() {
+    armTimersAndSubmitBacklog("timely", "late", "busy", "idle");
+    var _ = submitEvent("busy", "work");
+    var _ = submitEvent("timely", "cancel");
+    runFor(Duration.between(getTrueTime(), dueTime).plusMillis(100));
+
+    processEvent("late", "cancel");
+    runFor(MAX_LATENESS);
+
+    assertTimelyFirings("late", "busy", "idle");
+  }
+
+  @Test
+  void newLeaderLearnsOfBufferedInput() {
+    armTimersAndSubmitBacklog("timely", "idle");
+    CompletableFuture<Outcome> outcome = submitEvent("timely", "cancel");
+    runFor(Duration.ofMillis(500));
+
+    failOver();
+    awaitProcessed(List.of(outcome));
+    runFor(MAX_LATENESS);
+
+    assertTimelyFirings("idle");
+  }
+
+  @Test
+  void callResultDoesNotLetATimerOvertakeBufferedInput() {
+    services.latency = Duration.ofMillis(2_100);
+    armTimers("timely", "idle");
+    processEvent("timely", "call async");
+    submitBacklog();
+
+    processEvent("timely", "cancel");
+    runFor(MAX_LATENESS);
+
+    assertTimelyFirings("idle");
+  }
+
+  @Test
+  void timerIsTimelyIfTheBufferDoesNotFitIntoTheBacklog() {
+    limitBacklog(1 << 20);
+    armTimersAndSubmitBacklog("busy");
+
+    var _ = submitEvent("busy", "work");
+    waitUntil("the timer fires", () -> !latenessByKey.isEmpty());
+
+    assertTimelyFirings("busy");
+  }
+
+  @Test
+  void timerIsTimelyIfTheProducerIsCutOffAfterItsAnnouncement() {
+    armTimersAndSubmitBacklog("busy");
+    var _ = submitEvent("busy", "work");
+    runFor(Duration.ofSeconds(1));
+
+    cluster.getNodes().forEach(node -> cluster.getNetwork().blockLink(CLIENT_HOST, node.getHost()));
+    waitUntil("the timer fires", () -> !latenessByKey.isEmpty());
+
+    assertTimelyFirings("busy");
+  }
+
+  @Test
+  void callOfAnotherProducerDoesNotWaitForSpilledInputs() {
+    services.latency = Duration.ofSeconds(3);
+    armTimers("timely");
+    Producer otherProducer = openProducer(ProducerSettings.anonymous());
+    CompletableFuture<Outcome> outcome = otherProducer.submit(ITEMS, "caller", "call");
+    runFor(Duration.ofMillis(200));
+    submitBacklog();
+    runFor(Duration.ofMillis(200));
+    var _ = otherProducer.submit(ITEMS, "timely", "cancel");
+
+    runFor(services.latency.plusSeconds(1));
+
+    assertThat(outcome).as("outcome of the input with a call").isDone();
+    assertThat(workCount).isLessThan(5_000);
+  }
+
+  private void armTimersAndSubmitBacklog(String... keys) {
+    armTimers(keys);
+    submitBacklog();
+  }
+
+  private void armTimers(String... keys) {
+    startCluster();
+    dueTime = getTrueTime().plusSeconds(2);
+    processEvents(List.of(keys), "arm");
+  }
+
+  private void submitBacklog() {
+    for (String key : createNames("other", 20_000)) {
+      var _ = submitEvent(key, "work");
+    }
+  }
+
+  private void assertTimelyFirings(String... expectedKeys) {
+    assertThat(latenessByKey).as("timers that fired").containsOnlyKeys(expectedKeys);
+    assertThat(latenessByKey.values()).allMatch(lateness -> lateness.compareTo(MAX_LATENESS) < 0);
+  }
+}
