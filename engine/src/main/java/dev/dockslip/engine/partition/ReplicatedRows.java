@@ -190,6 +190,7 @@ final class ReplicatedRows {
         && frozenChanges == null
         && hasProgress
         && (isRequested
+            || cache.hasManyTombstones()
             || cache.getActiveBytes() >= checkpointFraction * maxDirtyBytes / 2
             || cache.getCopiedBytes() / MAX_COPIES_PER_DIRTY_BYTE >= maxDirtyBytes)) {
       checkpointFraction = 1;

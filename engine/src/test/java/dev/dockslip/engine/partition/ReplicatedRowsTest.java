@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.SectionedRow;
+import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.limit.EngineLimits;
 import dev.dockslip.engine.limit.MemoryBudgets;
 import dev.dockslip.engine.limit.MemoryUse;
@@ -27,12 +28,7 @@ class ReplicatedRowsTest {
   void smallPatchesOfOneLargeRowCauseACheckpoint() {
     PartitionStore store = new InMemoryStateStore().openPartition(0);
     ReplicatedRows rows = new ReplicatedRows(store, MAX_DIRTY_BYTES, 0, new InlineListener());
-    Journal journal =
-        new Journal(
-            new RowCache(new InMemoryStateStore().openPartition(0)),
-            0,
-            EngineLimits.DEFAULT,
-            new MemoryBudgets(1 << 30).openAccount(MemoryUse.UNCOMMITTED_ENTRIES));
+    Journal journal = createJournal();
     byte[] key = new KeyId("item", "a").createValueRowKey("document");
 
     for (int index = 1; index <= 2000; index++) {
@@ -47,6 +43,31 @@ class ReplicatedRowsTest {
 
     assertThat(store.getCheckpoint().index()).isGreaterThan(100);
     assertThat(store.get(key)).isEqualTo(createValue((int) store.getCheckpoint().index()));
+  }
+
+  @Test
+  void manyDeletionsCauseACheckpoint() {
+    PartitionStore store = new InMemoryStateStore().openPartition(0);
+    ReplicatedRows rows = new ReplicatedRows(store, /* maxDirtyBytes= */ 1 << 30, 0, new InlineListener());
+    Journal journal = createJournal();
+
+    for (int index = 1; index <= 30; index++) {
+      for (int rowIndex = 0; rowIndex < 10_000; rowIndex++) {
+        journal.delete(Table.TIMER_HINT.startKey().writeLong(index).writeLong(rowIndex).toByteArray());
+      }
+      rows.applyEntries(
+          List.of(new Entry(index, 1, Entry.Type.COMMAND, journal.sealEntry().get())));
+    }
+
+    assertThat(store.getCheckpoint().index()).isPositive();
+  }
+
+  private static Journal createJournal() {
+    return new Journal(
+            new RowCache(new InMemoryStateStore().openPartition(0)),
+            0,
+            EngineLimits.DEFAULT,
+            new MemoryBudgets(1 << 30).openAccount(MemoryUse.UNCOMMITTED_ENTRIES));
   }
 
   private static byte[] createValue(int index) {

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -23,6 +24,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.SstFileMetaData;
+import org.rocksdb.TableProperties;
 import org.rocksdb.Status;
 
 /**
@@ -44,6 +46,9 @@ final class Generation {
   /** Bounds the part of a checkpoint's duration that depends on the size of deleted prefixes. */
   private static final int MAX_PREFIX_TOMBSTONE_COUNT = 65_536;
 
+  /** A compaction for tombstones rewrites at most this many entries for each of them. */
+  private static final int MAX_ENTRIES_PER_TOMBSTONE = 16;
+
   private static final Duration COMPACTION_POLL_INTERVAL = Duration.ofMillis(10);
 
   final int partition;
@@ -61,6 +66,9 @@ final class Generation {
 
   /** False while no ordered row has been deleted since {@link #reclaimSpace}. */
   private final AtomicBoolean mayHaveDeletedRows = new AtomicBoolean(true);
+
+  /** False while no ordered row has been deleted since the tombstones were counted. */
+  private final AtomicBoolean hasUncountedTombstones = new AtomicBoolean(true);
 
   /** Whether {@link #pointRows} may be ahead of {@link #checkpoint}. Guarded by this. */
   private boolean hasUnfinishedCheckpoint;
@@ -204,10 +212,24 @@ final class Generation {
         "compact a partition",
         db -> {
           if (mayHaveDeletedRows.getAndSet(false)) {
+            database.options.raiseCompactionRate();
             compactRows(db);
           }
           deleteObsoleteFiles(db);
         });
+  }
+
+  void compactTombstonesIfNeeded() {
+    if (!isCompactionSuspended && hasUncountedTombstones.getAndSet(false)) {
+      database.runCleanup(
+          "compact tombstones",
+          db -> {
+            if (hasManyTombstones(db)) {
+              compactRows(db);
+              deleteObsoleteFiles(db);
+            }
+          });
+    }
   }
 
   boolean isCompacting() {
@@ -242,7 +264,6 @@ final class Generation {
   }
 
   private void compactRows(RocksDB db) throws RocksDBException {
-    database.options.raiseCompactionRate();
     try {
       db.compactRange(columnFamily);
     } catch (RocksDBException e) {
@@ -250,8 +271,21 @@ final class Generation {
       if (e.getStatus() == null || e.getStatus().getCode() != Status.Code.Incomplete) {
         throw e;
       }
-      mayHaveDeletedRows.set(true);
+      recordDeletions();
     }
+  }
+
+  private void recordDeletions() {
+    mayHaveDeletedRows.set(true);
+    hasUncountedTombstones.set(true);
+  }
+
+  private boolean hasManyTombstones(RocksDB db) throws RocksDBException {
+    Collection<TableProperties> files = db.getPropertiesOfAllTables(columnFamily).values();
+    long tombstoneCount = files.stream().mapToLong(TableProperties::getNumDeletions).sum();
+    return tombstoneCount >= RowCache.MAX_TOMBSTONE_COUNT
+        && tombstoneCount * MAX_ENTRIES_PER_TOMBSTONE
+            >= files.stream().mapToLong(TableProperties::getNumEntries).sum();
   }
 
   /** Patches are not idempotent, so rows must never be newer than their checkpoint. */
@@ -299,7 +333,7 @@ final class Generation {
       hasStartedCommit = true;
       ingestFiles(List.of(file), newCheckpoint);
       if (writer.getDeletionCount() > manifestDeletionCount) {
-        mayHaveDeletedRows.set(true);
+        recordDeletions();
       }
     }
   }
@@ -311,7 +345,7 @@ final class Generation {
     try (CheckpointBatch batch = new CheckpointBatch(database, columnFamily)) {
       batch.writeCheckpoint(db, newCheckpoint, manifest, changes);
     }
-    mayHaveDeletedRows.set(true);
+    recordDeletions();
     checkpoint = newCheckpoint;
   }
 

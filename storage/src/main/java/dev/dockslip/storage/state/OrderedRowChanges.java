@@ -78,6 +78,10 @@ final class OrderedRowChanges {
     return false;
   }
 
+  long getTombstoneCount() {
+    return entries.getTombstoneCount();
+  }
+
   long getUsedBytes() {
     return entries.getUsedBytes() + prefixBytes;
   }

@@ -19,6 +19,12 @@ final class OrderedRowTable {
   private final NavigableMap<byte[], OrderedRowPage> pages = new TreeMap<>(RowKeys.ORDER);
 
   private long usedBytes;
+  private long tombstoneCount;
+
+  /** Returns the number of tombstones written, including those that were replaced since. */
+  long getTombstoneCount() {
+    return tombstoneCount;
+  }
 
   long getUsedBytes() {
     return usedBytes;
@@ -52,6 +58,7 @@ final class OrderedRowTable {
       removeRows(page, index, index + 1);
       return;
     }
+    tombstoneCount += value == null ? 1 : 0;
     usedBytes -= page.getUsedBytes();
     if (index >= 0) {
       page.setValue(index, value);

@@ -53,6 +53,7 @@ public final class RocksDbStateStore implements StateStore {
               store.database, store.currentGenerations.values(), directory.toFile()::getUsableSpace)
           .startPolling();
       store.recoverGenerations();
+      new TombstoneCompactor(store.database, store.currentGenerations.values()).startPolling();
     } catch (RuntimeException e) {
       store.close();
       throw e;

@@ -40,6 +40,9 @@ public final class RowCache implements RowReader {
   /** The positions of {@link #listPointKeys} are below this. */
   public static final long POSITION_COUNT = 1L << Integer.SIZE;
 
+  /** A scan passes this many deleted rows in about 0.2 s. */
+  static final int MAX_TOMBSTONE_COUNT = 1 << 18;
+
   /** A table that filled at the current bound stays below this multiple of it, as a rule. */
   private static final double MAX_RETAINED_TABLE_RATIO = 1.5;
 
@@ -226,6 +229,11 @@ public final class RowCache implements RowReader {
   /** Returns the memory of the rows that were used since the last {@link #freezeChanges}. */
   public long getActiveBytes() {
     return active.pointRows.getUsedBytes() + active.orderedRows.getUsedBytes();
+  }
+
+  /** Returns whether the active changes need a checkpoint, so that their tombstones can go. */
+  public boolean hasManyTombstones() {
+    return active.orderedRows.getTombstoneCount() >= MAX_TOMBSTONE_COUNT;
   }
 
   /** Returns the size of all reads and writes of point rows since {@link #freezeChanges}. */

@@ -23,12 +23,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.PerfLevel;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
@@ -76,6 +78,39 @@ final class RocksDbStateStoreTest extends StateStoreContractTest {
     Files.delete(writeManyFilesAndFindLast());
 
     assertThatThrownBy(this::openStore).isInstanceOf(CorruptStateStoreException.class);
+  }
+
+  @Test
+  void firstScanAfterARestartPassesFewTombstones() throws Exception {
+    List<byte[]> keys =
+        IntStream.rangeClosed(0, RowCache.MAX_TOMBSTONE_COUNT).mapToObj(index -> toBytes("map/" + index)).toList();
+    PartitionStore partition = store.openPartition(0);
+    RowCache cache = new RowCache(partition);
+    keys.forEach(key -> cache.put(key, key));
+    partition.writeCheckpoint(new Checkpoint(1, 1), cache.freezeChanges());
+    cache.releaseFrozenChanges();
+
+    keys.subList(1, keys.size()).forEach(cache::delete);
+    partition.writeCheckpoint(new Checkpoint(2, 1), cache.freezeChanges());
+    waitUntilTableFileCountIsAtMost(1);
+    store.close();
+
+    try (Database database = openDatabase()) {
+      Generation generation = Generation.open(database, database.initialColumnFamilies.getLast());
+      List<String> scannedKeys = new ArrayList<>();
+      long tombstoneCount =
+          database.call(
+              "count tombstones",
+              db -> {
+                db.setPerfLevel(PerfLevel.ENABLE_COUNT);
+                db.getPerfContext().reset();
+                generation.scan(toBytes("map/"), toBytes("map/"), (key, _) -> scannedKeys.add(toText(key)));
+                return db.getPerfContext().getInternalDeleteSkippedCount();
+              });
+
+      assertThat(scannedKeys).containsExactly("map/0");
+      assertThat(tombstoneCount).as("tombstones that the first scan passed").isLessThan(1000);
+    }
   }
 
   @Test

@@ -4,7 +4,6 @@ import static dev.dockslip.storage.state.TestRows.toBytes;
 import static dev.dockslip.storage.state.TestRows.toText;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +20,7 @@ final class TombstoneScanTest {
   private final PartitionStore rows = new InMemoryStateStore().openPartition(0);
   private final PartitionStore store = createStore();
   private long passedTombstoneCount;
-  private RowCache cache = createCache();
+  private final RowCache cache = createCache();
 
   @Test
   void scanPassesLeadingTombstonesOnlyOnce() {
@@ -52,19 +51,6 @@ final class TombstoneScanTest {
     cache.put(toBytes(createKey(500)), toBytes("value"));
 
     assertSecondScanIsShort(createKey(500));
-  }
-
-  @Test
-  @ExpectedFailure(bugs = "STORAGE-F5", message = "tombstones that the first scan passed")
-  void firstScanAfterARestartPassesFewTombstones() {
-    fillAndDelete(0, ROW_COUNT - 1);
-    scanKeys();
-    passedTombstoneCount = 0;
-
-    cache = createCache();
-
-    assertThat(scanKeys()).containsExactly(createKey(ROW_COUNT - 1));
-    assertThat(passedTombstoneCount).as("tombstones that the first scan passed").isLessThan(1000);
   }
 
   private static String createKey(int index) {
