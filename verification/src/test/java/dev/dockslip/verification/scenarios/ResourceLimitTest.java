@@ -117,12 +117,14 @@ class ResourceLimitTest extends SimulatedScenario {
     eventHandler = (context, event) -> context.state(TEXT).set(event);
     startCluster();
     writeValues(100);
+    // Followers apply entries after the leader, and are idle only then.
+    runFor(Duration.ofSeconds(1));
     assertThat(cluster.getNodes()).allMatch(node -> countStoredValues(node) == 0);
 
     cluster.getNodes().forEach(node -> node.setMaxRowBytes(20L * VALUE_BYTES));
     runFor(Duration.ofSeconds(1));
 
-    assertThat(cluster.getNodes()).allMatch(node -> countStoredValues(node) == 100);
+    assertThat(cluster.getNodes()).extracting(this::countStoredValues).containsOnly(100L);
   }
 
   @Test
