@@ -1,4 +1,4 @@
-# STORAGE-F5: every scan of a map passed all its removed entries (partly fixed)
+# STORAGE-F5: every scan of a map passed all its removed entries
 
 **Found by** the independent storage tester.
 
@@ -10,10 +10,16 @@ another key's timer was 30 s late.
 **Fix.** `EmptyRanges` remembers up to 256 ranges without a row that took a scan 1 ms or more, and later scans seek past them. Setting
 a row splits its range. The ranges outlast checkpoints and terms.
 
-**Test.** `TombstoneScanTest`, and `RowCacheModel`, whose clock now makes half of all searches slow. The open part has an expected
-failure, `firstScanAfterARestartPassesFewTombstones`.
+The first scan on each replica still passed them all. So 262,144 tombstones in memory now start a checkpoint, and `TombstoneCompactor`
+compacts a partition whose table files hold that many, if they are a sixteenth of its entries. Until that compaction has ended, and below those
+bounds, a first scan costs what it did: 0.7 s per million, by the figure above.
 
-**Still open.** The first scan on each replica, and after each restart, passes the tombstones that RocksDB has not compacted:
-0.7 s per million by the figure above. A compaction that deletions trigger would shorten that, and was not tried.
+**Rejected without a run.** Compacting the range of each long run of deletions: fired timer hints form one in every checkpoint. Releasing the
+monitor during a scan: clients' reads run on the partition's own thread.
 
-**Cost.** Two readings of the clock per scanned row, and a lookup in a small tree per ordered write. Not measured.
+**Test.** `TombstoneScanTest`, `RowCacheModel`, `ReplicatedRowsTest.manyDeletionsCauseACheckpoint` and
+`RocksDbStateStoreTest.firstScanAfterARestartPassesFewTombstones`. The last replaces an expected failure of that name, whose mock store
+could never compact. It has the same limit, and reads RocksDB's own count.
+
+**Cost.** Two readings of the clock per scanned row, a lookup in a small tree per ordered write, and up to 16 rewritten entries per
+deletion. Not measured.

@@ -253,14 +253,15 @@ The review also ran these checks:
 
 ## Open failures
 
-These reproduce at `2e1ca19c`. The first is not fixed.
+These reproduced at `2e1ca19c`. Both suspicions were confirmed and fixed later, as [K1](bug-K1-timers-behind-input.md) and
+[K2](bug-K2-false-handler-timeout.md).
 
 | symptom | seeds | evidence |
 | --- | --- | --- |
 | `TimersTimely`: up to 8.1 s late | 14307395, 14311421, 14311594 | All have `maxBufferBytes` of 16 KiB and links of 30 ms, and run 35 to 80 handlers/s against a backlog. Suspected: `Leader.beginRound` holds all timers behind the oldest queued input of any key |
 | `Progress`: a producer lacks outcomes after 5 minutes | 14312081, 14313585 | Both have a `maxDetailBytes` of 64, and the cluster is idle. Each query returns one or two replies and `ACCEPTED` for the rest, and `PartitionSender` asks again only after 10 s. The answer is cut at `maxDetailBytes`. Fixed: a query that completes an input is repeated at once (`InputLedgerTest`), and both seeds pass |
 
-After that fix, seeds 14401090 and 14402689 fail `FailuresHaveCause`, with a handler timeout of 50 ms. Not fixed.
+After that fix, seeds 14401090 and 14402689 fail `FailuresHaveCause`, with a handler timeout of 50 ms.
 Suspected: a run has returned, and times out while its result waits in the mailbox.
 
 ## Review of changes to the tests

@@ -11,7 +11,8 @@ import java.util.concurrent.TimeUnit;
  *       new input is still refused.
  *   <li>A producer resends after an outage. It has to send its whole buffer within the grace
  *       period, or its later inputs cannot cancel their timers.
- *   <li>A timer waits for an {@link Announcements announced} input, so its producer has to send its buffer up to that input.
+ *   <li>A timer waits for an {@link Announcements announced} input, so its producer has to send its
+ *       buffer up to that input.
  * </ul>
  */
 final class InboxSpill {
@@ -41,7 +42,8 @@ final class InboxSpill {
   }
 
   boolean isActive() {
-    return isProducerUrgent() || ((isResendSlow || arrivals.hasUrgentRequest()) && inboxQuota.hasSpareCapacity());
+    return isProducerUrgent()
+        || ((isResendSlow || arrivals.hasUrgentRequest()) && inboxQuota.hasSpareCapacity());
   }
 
   void countSpilledInput(int byteCount) {

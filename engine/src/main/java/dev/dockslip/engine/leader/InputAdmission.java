@@ -99,7 +99,8 @@ final class InputAdmission {
     if (request.epoch() >= announcer.epoch) {
       arrivals
           .getAnnouncements()
-          .addInputs(request, caller.session(), announcer, context.clock().getTimerTime(arrivalNanos));
+          .addInputs(
+              request, caller.session(), announcer, context.clock().getTimerTime(arrivalNanos));
     }
     context.host().respond(caller, new Response.Done());
   }
@@ -225,11 +226,17 @@ final class InputAdmission {
       return null;
     }
     recordLatencyAfterCommit(request);
-    return event == null ? null : startEvent(row, event, request, request.arrivalTime(), isSpilling);
+    return event == null
+        ? null
+        : startEvent(row, event, request, request.arrivalTime(), isSpilling);
   }
 
   private @Nullable Execution startEvent(
-      KeyRow row, Trigger.Event event, QueuedRequest request, long arrivalTime, boolean isSpilling) {
+      KeyRow row,
+      Trigger.Event event,
+      QueuedRequest request,
+      long arrivalTime,
+      boolean isSpilling) {
     if (!isSpilling) {
       return starter.startEvent(row, event, arrivalTime);
     }

@@ -82,8 +82,8 @@ final class InvocationStarter {
 
   /**
    * Starts the first due timer of the key at {@code cursor}. The cursor advances when that key is
-   * busy, has an earlier queued or announced input, has no due timer left or has had its turn, and the
-   * hint is then replaced.
+   * busy, has an earlier queued or announced input, has no due timer left or has had its turn, and
+   * the hint is then replaced.
    */
   @Nullable Execution startTimer(TimerIndex.Cursor cursor) {
     TimerIndex.Hint hint = cursor.getHint();

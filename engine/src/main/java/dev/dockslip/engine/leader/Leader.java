@@ -110,7 +110,8 @@ public final class Leader {
     InboxQuota inboxQuota = new InboxQuota(context);
     idempotencyKeys = new IdempotencyTable(context, inboxQuota);
     streams = new Streams(context);
-    arrivals = new QueuedArrivals(clock.getTimerTime(clock.getNanoTime()), new Announcements(context));
+    arrivals =
+        new QueuedArrivals(clock.getTimerTime(clock.getNanoTime()), new Announcements(context));
     spill = new InboxSpill(clock, arrivals, inboxQuota);
     KeyStore keys = new KeyStore(context, timers, runQueue, inboxQuota, arrivals);
     calls = Calls.resume(context, keys);

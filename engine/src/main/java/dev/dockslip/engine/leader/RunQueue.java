@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The keys that have an open invocation or inbox item to run, served in turn. A key is held back
  * while it has a detached run or is in backoff. <em>Urgent</em> keys, whose inputs keep a due timer
- * waiting, have a queue of their own. So have <em>expedited</em> keys, which pass a backlog of spilled inputs once.
+ * waiting, have a queue of their own. So have <em>expedited</em> keys, which pass a backlog of
+ * spilled inputs once.
  *
  * <p>{@link Table#RUNNABLE_KEY} lists them all. While they exceed the queue's memory, it is filled
  * from that table, in cyclic scans of one page at a time.
@@ -85,7 +86,10 @@ final class RunQueue {
 
   /** Queues a key. It must not overtake those that wait for a scan, so it may join them instead. */
   void add(KeyId keyId) {
-    if (isHeld(keyId) || keys.contains(keyId) || urgentKeys.contains(keyId) || expeditedKeys.contains(keyId)) {
+    if (isHeld(keyId)
+        || keys.contains(keyId)
+        || urgentKeys.contains(keyId)
+        || expeditedKeys.contains(keyId)) {
       return;
     }
     hasUnqueuedKeys |= scanKey != null || isFull();
@@ -230,7 +234,8 @@ final class RunQueue {
   }
 
   private void updateKeyMemory() {
-    keyMemory.setUsedBytes(((long) keys.size() + urgentKeys.size() + expeditedKeys.size()) * QUEUED_KEY_BYTES);
+    keyMemory.setUsedBytes(
+        ((long) keys.size() + urgentKeys.size() + expeditedKeys.size()) * QUEUED_KEY_BYTES);
   }
 
   private void scanNextPage() {

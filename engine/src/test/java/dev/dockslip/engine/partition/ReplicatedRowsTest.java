@@ -48,12 +48,14 @@ class ReplicatedRowsTest {
   @Test
   void manyDeletionsCauseACheckpoint() {
     PartitionStore store = new InMemoryStateStore().openPartition(0);
-    ReplicatedRows rows = new ReplicatedRows(store, /* maxDirtyBytes= */ 1 << 30, 0, new InlineListener());
+    ReplicatedRows rows =
+        new ReplicatedRows(store, /* maxDirtyBytes= */ 1 << 30, 0, new InlineListener());
     Journal journal = createJournal();
 
     for (int index = 1; index <= 30; index++) {
       for (int rowIndex = 0; rowIndex < 10_000; rowIndex++) {
-        journal.delete(Table.TIMER_HINT.startKey().writeLong(index).writeLong(rowIndex).toByteArray());
+        journal.delete(
+            Table.TIMER_HINT.startKey().writeLong(index).writeLong(rowIndex).toByteArray());
       }
       rows.applyEntries(
           List.of(new Entry(index, 1, Entry.Type.COMMAND, journal.sealEntry().get())));
@@ -64,10 +66,10 @@ class ReplicatedRowsTest {
 
   private static Journal createJournal() {
     return new Journal(
-            new RowCache(new InMemoryStateStore().openPartition(0)),
-            0,
-            EngineLimits.DEFAULT,
-            new MemoryBudgets(1 << 30).openAccount(MemoryUse.UNCOMMITTED_ENTRIES));
+        new RowCache(new InMemoryStateStore().openPartition(0)),
+        0,
+        EngineLimits.DEFAULT,
+        new MemoryBudgets(1 << 30).openAccount(MemoryUse.UNCOMMITTED_ENTRIES));
   }
 
   private static byte[] createValue(int index) {

@@ -53,13 +53,17 @@ final class RequestFormats {
                       .writeVarint(request.epoch())
                       .writeList(
                           request.inputs(),
-                          (input, inputWriter) -> inputWriter.writeVarint(input.position()).writeLong(input.keyHash())),
+                          (input, inputWriter) ->
+                              inputWriter.writeVarint(input.position()).writeLong(input.keyHash())),
               reader ->
                   new Request.AnnounceInputs(
                       reader.readVarintAsInt(),
                       reader.readString(),
                       reader.readVarint(),
-                      reader.readList(inputReader -> new AnnouncedInput(inputReader.readVarint(), inputReader.readLong())))),
+                      reader.readList(
+                          inputReader ->
+                              new AnnouncedInput(
+                                  inputReader.readVarint(), inputReader.readLong())))),
           new MessageFormat<>(
               60,
               Request.OpenNamedProducer.class,

@@ -24,8 +24,8 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.SstFileMetaData;
-import org.rocksdb.TableProperties;
 import org.rocksdb.Status;
+import org.rocksdb.TableProperties;
 
 /**
  * The rows of a partition from one snapshot installation to the next, with the point rows in a

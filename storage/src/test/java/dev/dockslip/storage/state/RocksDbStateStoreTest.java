@@ -83,7 +83,9 @@ final class RocksDbStateStoreTest extends StateStoreContractTest {
   @Test
   void firstScanAfterARestartPassesFewTombstones() throws Exception {
     List<byte[]> keys =
-        IntStream.rangeClosed(0, RowCache.MAX_TOMBSTONE_COUNT).mapToObj(index -> toBytes("map/" + index)).toList();
+        IntStream.rangeClosed(0, RowCache.MAX_TOMBSTONE_COUNT)
+            .mapToObj(index -> toBytes("map/" + index))
+            .toList();
     PartitionStore partition = store.openPartition(0);
     RowCache cache = new RowCache(partition);
     keys.forEach(key -> cache.put(key, key));
@@ -104,7 +106,8 @@ final class RocksDbStateStoreTest extends StateStoreContractTest {
               db -> {
                 db.setPerfLevel(PerfLevel.ENABLE_COUNT);
                 db.getPerfContext().reset();
-                generation.scan(toBytes("map/"), toBytes("map/"), (key, _) -> scannedKeys.add(toText(key)));
+                generation.scan(
+                    toBytes("map/"), toBytes("map/"), (key, _) -> scannedKeys.add(toText(key)));
                 return db.getPerfContext().getInternalDeleteSkippedCount();
               });
 

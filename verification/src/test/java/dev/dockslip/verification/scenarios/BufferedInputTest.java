@@ -26,7 +26,19 @@ class BufferedInputTest extends SimulatedScenario {
 
   BufferedInputTest() {
     EngineLimits limits = EngineLimits.DEFAULT;
-    nodeSettings = nodeSettings.withLimits(new EngineLimits(limits.fullEntryBytes(), limits.maxEntryBytes(), limits.maxUncommittedEntryCount(), limits.maxRoundStepCount(), /* maxDetachedRunCount= */ 20, limits.pageRowCount(), limits.maxBlockBytes(), limits.maxDetailBytes(), limits.maxCallWindowCount(), limits.maxUndeliveredBytesPerKey()));
+    nodeSettings =
+        nodeSettings.withLimits(
+            new EngineLimits(
+                limits.fullEntryBytes(),
+                limits.maxEntryBytes(),
+                limits.maxUncommittedEntryCount(),
+                limits.maxRoundStepCount(),
+                /* maxDetachedRunCount= */ 20,
+                limits.pageRowCount(),
+                limits.maxBlockBytes(),
+                limits.maxDetailBytes(),
+                limits.maxCallWindowCount(),
+                limits.maxUndeliveredBytesPerKey()));
     eventHandler =
         (context, event) -> {
           switch (event) {
