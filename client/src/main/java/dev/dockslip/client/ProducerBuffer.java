@@ -179,8 +179,11 @@ final class ProducerBuffer {
     lock.lock();
     try {
       Iterator<PendingInput> newestFirst = queue.inputs.descendingIterator();
-      PendingInput input;
-      while (newestFirst.hasNext() && (input = newestFirst.next()).getPosition() > position) {
+      while (newestFirst.hasNext()) {
+        PendingInput input = newestFirst.next();
+        if (input.getPosition() <= position) {
+          break;
+        }
         inputs.add(input);
       }
     } finally {
