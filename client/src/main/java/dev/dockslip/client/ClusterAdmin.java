@@ -38,6 +38,22 @@ public final class ClusterAdmin {
         statuses -> ClusterStatus.create(router.getPlacement(), statuses, router::describeLink));
   }
 
+  /** The format of a new cluster, or of one with a dead member, lags behind what its nodes know. */
+  CompletableFuture<Boolean> checkNodeSupport(int minVersion) {
+    if (router.getPlacement().formatVersion() >= minVersion) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return getStatus()
+        .thenApply(
+            status ->
+                status.nodes().stream()
+                        .filter(ClusterStatus.NodeState::reachable)
+                        .mapToInt(ClusterStatus.NodeState::maxFormatVersion)
+                        .min()
+                        .orElse(0)
+                    >= minVersion);
+  }
+
   /**
    * Sends {@code request} to every node, and combines the responses that arrive within {@code
    * timeout}, by node id. An exception of {@code combiner} fails the result.

@@ -21,7 +21,8 @@ final class FailedInputScan {
 
   void start(String producer, long firstPosition, long lastPosition) {
     var unused =
-        checkNodeSupport()
+        new ClusterAdmin(router)
+            .checkNodeSupport(Request.ListFailedInputs.MIN_FORMAT_VERSION)
             .whenComplete(
                 (isSupported, failure) -> {
                   if (failure != null) {
@@ -32,24 +33,6 @@ final class FailedInputScan {
                     result.complete(null);
                   }
                 });
-  }
-
-  /** The format of a new cluster, or of one with a dead member, lags behind what its nodes know. */
-  private CompletableFuture<Boolean> checkNodeSupport() {
-    int minVersion = Request.ListFailedInputs.MIN_FORMAT_VERSION;
-    if (router.getPlacement().formatVersion() >= minVersion) {
-      return CompletableFuture.completedFuture(true);
-    }
-    return new ClusterAdmin(router)
-        .getStatus()
-        .thenApply(
-            status ->
-                status.nodes().stream()
-                        .filter(ClusterStatus.NodeState::reachable)
-                        .mapToInt(ClusterStatus.NodeState::maxFormatVersion)
-                        .min()
-                        .orElse(0)
-                    >= minVersion);
   }
 
   private void requestFirstPages(String producer, long firstPosition, long lastPosition) {

@@ -23,6 +23,7 @@ final class ProducerOpening {
   private final long instanceId;
   private final Map<Integer, Response.ProducerState> partitionStates = new HashMap<>();
   private final List<PartitionCall<?>> calls = new ArrayList<>();
+  private boolean opensConditionally;
 
   ProducerOpening(Router router, ProducerSettings settings, CompletableFuture<Producer> result) {
     this.router = router;
@@ -35,13 +36,25 @@ final class ProducerOpening {
     String name = settings.name();
     if (name == null) {
       createProducer("anonymous-" + router.getLoop().createUniqueName(), ANONYMOUS_EPOCH);
-    } else {
-      openPartition(router.findPartition(name), name, ALLOCATE_EPOCH);
+      return;
     }
+    int firstPartition = router.findPartition(name);
+    var unused =
+        new ClusterAdmin(router)
+            .checkNodeSupport(Request.OpenNamedProducer.MIN_FORMAT_VERSION)
+            .whenComplete(
+                (isSupported, failure) -> {
+                  if (failure != null) {
+                    result.completeExceptionally(failure);
+                  } else {
+                    opensConditionally = isSupported;
+                    openPartition(firstPartition, name, ALLOCATE_EPOCH);
+                  }
+                });
   }
 
   private void openPartition(int partition, String name, long epoch) {
-    if (router.getPlacement().formatVersion() >= Request.OpenNamedProducer.MIN_FORMAT_VERSION) {
+    if (opensConditionally) {
       openConditionally(partition, name, epoch);
       return;
     }

@@ -138,6 +138,9 @@ class ConcurrentProducerTest {
                 .toList();
         return new Response.Metadata(1, placement, leaders, List.of("shipment"), List.of());
       }
+      if (request instanceof Request.GetNodeStatus) {
+        return ScriptedCluster.createNodeStatus(placement, 1);
+      }
       if (request instanceof Request.OpenProducer) {
         return new Response.ProducerOpened(1, 0, 0);
       }

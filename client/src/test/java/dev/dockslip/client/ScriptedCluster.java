@@ -240,6 +240,8 @@ final class ScriptedCluster implements Network {
         responder.accept(new Response.Done());
       } else if (frame.message() instanceof Request.GetMetadata) {
         responder.accept(node.getMetadata());
+      } else if (frame.message() instanceof Request.GetNodeStatus) {
+        responder.accept(createNodeStatus(placement, node.id));
       } else {
         exchanges.add(
             new Exchange<>(
@@ -268,5 +270,16 @@ final class ScriptedCluster implements Network {
         loop.execute(() -> listener.onFrame(this, bytes));
       }
     }
+  }
+
+  /** Returns the status of a node that supports no newer format than that of {@code placement}. */
+  static Response.NodeStatus createNodeStatus(Placement placement, int nodeId) {
+    return new Response.NodeStatus(
+        placement.findMember(nodeId),
+        placement.version(),
+        placement.formatVersion(),
+        /* controllerId= */ 0,
+        List.of(),
+        List.of());
   }
 }

@@ -169,6 +169,25 @@ class ResumePositionTest extends SimulatedScenario {
     limitBacklog(400_000);
     startCluster();
     waitUntilFormatIsRaised();
+
+    assertRefusedPositionIsNotAccepted();
+  }
+
+  @Test
+  void refusedPositionIsNotAcceptedBeforeTheFormatIsRaised() {
+    limitBacklog(400_000);
+    maxFormatVersion = FormatVersions.MIN;
+    startCluster();
+    cluster.getNodes().forEach(node -> node.setMaxFormatVersion(FormatVersions.MAX));
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    cluster.getNodes().subList(0, 2).forEach(SimulatedNode::start);
+    runFor(Duration.ofSeconds(10));
+
+    assertRefusedPositionIsNotAccepted();
+    assertThat(cluster.findNewestPlacement().formatVersion()).isEqualTo(2);
+  }
+
+  private void assertRefusedPositionIsNotAccepted() {
     awaitResult(client.getAdmin().pauseKey(ITEMS.name(), "key-1"));
     source = openProducer(SOURCE.withAcknowledgement(ProducerSettings.Acknowledgement.ACCEPTED));
     Submission large = Submission.of(ITEMS, "key-1", createRandomText(20_000));
