@@ -53,7 +53,7 @@ class HttpConnectionTest {
                               List.of(request.getParameter("name")),
                               request.headers().contains("Previous")))
                   .handleChunks(_ -> new DeferredHandler()),
-              Route.post("/deferred", Role.PRODUCE)
+              Route.post("/deferred", Role.ADMIN)
                   .acceptBody(MAX_BODY_BYTES, Json.MEDIA_TYPE)
                   .handleChunks(_ -> new DeferredHandler())),
           new LoopbackAuthorizer());
@@ -160,7 +160,7 @@ class HttpConnectionTest {
     assertThat(pendingResponses).hasSize(expectedStartedCount);
 
     pendingResponses.getFirst().complete(ApiResponse.ofJson(List.of()));
-    channel.runPendingTasks();
+    runPendingTasks();
     assertThat(pendingResponses).hasSize(2);
   }
 
@@ -170,7 +170,7 @@ class HttpConnectionTest {
 
     channel.close().syncUninterruptibly();
     pendingResponses.getFirst().complete(ApiResponse.ofJson(List.of()));
-    channel.runPendingTasks();
+    runPendingTasks();
 
     assertThat(pendingResponses).hasSize(1);
   }
@@ -296,7 +296,7 @@ class HttpConnectionTest {
     assertThat(pendingResponses).isEmpty();
 
     channel.unsafe().outboundBuffer().setUserDefinedWritability(1, true);
-    channel.runPendingTasks();
+    runPendingTasks();
     assertThat(pendingResponses).hasSize(1);
   }
 
@@ -306,7 +306,7 @@ class HttpConnectionTest {
     sendText(channel, createHead("POST /write/a", "Previous: 1\r\n").repeat(3));
     pendingResponses.get(1).complete(large);
     pendingResponses.get(2).complete(large);
-    channel.runPendingTasks();
+    runPendingTasks();
     EmbeddedChannel second = openChannel();
     sendText(second, createHead("POST /deferred", ""));
     pendingResponses.get(3).complete(large);
@@ -314,7 +314,7 @@ class HttpConnectionTest {
 
     channel.close().syncUninterruptibly();
     pendingResponses.getFirst().complete(large);
-    channel.runPendingTasks();
+    runPendingTasks();
 
     assertThat(uploadPartially(second)).isEmpty();
   }
@@ -363,6 +363,13 @@ class HttpConnectionTest {
 
     channel.close().syncUninterruptibly();
     assertThat(eventSinks).isEmpty();
+  }
+
+  /** A command starts two iterations of the event loop after the task that runs it. */
+  private void runPendingTasks() {
+    for (int iteration = 0; iteration < 4; iteration++) {
+      channel.runPendingTasks();
+    }
   }
 
   private void completeResponses(ApiResponse response) {

@@ -290,8 +290,12 @@ abstract class SimulatedScenario {
   }
 
   DockslipClient connectClient(SimulatedClient process) {
+    return connectClient(process, cluster.getClientAddresses());
+  }
+
+  DockslipClient connectClient(SimulatedClient process, List<String> addresses) {
     CompletableFuture<DockslipClient> connected = new CompletableFuture<>();
-    process.connect(ClientSettings.DEFAULTS, connected::complete);
+    process.connect(addresses, ClientSettings.DEFAULTS, connected::complete);
     return awaitResult(connected);
   }
 

@@ -114,6 +114,7 @@ class StaleCopyTest extends RecoveryScenario {
     assertNodeStopsAtEachStart(3);
 
     assertThat(cluster.findLeader(0)).contains(getNode(4));
+    assertThat(readCountWithNewClient(List.of(getNode(4).getClientAddress()))).isEqualTo(2);
   }
 
   @Test
@@ -253,7 +254,13 @@ class StaleCopyTest extends RecoveryScenario {
   }
 
   private int readCountWithNewClient() {
-    client = connectClient(new SimulatedClient(cluster, CLIENT_HOST + simulator.getNowNanos()));
+    return readCountWithNewClient(cluster.getClientAddresses());
+  }
+
+  private int readCountWithNewClient(List<String> addresses) {
+    client =
+        connectClient(
+            new SimulatedClient(cluster, CLIENT_HOST + simulator.getNowNanos()), addresses);
     return readCount("key");
   }
 

@@ -4,6 +4,7 @@ import dev.dockslip.client.ClientSettings;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.DockslipException;
 import dev.dockslip.protocol.transport.Network;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -24,15 +25,17 @@ public final class SimulatedClient {
 
   /** Connects, retrying for as long as the process lives, and then runs {@code onConnected}. */
   public void connect(ClientSettings settings, Consumer<DockslipClient> onConnected) {
+    connect(cluster.getClientAddresses(), settings, onConnected);
+  }
+
+  /** Connects through {@code addresses} instead of the founders' addresses. */
+  public void connect(
+      List<String> addresses, ClientSettings settings, Consumer<DockslipClient> onConnected) {
     awaitResult(
         DockslipClient.connectAsync(
-            cluster.getClientAddresses(),
-            settings,
-            process,
-            network,
-            cluster.getSimulator().getRandom().split()),
+            addresses, settings, process, network, cluster.getSimulator().getRandom().split()),
         onConnected,
-        _ -> connect(settings, onConnected));
+        _ -> connect(addresses, settings, onConnected));
   }
 
   /**

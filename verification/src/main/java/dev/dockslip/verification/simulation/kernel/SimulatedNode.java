@@ -191,6 +191,10 @@ public final class SimulatedNode {
     return member.peerAddress().substring(0, member.peerAddress().lastIndexOf(':'));
   }
 
+  public String getClientAddress() {
+    return member.clientAddress();
+  }
+
   public int getStartCount() {
     return startCount;
   }
