@@ -1,6 +1,7 @@
 package dev.dockslip.engine.leader;
 
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Decides when queued inputs move to their keys' inboxes without being run, which is much faster
@@ -22,11 +23,13 @@ final class InboxSpill {
   private final LeaderClock clock;
   private final QueuedArrivals arrivals;
   private final InboxQuota inboxQuota;
+  private final BooleanSupplier areRunsSlow;
   private boolean isResendSlow;
   private long spilledBytes;
   private long spilledCount;
 
-  InboxSpill(LeaderClock clock, QueuedArrivals arrivals, InboxQuota inboxQuota) {
+  InboxSpill(LeaderClock clock, QueuedArrivals arrivals, InboxQuota inboxQuota, BooleanSupplier areRunsSlow) {
+    this.areRunsSlow = areRunsSlow;
     this.clock = clock;
     this.arrivals = arrivals;
     this.inboxQuota = inboxQuota;
@@ -41,7 +44,13 @@ final class InboxSpill {
     }
   }
 
+  /** Fast handlers run instead, because a spill would only double the partition's work. */
   boolean isActive() {
+    return isQueueUrgent() && areRunsSlow.getAsBoolean();
+  }
+
+  /** Returns whether one of the three cases holds, so that admission needs a longer turn. */
+  boolean isQueueUrgent() {
     return isProducerUrgent()
         || ((isResendSlow || arrivals.hasUrgentRequest()) && inboxQuota.hasSpareCapacity());
   }

@@ -64,6 +64,7 @@ public final class Leader {
   private final InputAdmission admission;
   private final QueuedArrivals arrivals;
   private final InboxSpill spill;
+  private final RunCostMeter runCosts = new RunCostMeter();
   private final Subscriptions subscriptions;
   private final RequestRouter router;
   private final WorkShares.Share dueTimerShare;
@@ -83,6 +84,7 @@ public final class Leader {
   private boolean areHandlersStopped;
 
   private int roundStepCount;
+  private long runStartNanos;
   private long lastTickNanos;
   private long nextSampleNanos;
 
@@ -112,7 +114,7 @@ public final class Leader {
     streams = new Streams(context);
     arrivals =
         new QueuedArrivals(clock.getTimerTime(clock.getNanoTime()), new Announcements(context));
-    spill = new InboxSpill(clock, arrivals, inboxQuota);
+    spill = new InboxSpill(clock, arrivals, inboxQuota, () -> runCosts.areHandlersSlow() || !runQueue.canDetachRun());
     KeyStore keys = new KeyStore(context, timers, runQueue, inboxQuota, arrivals);
     calls = Calls.resume(context, keys);
     DeadLetters deadLetters = new DeadLetters(journal, streams);
@@ -178,7 +180,7 @@ public final class Leader {
     WorkShares.Share spillShare =
         new WorkShares.Share(
             SPILL_STEPS_PER_TURN,
-            () -> spill.isActive() && admission.hasWork(),
+            () -> spill.isQueueUrgent() && admission.hasWork(),
             admission::admitNext);
     WorkShares.Share urgentKeyShare =
         new WorkShares.Share(
@@ -303,6 +305,7 @@ public final class Leader {
       if (run != null) {
         quarantine.prepareRun(run);
         run.timerDelayMillis = run.row.data.getFirstDueTime() - clock.getTime();
+        runStartNanos = context.host().getNanoTime();
         return run;
       }
     }
@@ -311,7 +314,9 @@ public final class Leader {
 
   /** Records the result of a run, unless the run was abandoned. */
   public void completeRun(Execution run) {
+    long runEndNanos = context.host().getNanoTime();
     recorder.recordResult(run);
+    runCosts.addRun(runEndNanos - runStartNanos, context.host().getNanoTime() - runEndNanos);
   }
 
   /** Takes the result of a detached run, which is recorded in turn with other work. */

@@ -43,6 +43,10 @@ final class LeaderFixture {
   Runnable loadListener = () -> {};
   boolean areRowsCold;
   long nowNanos;
+
+  /** Makes the engine's own work take time. */
+  long nanosPerClockReading;
+
   long leaderlessNanos;
   int partitionCount = 1;
 
@@ -218,6 +222,7 @@ final class LeaderFixture {
 
     @Override
     public long getNanoTime() {
+      nowNanos += nanosPerClockReading;
       return nowNanos;
     }
 

@@ -8,6 +8,7 @@ import dev.dockslip.api.Context;
 import dev.dockslip.api.FiredTimer;
 import dev.dockslip.api.KeyedHandler;
 import dev.dockslip.engine.NodeSettings;
+import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.limit.EngineLimits;
 import dev.dockslip.engine.limit.MemoryAccount;
 import dev.dockslip.engine.limit.MemoryUse;
@@ -152,6 +153,25 @@ class TimerOrderTest {
     assertThat(leader.getQueuedInputBytes()).isGreaterThan(queuedBytes / 2);
     fixture.runUntilIdle(leader);
     assertThat(leader.getQueuedInputBytes()).isZero();
+  }
+
+  @Test
+  void inputsOfFastHandlersRunInsteadOfBeingSpilled() {
+    fixture.nanosPerClockReading = Duration.ofMillis(1).toNanos() / 10;
+    processEvent("fast driver", "arm");
+    for (int index = 0; index < 5_000; index++) {
+      submitEvent("fast" + index, "work");
+    }
+    submitEvent("fast driver", "cancel");
+    long maxInboxBytes = 0;
+
+    while (leader.hasWork()) {
+      fixture.runRound(leader);
+      maxInboxBytes = Math.max(maxInboxBytes, fixture.journal.getHeader().backlogParts.getBytes(Table.INBOX));
+    }
+
+    assertThat(Duration.ofNanos(fixture.nowNanos)).isGreaterThan(TIMER_DELAY.plusSeconds(1));
+    assertThat(maxInboxBytes).as("size of the spilled inputs").isZero();
   }
 
   @Test
