@@ -6,6 +6,7 @@ import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -38,20 +39,23 @@ public final class ClusterAdmin {
         statuses -> ClusterStatus.create(router.getPlacement(), statuses, router::describeLink));
   }
 
-  /** The format of a new cluster, or of one with a dead member, lags behind what its nodes know. */
-  CompletableFuture<Boolean> checkNodeSupport(int minVersion) {
+  /**
+   * Returns whether the running nodes support format {@code minVersion}, or nothing if none reports
+   * its status. The format of a new cluster, or of one with a dead member, lags behind its nodes.
+   */
+  CompletableFuture<Optional<Boolean>> checkNodeSupport(int minVersion) {
     if (router.getPlacement().formatVersion() >= minVersion) {
-      return CompletableFuture.completedFuture(true);
+      return CompletableFuture.completedFuture(Optional.of(true));
     }
     return getStatus()
         .thenApply(
             status ->
-                status.nodes().stream()
+                status.formatVersion() >= minVersion
+                    ? Optional.of(true)
+                    : status.nodes().stream()
                         .filter(ClusterStatus.NodeState::reachable)
-                        .mapToInt(ClusterStatus.NodeState::maxFormatVersion)
-                        .min()
-                        .orElse(0)
-                    >= minVersion);
+                        .map(node -> node.maxFormatVersion() >= minVersion)
+                        .reduce(Boolean::logicalAnd));
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.dockslip.client;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntToLongFunction;
 import java.util.function.ObjLongConsumer;
 
 /** Finds a producer's inputs among the dead letters, with one request per partition in flight. */
@@ -19,7 +20,7 @@ final class FailedInputScan {
     this.result = result;
   }
 
-  void start(String producer, long firstPosition, long lastPosition) {
+  void start(String producer, long firstPosition, IntToLongFunction lastPositions) {
     var unused =
         new ClusterAdmin(router)
             .checkNodeSupport(Request.ListFailedInputs.MIN_FORMAT_VERSION)
@@ -27,20 +28,31 @@ final class FailedInputScan {
                 (isSupported, failure) -> {
                   if (failure != null) {
                     result.completeExceptionally(failure);
-                  } else if (isSupported) {
-                    requestFirstPages(producer, firstPosition, lastPosition);
+                  } else if (isSupported.isEmpty()) {
+                    result.completeExceptionally(
+                        new DockslipException(
+                            DockslipException.Reason.TIMEOUT,
+                            "the earlier failures of producer '%s' are unknown: the cluster has format 2, and no node reported its release; finish the upgrade, or use a token with the role consume"
+                                .formatted(producer)));
+                  } else if (isSupported.get()) {
+                    requestFirstPages(producer, firstPosition, lastPositions);
                   } else {
                     result.complete(null);
                   }
                 });
   }
 
-  private void requestFirstPages(String producer, long firstPosition, long lastPosition) {
+  private void requestFirstPages(
+      String producer, long firstPosition, IntToLongFunction lastPositions) {
     remainingPartitionCount = router.getRoutes().size();
     for (Route route : router.getRoutes()) {
       requestPage(
           new Request.ListFailedInputs(
-              route.getPartition(), producer, firstPosition, lastPosition, new byte[0]));
+              route.getPartition(),
+              producer,
+              firstPosition,
+              lastPositions.applyAsLong(route.getPartition()),
+              new byte[0]));
     }
   }
 

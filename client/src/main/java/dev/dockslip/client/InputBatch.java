@@ -70,7 +70,8 @@ final class InputBatch {
         settledPosition,
         answeredPosition,
         allowsRefusedInputs,
-        wireInputs);
+        wireInputs,
+        identity.getBatchInstanceId());
   }
 
   void recordRefusal() {

@@ -74,13 +74,16 @@ public final class Producer implements AutoCloseable {
   /**
    * Passes each input from {@code firstPosition} up to the resume position that is now a dead
    * letter to {@code listener}, with its position, in no order and on the event loop. An earlier
-   * instance may have ended before it could report them. This reads all of the cluster's dead
-   * letters, and finds none while a node runs a release without cluster format 3.
+   * instance may have ended before it could report them. After a recovery, this includes the later
+   * positions that an intact partition had settled, whose resubmission is only {@code ACCEPTED}.
+   * This reads all of the cluster's dead letters, and finds none while a node runs a release
+   * without cluster format 3.
    */
   public CompletableFuture<Void> readEarlierFailures(
       long firstPosition, ObjLongConsumer<Outcome> listener) {
     Ranges.checkRange("firstPosition", firstPosition, 1L, Long.MAX_VALUE);
-    if (firstPosition > getResumePosition()) {
+    ProducerIdentity identity = session.getIdentity();
+    if (firstPosition > identity.getHighestSettledPosition()) {
       return CompletableFuture.completedFuture(null);
     }
     return router
@@ -88,7 +91,7 @@ public final class Producer implements AutoCloseable {
         .startOperation(
             result ->
                 new FailedInputScan(router, listener, result)
-                    .start(session.getIdentity().name(), firstPosition, getResumePosition()));
+                    .start(identity.name(), firstPosition, identity::getSettledPosition));
   }
 
   /**

@@ -9,6 +9,7 @@ import java.util.OptionalLong;
 /**
  * What a producer instance knows once it is open.
  *
+ * @param sendsInstanceId whether the nodes can check the instance of each batch
  * @param resumePosition every partition has consumed its inputs up to here
  * @param partitionStates by partition, what earlier instances left; empty for an anonymous producer
  */
@@ -17,6 +18,7 @@ record ProducerIdentity(
     boolean anonymous,
     long epoch,
     long instanceId,
+    boolean sendsInstanceId,
     long resumePosition,
     Map<Integer, ProducerState> partitionStates) {
   /**
@@ -35,6 +37,11 @@ record ProducerIdentity(
     return position;
   }
 
+  /** Returns {@link Request.Produce#instanceId}. */
+  long getBatchInstanceId() {
+    return sendsInstanceId ? instanceId : 0;
+  }
+
   Request.OpenProducer createOpenRequest(int partition) {
     return new Request.OpenProducer(partition, name, epoch, instanceId, anonymous);
   }
@@ -50,6 +57,12 @@ record ProducerIdentity(
   /** Returns the highest settled position. It exceeds the resume position only after a recovery. */
   long getHighestSettledPosition() {
     return findSettledPosition(partitionStates, /* minEpoch= */ 0);
+  }
+
+  /** Returns the position up to which {@code partition} may have deleted the outcomes. */
+  long getSettledPosition(int partition) {
+    ProducerState state = partitionStates.get(partition);
+    return Math.max(resumePosition, state == null ? 0 : state.settledPosition());
   }
 
   boolean hasRecoveredPartition() {

@@ -47,7 +47,7 @@ final class ProducerOpening {
                   if (failure != null) {
                     result.completeExceptionally(failure);
                   } else {
-                    opensConditionally = isSupported;
+                    opensConditionally = isSupported.orElse(false);
                     openPartition(firstPartition, name, ALLOCATE_EPOCH);
                   }
                 });
@@ -146,6 +146,7 @@ final class ProducerOpening {
             settings.name() == null,
             epoch,
             instanceId,
+            /* sendsInstanceId= */ opensConditionally,
             ProducerIdentity.computeResumePosition(partitionStates),
             partitionStates);
     var buffer =

@@ -93,7 +93,15 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
   /** Returns a batch without inputs that stores the settled position on {@code partition}. */
   Request.Produce createPositionUpdate(int partition) {
     return new Request.Produce(
-        partition, identity.name(), identity.epoch(), 0, settledPosition, List.of());
+        partition,
+        identity.name(),
+        identity.epoch(),
+        /* previousPosition= */ 0,
+        settledPosition,
+        /* answeredPosition= */ 0,
+        /* allowsRefusedInputs= */ false,
+        List.of(),
+        identity.getBatchInstanceId());
   }
 
   /** A resume position covers every earlier event of its source, so none may be left out. */

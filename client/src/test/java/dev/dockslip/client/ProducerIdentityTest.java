@@ -61,6 +61,7 @@ class ProducerIdentityTest {
         /* anonymous= */ false,
         EPOCH,
         /* instanceId= */ 1,
+        /* sendsInstanceId= */ true,
         ProducerIdentity.computeResumePosition(states),
         states);
   }

@@ -46,6 +46,7 @@ final class ScriptedCluster implements Network {
   private final List<Response.Leader> leaders =
       new ArrayList<>(List.of(new Response.Leader(0, 1, 1), new Response.Leader(1, 1, 2)));
   private final List<Exchange<?>> exchanges = new ArrayList<>();
+  boolean forbidsStatus;
 
   DockslipClient connectClient() {
     return getResult(
@@ -241,7 +242,10 @@ final class ScriptedCluster implements Network {
       } else if (frame.message() instanceof Request.GetMetadata) {
         responder.accept(node.getMetadata());
       } else if (frame.message() instanceof Request.GetNodeStatus) {
-        responder.accept(createNodeStatus(placement, node.id));
+        responder.accept(
+            forbidsStatus
+                ? new Response.Failure(ErrorCode.FORBIDDEN, "missing role")
+                : createNodeStatus(placement, node.id));
       } else {
         exchanges.add(
             new Exchange<>(

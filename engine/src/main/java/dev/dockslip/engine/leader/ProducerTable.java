@@ -167,6 +167,12 @@ final class ProducerTable implements InputOutcomes {
     if (batch.epoch() < producer.epoch) {
       throw createFencedException(producer, batch.epoch());
     }
+    if (batch.instanceId() != 0 && batch.instanceId() != producer.instanceId) {
+      throw new RequestException(
+          ErrorCode.FENCED,
+          "another instance of producer '%s' has opened epoch %d on partition %d, as after a new founding of the cluster; open it again"
+              .formatted(batch.producer(), batch.epoch(), context.partition()));
+    }
     // An outbox cannot resend the acknowledged messages that a forced recovery has lost.
     boolean isGapAllowed = session.isPeer() && journal.getHeader().recoveryId > 0;
     if (batch.previousPosition() > producer.lastPosition && !isGapAllowed) {

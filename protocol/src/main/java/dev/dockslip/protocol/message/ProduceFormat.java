@@ -27,6 +27,11 @@ final class ProduceFormat {
   /** Bounds the objects that one frame decodes into. Clients and outboxes send far fewer. */
   private static final int MAX_INPUT_COUNT = 1 << 17;
 
+  /** Format 2 has only this flag, as a boolean. */
+  private static final int ALLOWS_REFUSED_INPUTS = 1;
+
+  private static final int HAS_INSTANCE_ID = 2;
+
   private ProduceFormat() {}
 
   static int estimateSize(Request.Produce produce) {
@@ -45,8 +50,13 @@ final class ProduceFormat {
         .writeVarint(produce.previousPosition())
         .writeVarint(produce.settledPosition())
         .writeVarint(produce.answeredPosition())
-        .writeBoolean(produce.allowsRefusedInputs())
-        .writeVarint(produce.inputs().size());
+        .writeVarint(
+            (produce.allowsRefusedInputs() ? ALLOWS_REFUSED_INPUTS : 0)
+                | (produce.instanceId() != 0 ? HAS_INSTANCE_ID : 0));
+    if (produce.instanceId() != 0) {
+      writer.writeLong(produce.instanceId());
+    }
+    writer.writeVarint(produce.inputs().size());
     List<String> keyTypes = new ArrayList<>();
     long position = produce.previousPosition();
     for (Input input : produce.inputs()) {
@@ -71,7 +81,11 @@ final class ProduceFormat {
     long previousPosition = reader.readVarint();
     long settledPosition = reader.readVarint();
     long answeredPosition = reader.readVarint();
-    boolean allowsRefusedInputs = reader.readBoolean();
+    int flags = reader.readVarintAsInt();
+    if (flags > (ALLOWS_REFUSED_INPUTS | HAS_INSTANCE_ID)) {
+      throw new MalformedDataException("a batch has the unknown flags " + flags);
+    }
+    long instanceId = (flags & HAS_INSTANCE_ID) != 0 ? reader.readLong() : 0;
     List<Input> inputs = reader.readList(new InputReader(previousPosition)::readInput);
     return new Request.Produce(
         partition,
@@ -80,8 +94,9 @@ final class ProduceFormat {
         previousPosition,
         settledPosition,
         answeredPosition,
-        allowsRefusedInputs,
-        inputs);
+        (flags & ALLOWS_REFUSED_INPUTS) != 0,
+        inputs,
+        instanceId);
   }
 
   /** The decoding state that the inputs of one batch share. */

@@ -110,6 +110,8 @@ public sealed interface Request extends Message {
    *     up to here
    * @param allowsRefusedInputs whether the inputs of a key with a full inbox are refused one by
    *     one, instead of the whole batch
+   * @param instanceId that of the opening, or 0 for no check. Any other value needs format 3. A
+   *     cluster that was founded again repeats epochs, but not this id
    */
   record Produce(
       int partition,
@@ -119,8 +121,31 @@ public sealed interface Request extends Message {
       long settledPosition,
       long answeredPosition,
       boolean allowsRefusedInputs,
-      List<Input> inputs)
+      List<Input> inputs,
+      long instanceId)
       implements ToPartition {
+    /** Creates a batch of whichever instance has {@code epoch}. */
+    public Produce(
+        int partition,
+        String producer,
+        long epoch,
+        long previousPosition,
+        long settledPosition,
+        long answeredPosition,
+        boolean allowsRefusedInputs,
+        List<Input> inputs) {
+      this(
+          partition,
+          producer,
+          epoch,
+          previousPosition,
+          settledPosition,
+          answeredPosition,
+          allowsRefusedInputs,
+          inputs,
+          /* instanceId= */ 0);
+    }
+
     /** Creates a batch that is accepted or refused as a whole. */
     public Produce(
         int partition,

@@ -31,6 +31,7 @@ final class OutputRoutes {
   List<Route> createRoutes() {
     return List.of(
         startConsumerRoute("claim")
+            .markAsCommand()
             .handleBody(
                 (request, body) -> new SubscriptionRequest(context, request).claimPartitions(body)),
         startConsumerRoute("fetch")

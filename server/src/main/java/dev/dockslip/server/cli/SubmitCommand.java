@@ -138,7 +138,9 @@ final class SubmitCommand extends AdminCommand {
       var _ =
           producer
               .submit(line.submission())
-              .thenAccept(outcome -> tally.addOutcome(line.number(), outcome));
+              .thenAccept(
+                  outcome ->
+                      tally.addOutcome(line.number(), line.submission().position(), outcome));
     }
   }
 

@@ -71,11 +71,17 @@ final class SubmitTally {
 
   /** Counts an event that an earlier run has submitted, as failed if it is a dead letter. */
   synchronized void addDuplicate(int lineNumber, long position) {
-    if (earlierFailedEvents.get(EventSpool.getEventNumber(position))) {
-      addFailure(lineNumber, earlierErrorsByPosition.get(position));
-    } else {
+    if (!tryCountEarlierFailure(lineNumber, position)) {
       duplicateCount++;
     }
+  }
+
+  private boolean tryCountEarlierFailure(int lineNumber, long position) {
+    boolean hasFailed = earlierFailedEvents.get(EventSpool.getEventNumber(position));
+    if (hasFailed) {
+      addFailure(lineNumber, earlierErrorsByPosition.get(position));
+    }
+    return hasFailed;
   }
 
   private void addFailure(int lineNumber, @Nullable String error) {
@@ -86,10 +92,14 @@ final class SubmitTally {
     }
   }
 
-  synchronized void addOutcome(int lineNumber, Outcome outcome) {
+  synchronized void addOutcome(int lineNumber, long position, Outcome outcome) {
     switch (outcome.status()) {
       case PROCESSED -> processedCount++;
-      case ACCEPTED -> acceptedCount++;
+      case ACCEPTED -> {
+        if (!tryCountEarlierFailure(lineNumber, position)) {
+          acceptedCount++;
+        }
+      }
       case FAILED -> addFailure(lineNumber, outcome.error());
       case UNKNOWN, NOT_APPLIED -> {}
     }

@@ -69,7 +69,7 @@ final class Exchange {
     keepAlive = HttpUtil.isKeepAlive(head) && !HttpUtil.is100ContinueExpected(head);
     try {
       RouteTable.Match match = routes.matchRequest(head);
-      isCommand = match.route().role() == Role.ADMIN;
+      isCommand = match.route().isCommand();
       maxBodyBytes = match.route().maxBodyBytes();
       checkBodySize(HttpUtil.getContentLength(head, 0L));
       memory.reserveBytes(Math.max(OVERHEAD_BYTES, estimateHeadBytes(head)));

@@ -13,6 +13,7 @@ import java.util.function.Function;
  * One operation of the API. Its handler runs on the HTTP event loop, and must not block.
  *
  * @param path a template such as {@code /v1/keys/{type}/{key}}
+ * @param isCommand whether a late request could undo a later one, and so needs an open connection
  * @param queryParameters any other is refused, so that a misspelled one is not ignored
  * @param mediaTypes those that a body may have. None of them may be one that a browser sends across
  *     origins without a preflight request
@@ -21,6 +22,7 @@ public record Route(
     HttpMethod method,
     String path,
     Role role,
+    boolean isCommand,
     List<String> queryParameters,
     List<String> mediaTypes,
     int maxBodyBytes,
@@ -46,12 +48,14 @@ public record Route(
     private List<String> queryParameters = List.of();
     private List<String> mediaTypes = List.of();
     private int maxBodyBytes;
+    private boolean isCommand;
     private Function<ApiRequest, Concurrency> concurrency;
 
     private Builder(HttpMethod method, String path, Role role) {
       this.method = method;
       this.path = path;
       this.role = role;
+      isCommand = role == Role.ADMIN;
       concurrency =
           _ -> method.equals(HttpMethod.GET) ? new Concurrency.Read() : new Concurrency.Exclusive();
     }
@@ -59,6 +63,11 @@ public record Route(
     /** Replaces the default, by which only GET requests of a connection overlap. */
     public Builder allowConcurrency(Function<ApiRequest, Concurrency> classifier) {
       concurrency = classifier;
+      return this;
+    }
+
+    public Builder markAsCommand() {
+      isCommand = true;
       return this;
     }
 
@@ -87,7 +96,15 @@ public record Route(
     /** Completes a route that processes its body as it arrives. */
     public Route handleChunks(Function<ApiRequest, BodyHandler> handler) {
       return new Route(
-          method, path, role, queryParameters, mediaTypes, maxBodyBytes, concurrency, handler);
+          method,
+          path,
+          role,
+          isCommand,
+          queryParameters,
+          mediaTypes,
+          maxBodyBytes,
+          concurrency,
+          handler);
     }
   }
 

@@ -80,6 +80,34 @@ class HttpFaultTest {
     ApiClient api = new ApiClient(node.getHttpUrl());
     sendUntilDefinite(() -> api.post("/v1/keys/script/abandoned/retry", "")).expectStatus(200);
 
+    abandonRequest(node, "/v1/keys/script/abandoned/pause");
+    // These take at least as long as the abandoned command would have.
+    for (int count = 0; count < 3; count++) {
+      sendUntilDefinite(() -> api.submitScript("abandoned?wait_ms=0", "1", RECORD.with("x")));
+    }
+
+    assertThat(cluster.readKey("abandoned").paused()).isFalse();
+  }
+
+  @Test
+  void claimThatItsSenderHasAbandonedFencesNobody() throws IOException {
+    LocalNode node = cluster.nodes.getNode(1);
+    ApiClient api = new ApiClient(node.getHttpUrl());
+    String path = "/v1/outputs/notes/subscriptions/declared/";
+    String cursor =
+        sendUntilDefinite(() -> api.post(path + "claim", "")).expectStatus(200).toString();
+
+    abandonRequest(node, path + "claim");
+    // These take at least as long as the abandoned claim would have.
+    for (String id : List.of("1", "2", "3", "4", "5")) {
+      sendUntilDefinite(() -> api.submitScript("after-claim", id, RECORD.with("x")));
+    }
+
+    sendUntilDefinite(() -> api.post(path + "fetch?wait_ms=0", cursor)).expectStatus(200);
+  }
+
+  /** Sends a request and closes its connection while {@code node} is paused. */
+  private static void abandonRequest(LocalNode node, String path) throws IOException {
     node.pause();
     Path statusFile = Path.of("/proc", Long.toString(node.getPid()), "status");
     while (Files.exists(statusFile) && !Files.readString(statusFile).contains("stopped")) {
@@ -89,21 +117,13 @@ class HttpFaultTest {
         new Socket(InetAddress.ofLiteral(LoopbackPorts.HOST), node.getHttpUrl().getPort())) {
       socket
           .getOutputStream()
-          .write(
-              "POST /v1/keys/script/abandoned/pause HTTP/1.1\r\nHost: localhost\r\n\r\n"
-                  .getBytes(UTF_8));
+          .write(("POST " + path + " HTTP/1.1\r\nHost: localhost\r\n\r\n").getBytes(UTF_8));
       socket.shutdownOutput();
       node.resume();
       assertThat(socket.getInputStream().readAllBytes()).isEmpty();
     } finally {
       node.resume();
     }
-    // These take at least as long as the abandoned command would have.
-    for (int count = 0; count < 3; count++) {
-      sendUntilDefinite(() -> api.submitScript("abandoned?wait_ms=0", "1", RECORD.with("x")));
-    }
-
-    assertThat(cluster.readKey("abandoned").paused()).isFalse();
   }
 
   private static void fillInbox(ApiClient node, String key) {

@@ -19,6 +19,7 @@ import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -49,6 +50,26 @@ class ResumePositionTest extends SimulatedScenario {
   }
 
   @Test
+  void instanceOfAnEarlierClusterCannotStoreItsPosition() {
+    startSource();
+    submitEvents(1, EVENT_COUNT);
+    Producer oldInstance = source;
+    runFor(Duration.ofSeconds(10));
+    cluster.getNodes().forEach(node -> node.replaceStorage(NodeStorage.createEmpty(simulator)));
+    cluster.getNodes().forEach(SimulatedNode::bootstrap);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    waitUntilReady();
+    source = openProducer(SOURCE);
+    assertThat(source.getEpoch()).isEqualTo(oldInstance.getEpoch());
+
+    waitUntil("the update ends", oldInstance.advancePosition(EVENT_COUNT + 1)::isDone);
+
+    source = openProducer(SOURCE);
+    assertThat(source.getResumePosition()).as("resume position").isZero();
+    assertResendCompletes();
+  }
+
+  @Test
   void restoreOfOnePartitionRewindsTheResumePositionForAllLaterInstances() {
     startSourceOnSeparateNodes();
     List<NodeStorage> copies = submitAroundBackup();
@@ -70,6 +91,31 @@ class ResumePositionTest extends SimulatedScenario {
 
   @Test
   void deletedOutcomeOfAResentPositionIsNotReportedAsProcessed() {
+    rejectEventsAndRestoreOnePartition();
+
+    assertThat(source.getResumePosition()).as("resume position").isZero();
+    assertThat(submitEvents(1, KEPT_COUNT))
+        .containsOnly(Outcome.Status.FAILED, Outcome.Status.ACCEPTED);
+  }
+
+  @Test
+  void earlierFailuresIncludeThoseAboveARewoundResumePosition() {
+    rejectEventsAndRestoreOnePartition();
+
+    List<Long> failedPositions = new ArrayList<>();
+    awaitResult(
+        source.readEarlierFailures(
+            /* firstPosition= */ 1, (_, position) -> failedPositions.add(position)));
+
+    List<Outcome.Status> statuses = submitEvents(1, KEPT_COUNT);
+    assertThat(
+            LongStream.rangeClosed(1, KEPT_COUNT)
+                .filter(position -> statuses.get((int) position - 1) == Outcome.Status.ACCEPTED))
+        .isNotEmpty()
+        .containsExactlyInAnyOrderElementsOf(failedPositions);
+  }
+
+  private void rejectEventsAndRestoreOnePartition() {
     startSourceOnSeparateNodes();
     List<NodeStorage> copies = copyStorages();
     eventHandler =
@@ -83,10 +129,6 @@ class ResumePositionTest extends SimulatedScenario {
     restoreNodes(copies.subList(0, 1));
 
     source = openProducer(SOURCE);
-
-    assertThat(source.getResumePosition()).as("resume position").isZero();
-    assertThat(submitEvents(1, KEPT_COUNT))
-        .containsOnly(Outcome.Status.FAILED, Outcome.Status.ACCEPTED);
   }
 
   @Test

@@ -62,7 +62,7 @@ public final class SimulatedNode {
   }
 
   /** Marks the empty storage as that of a founding member. */
-  void bootstrap() {
+  public void bootstrap() {
     updateLog(
         log -> {
           LogTrust.bootstrap(log, member.id(), cluster.getPlacement());
