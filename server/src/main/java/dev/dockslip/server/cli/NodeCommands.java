@@ -4,6 +4,7 @@ import dev.dockslip.api.Application;
 import dev.dockslip.server.DockslipServer;
 import dev.dockslip.server.application.ApplicationClassLoader;
 import dev.dockslip.server.config.ServerConfiguration;
+import dev.dockslip.server.containment.AbortHandler;
 import dev.dockslip.server.containment.StopError;
 import dev.dockslip.server.logging.AsyncStandardError;
 import java.io.IOException;
@@ -51,6 +52,7 @@ final class NodeCommands {
     @Override
     void run(ServerConfiguration configuration) throws IOException, InterruptedException {
       Thread.setDefaultUncaughtExceptionHandler(Server::handleUncaughtFailure);
+      AbortHandler.installHandler();
       Application application =
           configuration.application().loadApplication(ApplicationClassLoader.createForClassPath());
       DockslipServer server = DockslipServer.start(configuration, application);

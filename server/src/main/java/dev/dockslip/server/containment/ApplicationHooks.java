@@ -1,11 +1,13 @@
 package dev.dockslip.server.containment;
 
 import dev.dockslip.engine.spi.Violation;
+import java.lang.foreign.Arena;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Member;
 import java.lang.reflect.Method;
+import java.nio.ByteBuffer;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
 
@@ -38,6 +40,16 @@ public final class ApplicationHooks {
   /** Replaces {@link Runtime#exit} and {@link Runtime#halt}. */
   public static void refuseExit(Runtime runtime, int status) {
     refuseExit(status);
+  }
+
+  /** Replaces {@link ByteBuffer#allocateDirect}. */
+  public static ByteBuffer allocateDirectBuffer(int capacity) {
+    return DirectMemoryLimit.allocateMemory(capacity, () -> ByteBuffer.allocateDirect(capacity));
+  }
+
+  /** Replaces {@link Arena#ofAuto}. */
+  public static Arena createAutoArena() {
+    return DirectMemoryLimit.createAutoArena();
   }
 
   /** Precedes {@link Method#invoke}. */

@@ -36,10 +36,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes an application's class call {@link ApplicationHooks}: instead of the methods that stop the
- * JVM, and at each method entry and backward branch, where its thread can then be stopped.
+ * JVM or allocate direct memory, and at each method entry and backward branch, where its thread can
+ * then be stopped.
  */
 public final class ClassRewriter {
   private static final ClassDesc HOOKS = ClassDesc.of(ApplicationHooks.class.getName());
@@ -125,10 +127,11 @@ public final class ClassRewriter {
                     siteCountsByLabel.getOrDefault(branch.target(), 0) < allocationSiteCount)
                 .with(branch);
         case InvokeInstruction call
-            when isExit(call.owner().asSymbol(), call.name().stringValue()) ->
+            when findHook(call.owner().asSymbol(), call.name().stringValue())
+                instanceof String hook ->
             builder.invokestatic(
                 HOOKS,
-                "refuseExit",
+                hook,
                 call.opcode() == Opcode.INVOKESTATIC
                     ? call.typeSymbol()
                     : call.typeSymbol().insertParameterTypes(0, call.owner().asSymbol()));
@@ -159,8 +162,8 @@ public final class ClassRewriter {
             builder.invokestatic(HOOKS, "adoptContextLoader", MTD_void).with(call);
         case ConstantInstruction.LoadConstantInstruction load
             when load.constantEntry() instanceof MethodHandleEntry handle
-                && !replaceExitHandle(handle.asSymbol()).equals(handle.asSymbol()) ->
-            builder.loadConstant(replaceExitHandle(handle.asSymbol()));
+                && !replaceHandle(handle.asSymbol()).equals(handle.asSymbol()) ->
+            builder.loadConstant(replaceHandle(handle.asSymbol()));
         case InvokeDynamicInstruction call -> rewriteMethodReferences(builder, call);
         default -> builder.with(element);
       }
@@ -208,7 +211,7 @@ public final class ClassRewriter {
 
   private static void rewriteMethodReferences(CodeBuilder builder, InvokeDynamicInstruction call) {
     List<ConstantDesc> arguments =
-        call.bootstrapArgs().stream().map(ClassRewriter::replaceExitHandle).toList();
+        call.bootstrapArgs().stream().map(ClassRewriter::replaceHandle).toList();
     if (arguments.equals(call.bootstrapArgs())) {
       builder.with(call);
       return;
@@ -221,16 +224,24 @@ public final class ClassRewriter {
             arguments.toArray(ConstantDesc[]::new)));
   }
 
-  private static ConstantDesc replaceExitHandle(ConstantDesc constant) {
+  private static ConstantDesc replaceHandle(ConstantDesc constant) {
     return constant instanceof DirectMethodHandleDesc handle
-            && isExit(handle.owner(), handle.methodName())
+            && findHook(handle.owner(), handle.methodName()) instanceof String hook
         ? MethodHandleDesc.ofMethod(
-            DirectMethodHandleDesc.Kind.STATIC, HOOKS, "refuseExit", handle.invocationType())
+            DirectMethodHandleDesc.Kind.STATIC, HOOKS, hook, handle.invocationType())
         : constant;
   }
 
-  private static boolean isExit(ClassDesc owner, String methodName) {
-    return ApplicationHooks.isExitMethod(owner.descriptorString(), methodName);
+  /** Returns the name of the hook that replaces a method, or null. */
+  private static @Nullable String findHook(ClassDesc owner, String methodName) {
+    String descriptor = owner.descriptorString();
+    if (methodName.equals("allocateDirect") && descriptor.equals("Ljava/nio/ByteBuffer;")) {
+      return "allocateDirectBuffer";
+    }
+    if (methodName.equals("ofAuto") && descriptor.equals("Ljava/lang/foreign/Arena;")) {
+      return "createAutoArena";
+    }
+    return ApplicationHooks.isExitMethod(descriptor, methodName) ? "refuseExit" : null;
   }
 
   private static boolean isLookup(InvokeInstruction call, Set<String> methodNames) {

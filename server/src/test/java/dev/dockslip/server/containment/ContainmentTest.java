@@ -80,6 +80,9 @@ class ContainmentTest {
     "HANDLER,  RETAIN_IN_STREAM,         OutOfMemoryError,      0",
     "HANDLER,  RETAIN_AND_CATCH_ERRORS,  OutOfMemoryError,      0",
     "HANDLER,  RETAIN_ON_OWN_THREAD,     OutOfMemoryError,      0",
+    "HANDLER,  RETAIN_DIRECT_BUFFERS,    reserved for the node, 0",
+    "HANDLER,  RETAIN_DIRECT_BY_REFERENCE, reserved for the node, 0",
+    "HANDLER,  RETAIN_ARENA_SEGMENTS,    reserved for the node, 0",
     "HANDLER,  ALLOCATE_MAX_ARRAY,       OutOfMemoryError,      0",
     "HANDLER,  ALLOCATE_ARRAY_IN_JDK,    OutOfMemoryError,      0",
     "HANDLER,  EXIT,                     tried to stop the JVM, 0",
@@ -95,11 +98,15 @@ class ContainmentTest {
     "FUNCTION, EXIT,                     tried to stop the JVM, 0",
     "HANDLER,  RETAIN_IN_JDK_LOOP,       OutOfMemoryError,      1",
     "HANDLER,  CRASH_IN_NATIVE_CODE,     crashed the JVM,       1",
-    "FUNCTION, CRASH_IN_NATIVE_CODE,     crashed the JVM,       1"
+    "FUNCTION, CRASH_IN_NATIVE_CODE,     crashed the JVM,       1",
+    "HANDLER,  ABORT_IN_NATIVE_CODE,     crashed the JVM,       1",
+    "FUNCTION, ABORT_IN_NATIVE_CODE,     crashed the JVM,       1"
   })
   void inputIsQuarantined(
       EntryPoint entryPoint, Action action, String expectedError, int maxLostNodeCount) {
     String key = entryPoint + "-" + action;
+    boolean isCrash =
+        action == Action.CRASH_IN_NATIVE_CODE || action == Action.ABORT_IN_NATIVE_CODE;
     int earlierCrashCount = countCrashReports();
 
     var outcome = submitEvent(key, entryPoint, action);
@@ -107,15 +114,14 @@ class ContainmentTest {
 
     assertThat(countLostNodes()).isLessThanOrEqualTo(maxLostNodeCount);
     assertThat(readKey(key).error()).contains(expectedError);
-    if (action == Action.CRASH_IN_NATIVE_CODE) {
+    if (isCrash) {
       waitUntil("the crashed process has exited", () -> countLostNodes() > 0);
     }
     assertThat(awaitCount(submitEvent(key + "-other", EntryPoint.HANDLER, Action.RETURN))).isOne();
     assertThat(awaitResult(client.getStateReader().readValue(KEYS, key, COUNT))).isEmpty();
     assertThat(outcome).isNotDone();
     assertThat(countLostNodes()).isLessThanOrEqualTo(maxLostNodeCount);
-    assertThat(countCrashReports() - earlierCrashCount)
-        .isEqualTo(action == Action.CRASH_IN_NATIVE_CODE ? 1 : 0);
+    assertThat(countCrashReports() - earlierCrashCount).isEqualTo(isCrash ? 1 : 0);
     if (action == Action.RETAIN_IN_JDK_LOOP) {
       // The fault lasts until the JVM throws its error, to the run or to a thread of the node.
       waitUntil(
@@ -126,6 +132,13 @@ class ContainmentTest {
       assertThat(countLostNodes()).isLessThanOrEqualTo(maxLostNodeCount);
       assertThat(isPaused(key)).isTrue();
     }
+  }
+
+  @Test
+  void unreachableDirectMemoryDoesNotCountTowardsTheLimit() {
+    var outcome = submitEvent("direct-garbage", EntryPoint.HANDLER, Action.CREATE_DIRECT_GARBAGE);
+
+    assertThat(awaitCount(outcome)).isOne();
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.dockslip.api.KeyType;
 import dev.dockslip.api.Service;
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.api.ValueState;
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
@@ -15,6 +16,7 @@ import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,12 +53,16 @@ public final class FaultyApplication implements ApplicationProvider {
     BLOCK,
     SPIN,
     CREATE_GARBAGE,
+    CREATE_DIRECT_GARBAGE,
     RETAIN_SMALL_OBJECTS,
     RETAIN_LARGE_ARRAYS,
     RETAIN_IN_STREAM,
     RETAIN_AND_CATCH_ERRORS,
     RETAIN_ON_OWN_THREAD,
     RETAIN_IN_JDK_LOOP,
+    RETAIN_DIRECT_BUFFERS,
+    RETAIN_DIRECT_BY_REFERENCE,
+    RETAIN_ARENA_SEGMENTS,
     ALLOCATE_MAX_ARRAY,
     ALLOCATE_ARRAY_IN_JDK,
     EXIT,
@@ -65,7 +71,8 @@ public final class FaultyApplication implements ApplicationProvider {
     EXIT_BY_REFLECTION,
     EXIT_BY_METHOD_HANDLE,
     HALT_BY_BOUND_HANDLE,
-    CRASH_IN_NATIVE_CODE
+    CRASH_IN_NATIVE_CODE,
+    ABORT_IN_NATIVE_CODE
   }
 
   static String createEvent(EntryPoint entryPoint, Action action) {
@@ -113,6 +120,12 @@ public final class FaultyApplication implements ApplicationProvider {
           garbage = new byte[1024];
         }
       }
+      case CREATE_DIRECT_GARBAGE -> {
+        for (long bytes = 0; bytes < Runtime.getRuntime().maxMemory(); bytes += 1 << 20) {
+          garbage = ByteBuffer.allocateDirect(1 << 20);
+          garbage = Arena.ofAuto().allocate(1 << 20);
+        }
+      }
       case RETAIN_SMALL_OBJECTS -> retainArrays(new ArrayList<>(), 100);
       case RETAIN_LARGE_ARRAYS -> retainArrays(new ArrayList<>(), 4 << 20);
       case RETAIN_IN_STREAM -> garbage = Stream.generate(() -> new byte[1024]).toList();
@@ -137,6 +150,12 @@ public final class FaultyApplication implements ApplicationProvider {
           System.out.println(JDK_LOOP_END);
         }
       }
+      case RETAIN_DIRECT_BUFFERS ->
+          garbage = Stream.generate(() -> ByteBuffer.allocateDirect(1 << 20)).toList();
+      case RETAIN_DIRECT_BY_REFERENCE ->
+          garbage = Stream.generate(() -> 1 << 20).map(ByteBuffer::allocateDirect).toList();
+      case RETAIN_ARENA_SEGMENTS ->
+          garbage = Stream.generate(() -> Arena.ofAuto().allocate(1 << 20)).toList();
       case ALLOCATE_MAX_ARRAY -> garbage = new byte[Integer.MAX_VALUE];
       case ALLOCATE_ARRAY_IN_JDK -> garbage = new ArrayList<>(2_000_000_000);
       case EXIT -> System.exit(1);
@@ -150,6 +169,7 @@ public final class FaultyApplication implements ApplicationProvider {
           invokeExitHandle(
               () -> MethodHandles.lookup().bind(Runtime.getRuntime(), "halt", EXIT_TYPE));
       case CRASH_IN_NATIVE_CODE -> dereferenceNullPointer();
+      case ABORT_IN_NATIVE_CODE -> callNativeFunction("abort", FunctionDescriptor.ofVoid());
     }
   }
 
@@ -191,14 +211,19 @@ public final class FaultyApplication implements ApplicationProvider {
   }
 
   private static void dereferenceNullPointer() {
+    callNativeFunction(
+        "strlen",
+        FunctionDescriptor.of(ValueLayout.JAVA_LONG, ValueLayout.ADDRESS),
+        MemorySegment.NULL);
+  }
+
+  private static void callNativeFunction(
+      String name, FunctionDescriptor type, Object... arguments) {
     Linker linker = Linker.nativeLinker();
     try {
-      garbage =
-          linker
-              .downcallHandle(
-                  linker.defaultLookup().findOrThrow("strlen"),
-                  FunctionDescriptor.of(ValueLayout.JAVA_LONG, ValueLayout.ADDRESS))
-              .invoke(MemorySegment.NULL);
+      linker
+          .downcallHandle(linker.defaultLookup().findOrThrow(name), type)
+          .invokeWithArguments(arguments);
     } catch (Throwable failure) {
       throw new IllegalStateException(failure);
     }
