@@ -24,7 +24,12 @@ final class CommitQueue {
   private boolean isReading;
   private List<Entry> entriesRead = List.of();
   private long lagTargetIndex;
-  private int lagTicks;
+  private boolean hasReachedLagTarget = true;
+
+  /** The commit index at each recent tick, oldest first. */
+  private final ArrayDeque<Long> recentCommitIndexes = new ArrayDeque<>();
+
+  private boolean isLagging;
 
   /** Creates a queue that runs {@code readListener} when entries have arrived from the disk. */
   CommitQueue(RaftStorage storage, MemoryAccount unappliedMemory, Runnable readListener) {
@@ -75,20 +80,23 @@ final class CommitQueue {
   }
 
   void tick(long commitIndex) {
-    lagTicks++;
-    if (appliedIndex >= lagTargetIndex) {
+    isLagging =
+        recentCommitIndexes.size() > MAX_LAG_TICKS
+            && appliedIndex < recentCommitIndexes.removeFirst();
+    recentCommitIndexes.addLast(commitIndex);
+    hasReachedLagTarget = appliedIndex >= lagTargetIndex;
+    if (hasReachedLagTarget) {
       lagTargetIndex = commitIndex;
-      lagTicks = 0;
     }
   }
 
   boolean isLagging() {
-    return lagTicks > MAX_LAG_TICKS;
+    return isLagging;
   }
 
   /** Returns whether what was committed at an earlier tick had been applied at the last one. */
   boolean isKeepingUp() {
-    return lagTicks == 0 && appliedIndex > 0;
+    return hasReachedLagTarget && appliedIndex > 0;
   }
 
   long getDeliveredIndex() {
