@@ -8,6 +8,7 @@ import dev.dockslip.storage.state.InMemoryStateStore;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -105,7 +106,28 @@ final class DiskLossTest extends ClusterScenario {
 
   @Test
   void restoredPeerDiscardsPositionThatNoRecoveryHasSeen() {
-    Backup backup = backUpPeerAndWipeNode();
+    assertRestoredPeerStartsNoRecovery(backUpPeerAndWipeNode());
+  }
+
+  /**
+   * The first boot after a loss is numbered by the clock, which otherwise outdates the position.
+   */
+  @Test
+  void restoredPeerDiscardsPositionOfABootWithAFastClock() {
+    startCluster(3, 1);
+    commitCommand(1, 10);
+    getNode(2).wipe();
+    getNode(2).wallClockErrorNanos = TimeUnit.HOURS.toNanos(1);
+    getNode(2).start();
+    getNode(2).wallClockErrorNanos = 0;
+    awaitCommands(List.of(1));
+    Backup backup = backUpPeer();
+    getNode(2).wipe();
+
+    assertRestoredPeerStartsNoRecovery(backup);
+  }
+
+  private void assertRestoredPeerStartsNoRecovery(Backup backup) {
     // Peers discard the position of a node that leaves their last shared group.
     for (TestNode peer : List.of(getNode(1), backup.node())) {
       peer.crash();
@@ -295,11 +317,15 @@ final class DiskLossTest extends ClusterScenario {
   private Backup backUpPeerAndWipeNode() {
     startCluster(3, 1);
     commitCommand(1, 10);
-    clock.runFor(2_500);
-    TestNode peer = getNode(3);
-    Backup backup = new Backup(peer, peer.logStore.reopen(), peer.stateStore.copy());
+    Backup backup = backUpPeer();
     getNode(2).wipe();
     return backup;
+  }
+
+  private Backup backUpPeer() {
+    clock.runFor(2_500);
+    TestNode peer = getNode(3);
+    return new Backup(peer, peer.logStore.reopen(), peer.stateStore.copy());
   }
 
   /** Waits until the wiped node has recovered, and then stops the peer and restores its disk. */

@@ -6,6 +6,7 @@ import static dev.dockslip.server.Conditions.waitUntil;
 import static dev.dockslip.server.containment.FaultyApplication.COUNT;
 import static dev.dockslip.server.containment.FaultyApplication.KEYS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.Outcome;
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -104,6 +106,9 @@ class ContainmentTest {
   })
   void inputIsQuarantined(
       EntryPoint entryPoint, Action action, String expectedError, int maxLostNodeCount) {
+    assumeTrue(
+        action != Action.ABORT_IN_NATIVE_CODE || OS.LINUX.isCurrentOs(),
+        "AbortHandler needs glibc");
     String key = entryPoint + "-" + action;
     boolean isCrash =
         action == Action.CRASH_IN_NATIVE_CODE || action == Action.ABORT_IN_NATIVE_CODE;

@@ -16,7 +16,10 @@ import org.junit.jupiter.api.Test;
 final class SimulationTest {
   private static final int SEED_COUNT = 100;
 
-  /** Seeds that once had a violation. See journal/bugs.md. */
+  /**
+   * Seeds that once had a violation. Their runs have changed since, so DiskLossTest and
+   * DataLossFaultsTest script those bugs. See journal/bug-D4-loosened-tests.md.
+   */
   private static final long[] REGRESSION_SEEDS = {1_014_597, 1_044_527, 1_099_884};
 
   /** Seeds that remove a node. Only about 3% do, so the consecutive ones may include none. */
