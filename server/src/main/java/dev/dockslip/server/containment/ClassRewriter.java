@@ -126,12 +126,10 @@ public final class ClassRewriter {
                     builder,
                     siteCountsByLabel.getOrDefault(branch.target(), 0) < allocationSiteCount)
                 .with(branch);
-        case InvokeInstruction call
-            when findHook(call.owner().asSymbol(), call.name().stringValue())
-                instanceof String hook ->
+        case InvokeInstruction call when findHook(call) != null ->
             builder.invokestatic(
                 HOOKS,
-                hook,
+                findHook(call),
                 call.opcode() == Opcode.INVOKESTATIC
                     ? call.typeSymbol()
                     : call.typeSymbol().insertParameterTypes(0, call.owner().asSymbol()));
@@ -226,10 +224,17 @@ public final class ClassRewriter {
 
   private static ConstantDesc replaceHandle(ConstantDesc constant) {
     return constant instanceof DirectMethodHandleDesc handle
-            && findHook(handle.owner(), handle.methodName()) instanceof String hook
+            && findHook(handle.owner(), handle.methodName()) != null
         ? MethodHandleDesc.ofMethod(
-            DirectMethodHandleDesc.Kind.STATIC, HOOKS, hook, handle.invocationType())
+            DirectMethodHandleDesc.Kind.STATIC,
+            HOOKS,
+            findHook(handle.owner(), handle.methodName()),
+            handle.invocationType())
         : constant;
+  }
+
+  private static @Nullable String findHook(InvokeInstruction call) {
+    return findHook(call.owner().asSymbol(), call.name().stringValue());
   }
 
   /** Returns the name of the hook that replaces a method, or null. */
