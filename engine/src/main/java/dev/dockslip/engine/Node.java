@@ -119,7 +119,8 @@ public final class Node {
             environment.eventLoop(),
             environment.serviceTransport(),
             environment.random(),
-            metrics);
+            metrics,
+            settings.maxBufferBytes());
     shutdown = new GracefulShutdown(nodeId, replication, environment.eventLoop());
     previews = new Previews(environment.eventLoop());
     shortages = new ShortageReports(nodeId, environment, replication::sendToNode);

@@ -127,7 +127,8 @@ final class VirtualNode {
             process,
             this::queueAttempt,
             new SplittableRandom(0),
-            metrics);
+            metrics,
+            settings.maxBufferBytes());
 
     partition =
         new Partition(

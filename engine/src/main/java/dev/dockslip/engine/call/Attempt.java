@@ -1,5 +1,7 @@
 package dev.dockslip.engine.call;
 
+import java.util.concurrent.CompletableFuture;
+
 /** Compared by identity, so that the late result of an attempt that timed out is ignored. */
 final class Attempt {
   final PendingCall call;
@@ -16,6 +18,12 @@ final class Attempt {
 
   /** Whether {@link #endNanos} was postponed after a stall of the event loop. */
   boolean isExtended;
+
+  // The state of the attempt in its ResponseBudget.
+  final CompletableFuture<Boolean> reservation = new CompletableFuture<>();
+  volatile boolean isAwaitingMemory;
+  volatile boolean hasEnded;
+  int chargedBytes;
 
   Attempt(PendingCall call) {
     this.call = call;

@@ -23,13 +23,16 @@ public final class CallScheduler {
   private final PermitNetwork network;
   private final EventLoop eventLoop;
 
+  /** Creates a scheduler whose responses take up to a quarter of {@code maxBufferBytes}. */
   public CallScheduler(
       Application application,
       PermitNetwork network,
       EventLoop eventLoop,
       ServiceTransport transport,
       RandomGenerator random,
-      EngineMetrics metrics) {
+      EngineMetrics metrics,
+      long maxBufferBytes) {
+    ResponseBudget.Pool responsePool = new ResponseBudget.Pool(maxBufferBytes / 4);
     this.network = network;
     this.eventLoop = eventLoop;
     application
@@ -38,7 +41,8 @@ public final class CallScheduler {
             (name, service) ->
                 queues.put(
                     name,
-                    new ServiceQueue(service, network, eventLoop, transport, random, metrics)));
+                    new ServiceQueue(
+                        service, network, eventLoop, transport, random, metrics, responsePool)));
   }
 
   /** Starts the attempts of {@code call}, whose service the application must have. */

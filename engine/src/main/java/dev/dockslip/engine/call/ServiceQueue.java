@@ -7,6 +7,7 @@ import dev.dockslip.engine.metrics.BacklogPacer;
 import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.metrics.ServiceSample;
 import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.engine.spi.ResponseReceiver;
 import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.protocol.message.PermitMessage;
 import dev.dockslip.protocol.transport.EventLoop;
@@ -22,6 +23,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -85,7 +87,7 @@ final class ServiceQueue {
               first.endNanos != second.endNanos
                   ? Long.signum(first.endNanos - second.endNanos)
                   : Long.compare(first.sequence, second.sequence));
-  private final ResponseBudget responseBudget = new ResponseBudget();
+  private final ResponseBudget responseBudget;
   private long sentCount;
   private long tickNanos;
   private long sweepNanos;
@@ -101,7 +103,9 @@ final class ServiceQueue {
       EventLoop eventLoop,
       ServiceTransport transport,
       RandomGenerator random,
-      EngineMetrics metrics) {
+      EngineMetrics metrics,
+      ResponseBudget.Pool responsePool) {
+    responseBudget = new ResponseBudget(responsePool);
     this.service = service;
     pacer = new BacklogPacer(metrics, MIN_DRAIN_RATE, eventLoop.getNanoTime());
     limiter = new ServiceLimiter(service.policy());
@@ -169,6 +173,7 @@ final class ServiceQueue {
     }
     expireAttempts(nowNanos);
     responseBudget.releaseResults();
+    responseBudget.grantMemory(this::restartTimeout);
     while (!delayedCalls.isEmpty() && nowNanos - delayedCalls.element().nextAttemptNanos >= 0) {
       enqueueCall(delayedCalls.remove());
     }
@@ -201,7 +206,9 @@ final class ServiceQueue {
     tickNanos = nowNanos;
     while (!sentAttempts.isEmpty() && nowNanos - sentAttempts.getFirst().endNanos >= 0) {
       Attempt attempt = sentAttempts.getFirst();
-      if (hasStalled && attempt.call.isAtMostOnce() && !attempt.isExtended) {
+      if (attempt.isAwaitingMemory && attempt.call.owner.isLeading()) {
+        restartTimeout(attempt);
+      } else if (hasStalled && attempt.call.isAtMostOnce() && !attempt.isExtended) {
         sentAttempts.remove(attempt);
         attempt.isExtended = true;
         attempt.endNanos = nowNanos + STALL_GRACE_NANOS;
@@ -211,6 +218,13 @@ final class ServiceQueue {
             attempt,
             new AttemptResult.Ambiguous("no answer within " + attempt.call.getTimeout(), 0));
       }
+    }
+  }
+
+  private void restartTimeout(Attempt attempt) {
+    if (sentAttempts.remove(attempt)) {
+      attempt.endNanos = eventLoop.getNanoTime() + attempt.call.getTimeout().toNanos();
+      sentAttempts.add(attempt);
     }
   }
 
@@ -396,12 +410,7 @@ final class ServiceQueue {
         request.callId(),
         request.body(),
         attempt.call.traceContext,
-        result ->
-            eventLoop.execute(
-                () -> {
-                  finishAttempt(attempt, result);
-                  startAttempts();
-                }));
+        new AttemptReceiver(attempt));
   }
 
   private void finishAttempt(Attempt attempt, AttemptResult result) {
@@ -445,6 +454,7 @@ final class ServiceQueue {
         }
       }
     }
+    responseBudget.endAttempt(attempt);
   }
 
   /** The first probe is the newest call, as in {@link #submitCall}. */
@@ -481,5 +491,40 @@ final class ServiceQueue {
   private void delayCall(PendingCall call, long delayMillis) {
     call.nextAttemptNanos = eventLoop.getNanoTime() + TimeUnit.MILLISECONDS.toNanos(delayMillis);
     delayedCalls.add(call);
+  }
+
+  private final class AttemptReceiver implements ResponseReceiver {
+    private final Attempt attempt;
+
+    AttemptReceiver(Attempt attempt) {
+      this.attempt = attempt;
+    }
+
+    @Override
+    public void accept(AttemptResult result) {
+      responseBudget.chargeAttempt(
+          attempt,
+          switch (result) {
+            case AttemptResult.Definite definite -> definite.body().length;
+            case AttemptResult.Refused refused -> refused.body().length;
+            default -> 0;
+          });
+      eventLoop.execute(
+          () -> {
+            finishAttempt(attempt, result);
+            responseBudget.grantMemory(ServiceQueue.this::restartTimeout);
+            startAttempts();
+          });
+    }
+
+    @Override
+    public CompletableFuture<?> reserveMemory() {
+      return responseBudget.reserveMemory(attempt);
+    }
+
+    @Override
+    public boolean hasMemory() {
+      return responseBudget.hasMemory();
+    }
   }
 }

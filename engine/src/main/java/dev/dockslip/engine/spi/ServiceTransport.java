@@ -2,7 +2,6 @@ package dev.dockslip.engine.spi;
 
 import dev.dockslip.api.Application;
 import dev.dockslip.protocol.TraceContext;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Sends single attempts of calls. Retries, limits and timeouts are the engine's. */
@@ -17,5 +16,5 @@ public interface ServiceTransport {
       String callId,
       byte[] request,
       @Nullable TraceContext traceContext,
-      Consumer<AttemptResult> callback);
+      ResponseReceiver callback);
 }

@@ -9,19 +9,20 @@ import dev.dockslip.engine.invocation.CallRequest;
 import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.replication.ClockBounds;
 import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.engine.spi.ResponseReceiver;
 import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.protocol.message.PermitMessage;
 import dev.dockslip.protocol.transport.EventLoop;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,7 +35,7 @@ class ServiceQueueTest {
   private static final AttemptResult RESPONSE = new AttemptResult.Definite(0, new byte[0]);
   private static final AttemptResult FAILURE = new AttemptResult.Ambiguous("HTTP status 503", 0);
 
-  private record Attempt(String callId, long startMillis, Consumer<AttemptResult> callback) {}
+  private record Attempt(String callId, long startMillis, ResponseReceiver callback) {}
 
   private record DelayedMessage(long arrivalMillis, Runnable delivery) {}
 
@@ -45,6 +46,7 @@ class ServiceQueueTest {
   private final EngineMetrics metrics = new EngineMetrics();
   private final Host host = new Host();
   private final PermitIssuer issuer = new PermitIssuer("service", host);
+  private final ResponseBudget.Pool responsePool = new ResponseBudget.Pool(64 << 20);
   private Application.ServiceBinding service;
   private ServiceQueue queue = createQueue(POLICY);
   private @Nullable AttemptResult automaticAnswer;
@@ -71,7 +73,6 @@ class ServiceQueueTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CALLS-F6", message = "uncommitted responses")
   void firstResponsesOfABurstStayWithinTheBudget() {
     automaticAnswer = new AttemptResult.Definite(0, new byte[1 << 20]);
     submitCalls(1_000, false);
@@ -79,6 +80,38 @@ class ServiceQueueTest {
     advanceClock(500);
 
     assertThat(results.size()).as("uncommitted responses of 1 MiB").isLessThanOrEqualTo(72);
+  }
+
+  @Test
+  void responseThatWaitsForMemoryDoesNotTimeOut() {
+    automaticAnswer = new AttemptResult.Definite(0, new byte[1 << 20]);
+    List<PendingCall> calls =
+        IntStream.range(0, 200).mapToObj(index -> submitCall("live" + index, false)).toList();
+    advanceClock(5_000);
+
+    calls.forEach(PendingCall::markResultCommitted);
+    advanceClock(500);
+
+    assertThat(results.size()).isEqualTo(200);
+    assertThat(attempts).hasSize(200);
+    assertThat(responsePool.usedBytes()).hasValue(0);
+  }
+
+  @Test
+  void responseOfAnEndedLeadershipStopsWaitingForMemory() {
+    responsePool.usedBytes().set(responsePool.maxBytes());
+    submitCalls(10, false);
+    var reservations =
+        attempts.stream().map(attempt -> attempt.callback().reserveMemory()).toList();
+    assertThat(reservations.stream().filter(Future::isDone).count())
+        .as("minimum share")
+        .isEqualTo(4);
+
+    isLeading = false;
+    advanceClock(1_100);
+
+    assertThat(reservations.stream().filter(Future::isCancelled).count()).isEqualTo(6);
+    assertThat(responsePool.usedBytes()).hasValue(responsePool.maxBytes());
   }
 
   @Test
@@ -339,7 +372,8 @@ class ServiceQueueTest {
     ServiceEndpoint endpoint = new ServiceEndpoint.Local((_, request) -> request);
     service = new Application.ServiceBinding("service", endpoint, policy);
 
-    return new ServiceQueue(service, host, host, host, new SplittableRandom(1), metrics);
+    return new ServiceQueue(
+        service, host, host, host, new SplittableRandom(1), metrics, responsePool);
   }
 
   private void submitCalls(int count, boolean isBacklog) {
@@ -439,9 +473,11 @@ class ServiceQueueTest {
         String callId,
         byte[] request,
         TraceContext traceContext,
-        Consumer<AttemptResult> callback) {
+        ResponseReceiver callback) {
       attempts.add(new Attempt(callId, nowMillis, callback));
-      if (automaticAnswer != null) {
+      if (automaticAnswer instanceof AttemptResult.Definite answer && answer.body().length > 0) {
+        var _ = callback.reserveMemory().thenRun(() -> callback.accept(answer));
+      } else if (automaticAnswer != null) {
         callback.accept(automaticAnswer);
       }
     }

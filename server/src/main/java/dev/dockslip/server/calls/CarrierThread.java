@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,10 +24,15 @@ final class CarrierThread implements CpuLimiter.Task {
   private final Thread virtualThread;
   private final AtomicReference<@Nullable Runnable> continuation = new AtomicReference<>();
   private final Semaphore resumptions = new Semaphore(0);
+  private final BooleanSupplier runCondition;
   private long sampledCpuNanos;
 
-  /** Creates an unstarted virtual thread for {@code task}, with the name of the calling thread. */
-  CarrierThread(Runnable task) {
+  /**
+   * Creates an unstarted virtual thread for {@code task}, with the name of the calling thread. It
+   * gets a permit only while {@code runCondition} holds.
+   */
+  CarrierThread(Runnable task, BooleanSupplier runCondition) {
+    this.runCondition = runCondition;
     virtualThread =
         VirtualThreadSchedulers.createBuilder(this::submitContinuation)
             .name(carrier.getName())
@@ -59,6 +65,11 @@ final class CarrierThread implements CpuLimiter.Task {
     } finally {
       limiter.releasePermit(this);
     }
+  }
+
+  @Override
+  public boolean isRunnable() {
+    return runCondition.getAsBoolean();
   }
 
   @Override

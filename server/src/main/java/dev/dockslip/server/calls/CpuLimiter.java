@@ -23,6 +23,9 @@ final class CpuLimiter {
   interface Task {
     /** Returns whether the task has waited since the previous sample, and so needs no core. */
     boolean sampleIsBlocked();
+
+    /** Returns false while the task must not run. The tasks behind it wait too. */
+    boolean isRunnable();
   }
 
   private static final class Permit {
@@ -63,7 +66,7 @@ final class CpuLimiter {
         synchronized (this) {
           queue.add(thread);
           if (thread.equals(findFirstThread())) {
-            if (hasFreePermit()) {
+            if (hasFreePermit() && task.isRunnable()) {
               permits.put(task, new Permit());
               return true;
             }

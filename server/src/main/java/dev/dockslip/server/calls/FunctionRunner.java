@@ -2,6 +2,7 @@ package dev.dockslip.server.calls;
 
 import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.engine.spi.ResponseReceiver;
 import dev.dockslip.engine.spi.Violation;
 import dev.dockslip.server.containment.GuardedThread;
 import dev.dockslip.server.containment.HeapShare;
@@ -59,8 +60,8 @@ final class FunctionRunner {
       Duration timeout,
       String callId,
       byte[] request,
-      Consumer<AttemptResult> callback) {
-    Attempt attempt = new Attempt(endpoint, timeout, callId, request);
+      ResponseReceiver callback) {
+    Attempt attempt = new Attempt(endpoint, timeout, callId, request, callback);
     var _ = attempt.result.thenAccept(callback);
     threadStarter.execute(
         () -> {
@@ -94,6 +95,7 @@ final class FunctionRunner {
     private final Duration timeout;
     private final String callId;
     private final byte[] request;
+    private final ResponseReceiver receiver;
     private final long deadlineNanos;
 
     /** A longer wait for a core would leave the function too little time. */
@@ -101,7 +103,13 @@ final class FunctionRunner {
 
     private final Resources shared;
 
-    Attempt(ServiceEndpoint.Local endpoint, Duration timeout, String callId, byte[] request) {
+    Attempt(
+        ServiceEndpoint.Local endpoint,
+        Duration timeout,
+        String callId,
+        byte[] request,
+        ResponseReceiver receiver) {
+      this.receiver = receiver;
       this.endpoint = endpoint;
       this.timeout = timeout;
       this.callId = callId;
@@ -115,7 +123,7 @@ final class FunctionRunner {
 
     void runOnCarrier() {
       long carrierId = Thread.currentThread().threadId();
-      CarrierThread carrier = new CarrierThread(() -> runGuarded(carrierId));
+      CarrierThread carrier = new CarrierThread(() -> runGuarded(carrierId), this::isRunnable);
       carriers.add(carrier);
       try {
         // The engine must learn before its own timeout that the function has not run.
@@ -128,6 +136,11 @@ final class FunctionRunner {
       } finally {
         carriers.remove(carrier);
       }
+    }
+
+    /** A function that runs may return a response. One that is interrupted must run to end. */
+    private boolean isRunnable() {
+      return receiver.hasMemory() || System.nanoTime() - deadlineNanos >= 0 || threads.isShutdown();
     }
 
     private void runGuarded(long carrierId) {

@@ -52,6 +52,10 @@ final class HttpBodyDecoder {
         .toList();
   }
 
+  static boolean isCompressed(HttpHeaders headers) {
+    return !listCodings(headers).isEmpty();
+  }
+
   /** Returns {@code body} decompressed and, if it is text with a declared charset, as UTF-8. */
   static byte[] decodeBody(HttpHeaders headers, byte[] body) throws IOException {
     if (body.length == 0) {
@@ -70,7 +74,7 @@ final class HttpBodyDecoder {
 
   /** Returns whether {@code body}, which {@link #decodeBody} has accepted, had a checksum. */
   static boolean endsWithChecksum(HttpHeaders headers, byte[] body) {
-    return body.length > 0 && !listCodings(headers).isEmpty();
+    return body.length > 0 && isCompressed(headers);
   }
 
   /** Each stream buffers all of {@code bytes}, so its inflater knows how many are unused. */

@@ -154,7 +154,9 @@ final class HttpConnectionPool {
               limits,
               HttpClientCodec.DEFAULT_PARSE_HTTP_AFTER_CONNECT_REQUEST,
               HttpClientCodec.DEFAULT_FAIL_ON_MISSING_RESPONSE);
-      channel.pipeline().addLast(codec, connection);
+      channel
+          .pipeline()
+          .addLast(new ReadThrottle(connection::countReceivedBytes), codec, connection);
       runOnSuccess(handshake, result, () -> result.trySuccess(connection));
     } catch (NoSuchAlgorithmException exception) {
       result.tryFailure(exception);

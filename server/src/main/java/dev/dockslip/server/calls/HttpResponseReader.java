@@ -40,6 +40,10 @@ final class HttpResponseReader {
     return true;
   }
 
+  boolean isCompressed() {
+    return HttpBodyDecoder.isCompressed(head.headers());
+  }
+
   boolean isKeepAlive() {
     return HttpUtil.isKeepAlive(head);
   }

@@ -3,6 +3,7 @@ package dev.dockslip.server.calls;
 import dev.dockslip.api.CallIdHeader;
 import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.engine.spi.ResponseReceiver;
 import dev.dockslip.protocol.TraceContext;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
@@ -22,7 +23,6 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,10 +59,7 @@ final class HttpServiceClient {
   }
 
   void send(
-      String callId,
-      byte[] body,
-      @Nullable TraceContext traceContext,
-      Consumer<AttemptResult> callback) {
+      String callId, byte[] body, @Nullable TraceContext traceContext, ResponseReceiver callback) {
     long startNanos = System.nanoTime();
     queuedAttemptCount.incrementAndGet();
     eventLoop.execute(
@@ -86,7 +83,7 @@ final class HttpServiceClient {
       byte[] body,
       @Nullable TraceContext traceContext,
       long startNanos,
-      Consumer<AttemptResult> callback) {
+      ResponseReceiver callback) {
     FullHttpRequest request;
     try {
       request = createRequest(callId, body, traceContext);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.api.ResponseClassifier;
 import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.engine.spi.ResponseReceiver;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -16,9 +17,9 @@ import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
 import java.net.SocketAddress;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One connection to a service, and its current attempt. Used on its event loop only. */
@@ -29,7 +30,16 @@ final class HttpServiceConnection extends SimpleChannelInboundHandler<HttpObject
       long startNanos,
       Duration timeout,
       ResponseClassifier classifier,
-      Consumer<AttemptResult> callback) {}
+      ResponseReceiver callback) {}
+
+  /** A response that is larger, or compressed, needs a reservation of memory. */
+  private static final int MAX_UNRESERVED_BYTES = 8 << 10;
+
+  /** The decoder keeps a buffer of the size of the longest header, so a larger head ends reuse. */
+  private static final int MAX_KEEP_ALIVE_HEAD_BYTES = 32 << 10;
+
+  /** During a longer pause of reading, the service may have closed the connection unnoticed. */
+  private static final long MAX_KEEP_ALIVE_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   final SocketAddress address;
   final long connectNanos = System.nanoTime();
@@ -40,6 +50,11 @@ final class HttpServiceConnection extends SimpleChannelInboundHandler<HttpObject
   private @Nullable Attempt attempt;
   private @Nullable Future<?> timeoutTask;
   private @Nullable HttpResponseReader response;
+  private long receivedBytes;
+  private boolean hasRequestedMemory;
+  private boolean isAwaitingMemory;
+  private boolean isResponseComplete;
+  private boolean isReusable = true;
 
   HttpServiceConnection(Channel channel, HttpConnectionPool pool) {
     this.channel = channel;
@@ -49,13 +64,17 @@ final class HttpServiceConnection extends SimpleChannelInboundHandler<HttpObject
 
   void sendRequest(Attempt newAttempt) {
     attempt = newAttempt;
-    long remainingNanos =
-        newAttempt.timeout().toNanos() - (System.nanoTime() - newAttempt.startNanos());
-    timeoutTask =
-        channel
-            .eventLoop()
-            .schedule(() -> failWithTimeout(newAttempt), remainingNanos, TimeUnit.NANOSECONDS);
+    receivedBytes = 0;
+    hasRequestedMemory = false;
+    scheduleTimeout(newAttempt, newAttempt.startNanos());
     var _ = channel.writeAndFlush(newAttempt.request(), channel.voidPromise());
+  }
+
+  void countReceivedBytes(int byteCount) {
+    receivedBytes += byteCount;
+    if (receivedBytes > MAX_UNRESERVED_BYTES) {
+      requestMemory();
+    }
   }
 
   boolean isOpen() {
@@ -70,20 +89,23 @@ final class HttpServiceConnection extends SimpleChannelInboundHandler<HttpObject
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject message)
       throws IOException {
-    if (attempt == null) {
+    if (attempt == null || isResponseComplete) {
       close(); // An unsolicited response would be taken for that of the next attempt.
     } else if (message.decoderResult().isFailure()) {
       // The message quotes the response, which may echo the request's credentials.
       failAttempt("malformed response: " + message.decoderResult().cause().getClass().getName());
     } else if (message instanceof HttpResponse head) {
       boolean isInterim = head.status().codeClass() == HttpStatusClass.INFORMATIONAL;
+      isReusable &= receivedBytes <= MAX_KEEP_ALIVE_HEAD_BYTES;
       response = isInterim ? null : new HttpResponseReader(head);
     } else if (response != null && !response.appendContent(((HttpContent) message).content())) {
       failAttempt(HttpBodyDecoder.OVERSIZE_REASON);
     } else if (response != null && message instanceof LastHttpContent) {
-      AttemptResult result = response.classifyResponse(attempt.classifier());
-      pool.releaseConnection(this, result, response.isKeepAlive());
-      completeAttempt(result);
+      isResponseComplete = true;
+      if (response.isCompressed()) {
+        requestMemory();
+      }
+      classifyResponseIfReady();
     }
   }
 
@@ -97,13 +119,63 @@ final class HttpServiceConnection extends SimpleChannelInboundHandler<HttpObject
     failAttempt(cause.toString());
   }
 
+  private void scheduleTimeout(Attempt current, long startNanos) {
+    long remainingNanos = current.timeout().toNanos() - (System.nanoTime() - startNanos);
+    timeoutTask =
+        channel
+            .eventLoop()
+            .schedule(() -> failWithTimeout(current), remainingNanos, TimeUnit.NANOSECONDS);
+  }
+
+  /** Stops reading until memory for the response is reserved. */
+  private void requestMemory() {
+    Attempt current = attempt;
+    if (current == null || hasRequestedMemory) {
+      return;
+    }
+    hasRequestedMemory = true;
+    CompletableFuture<?> reservation = current.callback().reserveMemory();
+    if (!reservation.isDone() || reservation.isCancelled()) {
+      isAwaitingMemory = true;
+      long pauseNanos = System.nanoTime();
+      channel.config().setAutoRead(false);
+      requireNonNull(timeoutTask).cancel(false);
+      var _ =
+          reservation.whenCompleteAsync(
+              (_, failure) -> resumeReading(/* isReserved= */ failure == null, pauseNanos),
+              channel.eventLoop());
+    }
+  }
+
+  private void resumeReading(boolean isReserved, long pauseNanos) {
+    isReusable &= System.nanoTime() - pauseNanos <= MAX_KEEP_ALIVE_PAUSE_NANOS;
+    isAwaitingMemory = false;
+    if (!isReserved) {
+      completeAttempt(new AttemptResult.Ambiguous("abandoned before the response was read", 0));
+      close();
+    } else if (attempt != null) {
+      scheduleTimeout(attempt, System.nanoTime());
+      channel.config().setAutoRead(true);
+      classifyResponseIfReady();
+    }
+  }
+
+  private void classifyResponseIfReady() {
+    if (isResponseComplete && !isAwaitingMemory) {
+      HttpResponseReader reader = requireNonNull(response);
+      AttemptResult result = reader.classifyResponse(requireNonNull(attempt).classifier());
+      pool.releaseConnection(this, result, isReusable && reader.isKeepAlive());
+      completeAttempt(result);
+    }
+  }
+
   private void failWithTimeout(Attempt expiredAttempt) {
     pool.closeUnresponsiveConnections(address, expiredAttempt.startNanos());
     failAttempt("no response within " + expiredAttempt.timeout().toMillis() + " ms");
   }
 
   private void failAttempt(String reason) {
-    if (attempt != null) {
+    if (attempt != null && !isResponseComplete) {
       pool.reportFailure(address);
       completeAttempt(new AttemptResult.Ambiguous(reason, 0));
     }
@@ -114,6 +186,7 @@ final class HttpServiceConnection extends SimpleChannelInboundHandler<HttpObject
     Attempt completedAttempt = attempt;
     attempt = null;
     response = null;
+    isResponseComplete = false;
     if (completedAttempt != null) {
       requireNonNull(timeoutTask).cancel(false);
       completedAttempt.callback().accept(result);

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.api.Application;
 import dev.dockslip.api.ServiceEndpoint;
-import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.engine.spi.ResponseReceiver;
 import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.protocol.TraceContext;
 import java.util.Collection;
@@ -12,7 +12,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +52,7 @@ public final class ThreadedServiceTransport implements ServiceTransport, AutoClo
       String callId,
       byte[] request,
       @Nullable TraceContext traceContext,
-      Consumer<AttemptResult> callback) {
+      ResponseReceiver callback) {
     switch (service.endpoint()) {
       case ServiceEndpoint.Http _ ->
           chooseClient(service).send(callId, request, traceContext, callback);

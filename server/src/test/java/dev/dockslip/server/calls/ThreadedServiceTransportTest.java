@@ -21,6 +21,7 @@ import dev.dockslip.engine.spi.AttemptResult.Ambiguous;
 import dev.dockslip.engine.spi.AttemptResult.Definite;
 import dev.dockslip.engine.spi.AttemptResult.NotProcessed;
 import dev.dockslip.engine.spi.AttemptResult.Refused;
+import dev.dockslip.engine.spi.ResponseReceiver;
 import dev.dockslip.protocol.Limits;
 import java.io.IOException;
 import java.io.InputStream;
@@ -53,6 +54,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -493,6 +495,108 @@ class ThreadedServiceTransportTest {
     bindHttpService(URI.create(TWO_ADDRESS_URL + port), SHORT_TIMEOUT);
 
     waitUntil("an attempt succeeds", () -> sendAttempt("id", "") instanceof Definite);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"body", "header", "gzip"})
+  void largeResponseWaitsForItsReservation(String kind) throws IOException {
+    MemoryGate gate = startLargeResponse(kind);
+    // A later response on the same thread shows that the first has had its turn.
+    assertThat(readBody(sendAttempt("small", "text"))).isEqualTo("text");
+    assertThat(gate.result).isNotDone();
+
+    gate.reservation.complete(true);
+
+    assertThat(readBody(awaitResult(gate.result))).hasSize(kind.equals("header") ? 0 : 100_000);
+    assertThat(readBody(sendAttempt("small", "text"))).isEqualTo("text");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"body", "gzip"})
+  void cancelledReservationEndsTheAttempt(String kind) throws IOException {
+    MemoryGate gate = startLargeResponse(kind);
+
+    gate.reservation.cancel(false);
+
+    assertThat(readReason(awaitResult(gate.result))).contains("abandoned");
+  }
+
+  @Test
+  void blockedFunctionResumesOnceThereIsMemoryForItsResponse() {
+    MemoryGate gate = new MemoryGate();
+    gate.hasMemory = true;
+    bindService(
+        new ServiceEndpoint.Local(
+            (_, request) -> {
+              gate.hasMemory = false;
+              while (!gate.request.isDone()) {
+                Thread.sleep(1);
+              }
+              return String.valueOf(gate.hasMemory).getBytes(UTF_8);
+            }),
+        LONG_TIMEOUT);
+    transport.send(service, "id", new byte[0], null, gate);
+    awaitResult(gate.request);
+
+    gate.hasMemory = true;
+
+    assertThat(readBody(awaitResult(gate.result))).as("had memory").isEqualTo("true");
+  }
+
+  /** Returns once the transport has asked for memory. */
+  private MemoryGate startLargeResponse(String kind) throws IOException {
+    String text = "x".repeat(100_000);
+    HttpHandler handler =
+        exchange -> {
+          if (exchange.getRequestHeaders().getFirst("Idempotency-Key").contains("small")) {
+            echoRequest(exchange);
+          } else if (kind.equals("header")) {
+            exchange.getResponseHeaders().set("Padding", text);
+            respond(exchange, 200, new byte[0]);
+          } else if (kind.equals("gzip")) {
+            exchange.getResponseHeaders().set("Content-Encoding", "gzip");
+            exchange.getResponseHeaders().set("Connection", "close");
+            exchange.sendResponseHeaders(200, 0);
+            try (GZIPOutputStream output = new GZIPOutputStream(exchange.getResponseBody())) {
+              output.write(text.getBytes(UTF_8));
+            }
+          } else {
+            respond(exchange, 200, text.getBytes(UTF_8));
+          }
+        };
+    bindHttpService(startServer(handler), LONG_TIMEOUT);
+    MemoryGate gate = new MemoryGate();
+    transport.send(service, "large", new byte[0], null, gate);
+    awaitResult(gate.request);
+    return gate;
+  }
+
+  /** A receiver that has no memory until the test provides it. */
+  private static final class MemoryGate implements ResponseReceiver {
+    final CompletableFuture<Boolean> request = new CompletableFuture<>();
+    final CompletableFuture<Boolean> reservation = new CompletableFuture<>();
+    final CompletableFuture<AttemptResult> result = new CompletableFuture<>();
+    volatile boolean hasMemory;
+
+    @Override
+    public void accept(AttemptResult attemptResult) {
+      result.complete(attemptResult);
+    }
+
+    @Override
+    public CompletableFuture<?> reserveMemory() {
+      request.complete(true);
+      return reservation;
+    }
+
+    @Override
+    public boolean hasMemory() {
+      boolean isAvailable = hasMemory;
+      if (!isAvailable) {
+        request.complete(true);
+      }
+      return isAvailable;
+    }
   }
 
   private URI startServer(HttpHandler handler) throws IOException {

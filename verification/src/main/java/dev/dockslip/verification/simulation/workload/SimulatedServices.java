@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.dockslip.api.Application;
 import dev.dockslip.api.Codec;
 import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.engine.spi.ResponseReceiver;
 import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.verification.simulation.application.ScriptedApplication;
@@ -68,7 +69,7 @@ public final class SimulatedServices implements ServiceTransport {
       String callId,
       byte[] request,
       @Nullable TraceContext traceContext,
-      Consumer<AttemptResult> callback) {
+      ResponseReceiver callback) {
     var attempt =
         new History.CallAttempt(
             service.name(),

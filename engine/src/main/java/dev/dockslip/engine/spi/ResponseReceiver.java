@@ -1,0 +1,21 @@
+package dev.dockslip.engine.spi;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Receives the result of one attempt, and tells its transport when to wait. Thread-safe. */
+public interface ResponseReceiver extends Consumer<AttemptResult> {
+  /**
+   * Reserves memory for a response of the maximum size, once per attempt. The attempt does not time
+   * out while the future is incomplete, and its timeout restarts after such a wait. The future is
+   * cancelled if the attempt is abandoned.
+   */
+  default CompletableFuture<?> reserveMemory() {
+    return CompletableFuture.completedFuture(true);
+  }
+
+  /** Returns whether there is memory for a response that has no reservation. */
+  default boolean hasMemory() {
+    return true;
+  }
+}
