@@ -14,12 +14,14 @@ final class ElectionTimer {
   private long now;
   private long runningTime;
   private long deadline;
+  private long deadlineExtension;
   private long stickinessEnd;
 
   /** Starts sticky, because the previous process may have granted a lease just before it ended. */
   ElectionTimer(RandomGenerator random, long now, boolean isPreferredLeader) {
     this.random = random;
     this.now = now;
+    stickinessEnd = now;
     onLeaderContact();
     deadline = isPreferredLeader ? Timeouts.MIN_ELECTION : deadline + Timeouts.ELECTION_PENALTY;
   }
@@ -38,8 +40,20 @@ final class ElectionTimer {
   }
 
   void onLeaderContact() {
-    stickinessEnd = now + Timeouts.STICKINESS;
+    protectLease(0);
     restart(0);
+  }
+
+  /** Stays sticky until a lease that starts now, with {@code extensionNanos}, has ended. */
+  void protectLease(long extensionNanos) {
+    long end = now + Timeouts.STICKINESS + addDriftMargin(extensionNanos);
+    if (end - stickinessEnd > 0) {
+      stickinessEnd = end;
+    }
+  }
+
+  void setDeadlineExtension(long extensionNanos) {
+    deadlineExtension = addDriftMargin(extensionNanos);
   }
 
   void restart(long extraNanos) {
@@ -53,6 +67,11 @@ final class ElectionTimer {
   }
 
   boolean isExpired(Health health) {
-    return runningTime >= deadline + (health == Health.LAGGING ? Timeouts.ELECTION_PENALTY : 0);
+    long penalty = health == Health.LAGGING ? Timeouts.ELECTION_PENALTY : 0;
+    return !isSticky() && runningTime >= deadline + deadlineExtension + penalty;
+  }
+
+  private static long addDriftMargin(long nanos) {
+    return nanos * Timeouts.STICKINESS / Timeouts.LEASE;
   }
 }

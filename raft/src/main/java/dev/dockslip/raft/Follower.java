@@ -47,7 +47,10 @@ final class Follower implements Role {
 
   void handleAppend(int senderId, Append append) {
     leaderId = senderId;
-    leaderTimestamp = append.timestamp();
+    long extension = context.getTimeoutExtension(senderId);
+    // The leader counts its lease from the timestamp that it gets back.
+    leaderTimestamp = append.timestamp() + extendLease(extension);
+    context.timer.setDeadlineExtension(extension);
     context.timer.onLeaderContact();
     context.setBlockingElection(false);
 
@@ -55,7 +58,7 @@ final class Follower implements Role {
     EntryId previous = append.previous();
     if (!log.contains(previous.index(), previous.term())) {
       EntryId hint = log.getId(Math.max(log.findLastPossibleMatch(previous), log.getBaseIndex()));
-      context.transport.send(
+      context.sendResponse(
           leaderId,
           new AppendRejected(
               context.getTerm(), hint, append.epoch(), leaderTimestamp, context.getHealth()));
@@ -96,13 +99,23 @@ final class Follower implements Role {
     }
   }
 
+  /** Returns the part of {@code extension} for which this replica promises not to vote. */
+  private long extendLease(long extension) {
+    if (extension == 0 || !context.transport.requestLeaseExtension()) {
+      return 0;
+    }
+    long leaseExtension = Math.min(extension, Timeouts.MAX_LEASE_EXTENSION);
+    context.timer.protectLease(leaseExtension);
+    return leaseExtension;
+  }
+
   private long getDurableMatchIndex() {
     return Math.min(matchIndex, context.log.getDurableIndex());
   }
 
   private void acknowledge() {
     acknowledgedIndex = getDurableMatchIndex();
-    context.transport.send(
+    context.sendResponse(
         leaderId,
         new AppendAccepted(
             context.getTerm(),

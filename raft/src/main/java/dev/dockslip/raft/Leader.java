@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,8 @@ final class Leader implements Role {
   private final List<Replicator> replicators = new ArrayList<>();
   private int transferTargetId;
   private long transferDeadline;
+  private long lastLeaseEnd;
+  private int lateRenewalCount;
 
   Leader(RaftContext context) {
     this.context = context;
@@ -34,7 +37,9 @@ final class Leader implements Role {
   @Override
   public void tick() {
     long time = context.timer.getRunningTime();
-    if (time - getQuorumValue(time, Replicator::getContactTime) > Timeouts.CHECK_QUORUM) {
+    if (time - getQuorumValue(time, Replicator::getContactTime)
+            > Timeouts.CHECK_QUORUM + context.getMaxTimeoutExtension()
+        || countLateRenewals() > Timeouts.MAX_LATE_RENEWAL_COUNT) {
       context.becomeFollower(context.getTerm());
       return;
     }
@@ -54,6 +59,7 @@ final class Leader implements Role {
           .ifPresent(replicator -> startTransfer(replicator.followerId));
     } else if (transferTargetId == 0
         && preferred != null
+        && !isDistant(preferred.followerId)
         && preferred.getReadyDuration() >= context.preferredLeaderDelay) {
       startTransfer(preferred.followerId);
     }
@@ -139,7 +145,8 @@ final class Leader implements Role {
 
   /** Returns the followers in sync. One that has only just caught up is the last resort. */
   List<Integer> listSuccessors() {
-    List<Integer> inSync = listInSyncVoters().stream().skip(1).toList();
+    List<Integer> inSync =
+        listInSyncVoters().stream().skip(1).filter(id -> !isDistant(id)).toList();
     List<Integer> stable =
         inSync.stream()
             .filter(
@@ -151,7 +158,7 @@ final class Leader implements Role {
   }
 
   boolean hasLease() {
-    return getQuorumValue(Timeouts.LEASE, Replicator::getRemainingLease) > 0;
+    return getRemainingLease() > 0;
   }
 
   @Nullable Replicator findReplicator(int followerId) {
@@ -161,6 +168,29 @@ final class Leader implements Role {
       }
     }
     return null;
+  }
+
+  /** Counts the ticks since the last lease in which a quorum has renewed it too late. */
+  private int countLateRenewals() {
+    long remainingLease = getRemainingLease();
+    long leaseEnd = context.timer.getNow() + remainingLease;
+    if (remainingLease > 0) {
+      lateRenewalCount = 0;
+    } else if (leaseEnd != lastLeaseEnd) {
+      lateRenewalCount++;
+    }
+    lastLeaseEnd = leaseEnd;
+    return lateRenewalCount;
+  }
+
+  private long getRemainingLease() {
+    return getQuorumValue(Timeouts.LEASE, Replicator::getRemainingLease);
+  }
+
+  /** Returns whether {@code followerId} needs an extended lease, unlike another that is in sync. */
+  private boolean isDistant(int followerId) {
+    IntPredicate isNear = id -> context.transport.getRoundTripNanos(id) < Timeouts.LEASE;
+    return !isNear.test(followerId) && listInSyncVoters().stream().skip(1).anyMatch(isNear::test);
   }
 
   private void advanceCommitIndex() {

@@ -10,7 +10,8 @@ public sealed interface Message {
   /**
    * Replicates entries. Without entries it is a heartbeat, which the follower answers at once.
    *
-   * @param timestamp the leader's monotonic time, which responses return to renew its lease
+   * @param timestamp the leader's monotonic time, which responses return to renew its lease. A
+   *     follower that extends the lease returns a later time
    * @param epoch counts the leader's rewinds for this follower, to identify outdated rejections
    */
   record Append(

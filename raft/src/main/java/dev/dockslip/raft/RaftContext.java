@@ -4,6 +4,7 @@ import dev.dockslip.raft.Message.VoteKind;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The state that a replica keeps across roles, and the transitions between roles. */
 final class RaftContext {
@@ -32,6 +33,8 @@ final class RaftContext {
   private Health hostHealth = Health.HEALTHY;
   private boolean isBlockingElection;
   private Role role;
+  private int lastResponseReceiverId;
+  private @Nullable Message lastResponse;
 
   RaftContext(RaftNode.Options options, RaftStorage storage, RaftTransport transport, long now) {
     this.nodeId = options.nodeId();
@@ -85,6 +88,38 @@ final class RaftContext {
 
   void setHostHealth(Health health) {
     hostHealth = health;
+  }
+
+  /** Answers an append of {@code leaderId}. */
+  void sendResponse(int leaderId, Message response) {
+    lastResponseReceiverId = leaderId;
+    lastResponse = response;
+    transport.send(leaderId, response);
+  }
+
+  /** Shows {@code leaderId} that this replica still responds. It renews no lease. */
+  void repeatResponse(int leaderId) {
+    if (lastResponse != null
+        && lastResponse.term() == getTerm()
+        && leaderId == lastResponseReceiverId) {
+      transport.send(leaderId, lastResponse);
+    }
+  }
+
+  /** Returns by how much the round trip to {@code peerId} extends timeouts. */
+  long getTimeoutExtension(int peerId) {
+    return Math.clamp(
+        transport.getRoundTripNanos(peerId) - Timeouts.BASE_ROUND_TRIP,
+        0,
+        Timeouts.MAX_ELECTION_EXTENSION);
+  }
+
+  /** Returns the extension of the farthest voter, which a quorum may need. */
+  long getMaxTimeoutExtension() {
+    return log.getMembership().voters().stream()
+        .mapToLong(this::getTimeoutExtension)
+        .max()
+        .orElse(0);
   }
 
   /** Sends {@code message} once everything written so far is durable. */
@@ -169,6 +204,8 @@ final class RaftContext {
     if (role instanceof Leader) {
       timer.restart(0);
     }
+    lastResponse = null;
+    timer.setDeadlineExtension(getMaxTimeoutExtension());
     Follower follower = new Follower(this);
     role = follower;
     return follower;
@@ -179,6 +216,7 @@ final class RaftContext {
       saveHardState(hardState.withVote(getTerm() + 1, nodeId).withRestoreId(0));
     }
     timer.restart(0);
+    timer.setDeadlineExtension(getMaxTimeoutExtension());
     Candidate candidate = new Candidate(this, kind);
     role = candidate;
     candidate.requestVotes();

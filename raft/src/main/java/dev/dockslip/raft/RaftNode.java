@@ -129,6 +129,31 @@ public final class RaftNode {
     }
   }
 
+  /**
+   * Reports that the messages of {@code senderId} are queued behind a transfer that makes progress.
+   * This renews no lease.
+   *
+   * @param postponesElection whether a follower of {@code senderId} keeps waiting for it
+   */
+  public void onMessagesDelayed(long now, int senderId, boolean postponesElection) {
+    context.timer.advanceTo(now);
+    context.repeatResponse(senderId);
+    if (context.getRole() instanceof Leader leader) {
+      Replicator replicator = leader.findReplicator(senderId);
+      if (replicator != null) {
+        replicator.recordContact();
+      }
+    } else if (postponesElection && getLeaderId() == senderId) {
+      context.timer.onLeaderContact();
+    }
+  }
+
+  /** Refuses to vote until any lease that the previous process has extended is over. */
+  public void assumeExtendedLease() {
+    context.timer.protectLease(Timeouts.MAX_LEASE_EXTENSION);
+    context.timer.setDeadlineExtension(Timeouts.MAX_LEASE_EXTENSION);
+  }
+
   /** Appends {@code command} if this replica leads in {@code term}, and returns whether it did. */
   public boolean propose(long term, byte[] command) {
     if (term == getTerm() && context.getRole() instanceof Leader leader) {

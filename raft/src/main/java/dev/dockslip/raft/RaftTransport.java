@@ -13,4 +13,17 @@ public interface RaftTransport {
    * heartbeat until the follower's host has called {@link RaftNode#restoreSnapshot}.
    */
   void requestSnapshot(int nodeId);
+
+  /** Returns the sustained round trip to {@code nodeId}, or 0 if it is unknown. */
+  default long getRoundTripNanos(int nodeId) {
+    return 0;
+  }
+
+  /**
+   * Returns whether this replica may extend a lease. If so, the host's next process calls {@link
+   * RaftNode#assumeExtendedLease}.
+   */
+  default boolean requestLeaseExtension() {
+    return false;
+  }
 }

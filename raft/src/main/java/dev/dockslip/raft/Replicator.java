@@ -251,6 +251,10 @@ final class Replicator {
     if (health != Health.RECOVERING && timestamp + Timeouts.LEASE - leaseEnd > 0) {
       leaseEnd = timestamp + Timeouts.LEASE;
     }
+    recordContact();
+  }
+
+  void recordContact() {
     if (health.compareTo(Health.STALLED) < 0) {
       contactTime = context.timer.getRunningTime();
     }

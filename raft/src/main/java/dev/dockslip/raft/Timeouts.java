@@ -13,6 +13,15 @@ public final class Timeouts {
   /** The lease that a heartbeat earns. Its margin to {@link #STICKINESS} covers clock drift. */
   static final long LEASE = 250 * MILLISECOND;
 
+  /** The part of a round trip above this extends leases, stickiness and election timeouts. */
+  public static final long BASE_ROUND_TRIP = 100 * MILLISECOND;
+
+  static final long MAX_LEASE_EXTENSION = 1_000 * MILLISECOND;
+  static final long MAX_ELECTION_EXTENSION = 2_000 * MILLISECOND;
+
+  /** A leader steps down once a quorum's responses were too late for a lease in this many ticks. */
+  static final int MAX_LATE_RENEWAL_COUNT = 200;
+
   static final long MIN_ELECTION = 350 * MILLISECOND;
   static final long MAX_ELECTION = 500 * MILLISECOND;
 

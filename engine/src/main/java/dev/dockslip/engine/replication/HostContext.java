@@ -34,6 +34,8 @@ final class HostContext {
   final ProposalBatcher proposals;
   final NodeMetadata metadata;
   final BootHistory bootHistory;
+  final ExtendedLeaseMarker extendedLeaseMarker;
+  final QueueingLimit queueingLimit = new QueueingLimit();
   final ClockEstimator clockEstimator = new ClockEstimator();
   final Map<Integer, PartitionReplica> replicas = new LinkedHashMap<>();
   final Map<Integer, OutboundLink> outboundLinks = new LinkedHashMap<>();
@@ -43,6 +45,7 @@ final class HostContext {
 
   private final ArrayDeque<PartitionReplica> changedReplicas = new ArrayDeque<>();
   private final ArrayDeque<OutboundLink> changedLinks = new ArrayDeque<>();
+  private final Map<Integer, PeerDelay> peerDelays = new HashMap<>();
   private final Placement configuredPlacement;
   private final Consumer<Placement> placementChangeHandler;
   private final Runnable foundingHandler;
@@ -94,6 +97,7 @@ final class HostContext {
     this.metadata = new NodeMetadata(logStore);
     long startPosition = logStore.getWrittenPosition();
     metadata.claimStore(configuredPlacement.clusterId(), nodeId);
+    extendedLeaseMarker = new ExtendedLeaseMarker(logStore, metadata);
     Placement stored = metadata.getPlacement(maxFormatVersion);
     if (stored != null
         && logStore.getCondition() == LogStore.Condition.INTACT
@@ -206,6 +210,10 @@ final class HostContext {
   }
 
   /** Returns the link to a member. It connects when it is first needed. */
+  PeerDelay getPeerDelay(int peerId) {
+    return peerDelays.computeIfAbsent(peerId, _ -> new PeerDelay());
+  }
+
   OutboundLink getOutboundLink(int peerId) {
     OutboundLink link = outboundLinks.get(peerId);
     if (link == null) {

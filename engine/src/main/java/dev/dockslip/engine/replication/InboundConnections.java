@@ -24,6 +24,10 @@ final class InboundConnections {
     return links.computeIfAbsent(peerId, _ -> new InboundLink(host, peerId, listener));
   }
 
+  void tick() {
+    links.values().forEach(InboundLink::tick);
+  }
+
   void savePeerPositions() {
     links.values().forEach(InboundLink::savePeerPosition);
   }

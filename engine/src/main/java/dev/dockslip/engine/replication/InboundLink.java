@@ -11,6 +11,9 @@ import dev.dockslip.engine.replication.PeerMessage.Pong;
 import dev.dockslip.engine.replication.PeerMessage.Progress;
 import dev.dockslip.engine.replication.PeerMessage.Raft;
 import dev.dockslip.protocol.transport.Connection;
+import dev.dockslip.raft.Message;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +22,12 @@ import org.jspecify.annotations.Nullable;
  * later take its memory for evidence of a rollback.
  */
 final class InboundLink implements PeerConnections.Handler {
+  /** Without a ping for this long, the peer's heartbeats are late too. */
+  private static final int OVERDUE_PING_TICKS = 4;
+
+  /** A group without a message among this many pings has stopped sending, and is not delayed. */
+  private static final int SILENT_GROUP_PING_COUNT = 5;
+
   private final HostContext host;
   private final int peerId;
   private final HostListener listener;
@@ -28,6 +37,15 @@ final class InboundLink implements PeerConnections.Handler {
 
   /** The newest version that the peer has, or has been sent on this connection. */
   private long peerPlacementVersion;
+
+  /** The value of {@link #pingCount} at each group's last message. */
+  private final Map<Integer, Long> pingCountsByGroup = new LinkedHashMap<>();
+
+  private @Nullable Ping lastPing;
+  private long pingCount;
+  private long ticksSincePing;
+  private long reportedRoundTripNanos;
+  private boolean hasReceivedSinceTick;
 
   InboundLink(HostContext host, int peerId, HostListener listener) {
     this.host = host;
@@ -55,6 +73,15 @@ final class InboundLink implements PeerConnections.Handler {
     }
   }
 
+  /** While bytes arrive but pings do not, tells the groups and the peer that the link works. */
+  void tick() {
+    if (++ticksSincePing >= OVERDUE_PING_TICKS && hasReceivedSinceTick && lastPing != null) {
+      sendPong(lastPing);
+      reportDelay();
+    }
+    hasReceivedSinceTick = false;
+  }
+
   void savePeerPosition() {
     if (!peerPosition.equals(savedPeerPosition)) {
       savedPeerPosition = peerPosition;
@@ -78,28 +105,75 @@ final class InboundLink implements PeerConnections.Handler {
     if (outboundLink != null) {
       outboundLink.resumeBlockedReplicas();
     }
+    hasReceivedSinceTick = true;
     switch (message) {
       case Progress progress -> handleProgress(progress.position());
       case Raft raft -> {
         PartitionReplica replica = host.findSharedReplica(raft.partition(), peerId);
         if (replica != null) {
+          if (isHeartbeatOrResponse(raft.message())) {
+            pingCountsByGroup.put(raft.partition(), pingCount);
+          }
           replica.handleMessage(peerId, raft.message());
         }
       }
       case Application application -> listener.onNodeMessage(peerId, application.payload());
       case PeerMessage.Relayed relayed -> handleRelayed(relayed);
       case PlacementUpdate update -> host.handlePlacementUpdate(update);
-      case Ping ping -> {
-        sendReply(new Pong(ping.timestamp(), host.environment.wallClockNanos().getAsLong()));
-        sendPlacementIfNewer(ping.placementVersion());
-      }
+      case PeerMessage.RoundTrip roundTrip -> reportedRoundTripNanos = roundTrip.nanos();
+      case Ping ping -> handlePing(ping);
       default -> throw message.createUnexpectedError();
     }
   }
 
   @Override
+  public void onPartialFrame() {
+    hasReceivedSinceTick = true;
+  }
+
+  @Override
   public void onClose() {
     connection = null;
+    lastPing = null;
+    pingCountsByGroup.clear();
+  }
+
+  private static boolean isHeartbeatOrResponse(Message message) {
+    return message instanceof Message.Append
+        || message instanceof Message.AppendAccepted
+        || message instanceof Message.AppendRejected;
+  }
+
+  private void handlePing(Ping ping) {
+    host.getPeerDelay(peerId)
+        .addPing(
+            ping.timestamp(),
+            reportedRoundTripNanos,
+            /* isFirst= */ lastPing == null,
+            host.loop.getNanoTime());
+    reportedRoundTripNanos = 0;
+    lastPing = ping;
+    pingCount++;
+    ticksSincePing = 0;
+    sendPong(ping);
+    sendPlacementIfNewer(ping.placementVersion());
+  }
+
+  private void sendPong(Ping ping) {
+    sendReply(new Pong(ping.timestamp(), host.environment.wallClockNanos().getAsLong()));
+  }
+
+  private void reportDelay() {
+    long now = host.loop.getNanoTime();
+    boolean postponesElection =
+        host.queueingLimit.checkDelay(peerId, host.getPeerDelay(peerId).getQueueingNanos(now), now);
+    pingCountsByGroup.values().removeIf(count -> pingCount - count >= SILENT_GROUP_PING_COUNT);
+    for (int group : pingCountsByGroup.keySet()) {
+      PartitionReplica replica = host.findSharedReplica(group, peerId);
+      if (replica != null) {
+        replica.onMessagesDelayed(peerId, postponesElection);
+      }
+    }
   }
 
   private void handleRelayed(PeerMessage.Relayed relayed) {

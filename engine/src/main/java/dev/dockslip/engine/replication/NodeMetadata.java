@@ -18,6 +18,7 @@ final class NodeMetadata {
   private static final String PLACEMENT = "replication/placement";
   private static final String BOOTS = "replication/boots";
   private static final String LOSS_CAUSE = "replication/loss-cause";
+  private static final String EXTENDED_LEASE = "replication/extended-lease";
   private static final String HARD_STATE_PREFIX = "replication/partition/";
   private static final String PEER_PREFIX = "replication/peer/";
 
@@ -84,6 +85,15 @@ final class NodeMetadata {
     if (cause != getLossCause()) {
       write(LOSS_CAUSE, writer -> writer.writeEnum(cause));
     }
+  }
+
+  boolean hasExtendedLease() {
+    ByteReader stored = read(EXTENDED_LEASE);
+    return stored != null && stored.readBoolean();
+  }
+
+  void putExtendedLease(boolean hasExtendedLease) {
+    write(EXTENDED_LEASE, writer -> writer.writeBoolean(hasExtendedLease));
   }
 
   @Nullable Placement getPlacement(int maxFormatVersion) {

@@ -9,6 +9,7 @@ import dev.dockslip.engine.replication.PeerMessage.Pong;
 import dev.dockslip.engine.replication.PeerMessage.Progress;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.transport.Connection;
+import dev.dockslip.raft.Timeouts;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -135,6 +136,7 @@ final class OutboundLink implements PeerConnections.Handler {
       connectingTicks = 0;
       logIfReplicating("Node {} is connected to node {}");
       sendPing();
+      flush(); // The peer needs a ping before it can report the progress of a large frame.
       pendingMessages.forEach(this::send);
       pendingMessages.clear();
       backlogBytes = 0;
@@ -247,8 +249,10 @@ final class OutboundLink implements PeerConnections.Handler {
     switch (message) {
       case HelloResponse response when state == State.AWAITING_HELLO_RESPONSE ->
           handleHelloResponse(response);
-      case Pong pong when now - pong.timestamp() >= 0 ->
-          host.clockEstimator.addSample(peerId, pong.timestamp(), pong.wallClockNanos(), now);
+      case Pong pong when now - pong.timestamp() >= 0 -> {
+        host.clockEstimator.addSample(peerId, pong.timestamp(), pong.wallClockNanos(), now);
+        host.getPeerDelay(peerId).addPong(pong.timestamp(), now);
+      }
       case PlacementUpdate _ when host.isRemoved(peerId) -> {}
       case PlacementUpdate update -> host.handlePlacementUpdate(update);
       default -> throw message.createUnexpectedError();
@@ -262,6 +266,7 @@ final class OutboundLink implements PeerConnections.Handler {
     }
     state = State.DISCONNECTED;
     connection = null;
+    host.getPeerDelay(peerId).clearRoundTrip();
     frame.clear();
     pendingMessages.clear();
     backlogBytes = 0;
@@ -318,6 +323,11 @@ final class OutboundLink implements PeerConnections.Handler {
   private void sendPing() {
     ticksSincePing = 0;
     isResponseDue = true;
+    long roundTripNanos = host.getPeerDelay(peerId).getMeasuredRoundTripNanos();
+    if (roundTripNanos > Timeouts.BASE_ROUND_TRIP
+        && host.placement.formatVersion() >= PeerMessage.RoundTrip.MIN_FORMAT_VERSION) {
+      sendWithNextFrame(new PeerMessage.RoundTrip(roundTripNanos));
+    }
     send(new Ping(host.loop.getNanoTime(), host.placement.version()));
   }
 

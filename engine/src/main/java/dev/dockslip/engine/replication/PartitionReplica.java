@@ -83,6 +83,9 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     RaftTransport transport = new ReplicaTransport(host, partition.id(), this);
     this.raft = new RaftNode(options, storage, transport, checkpoint, host.loop.getNanoTime());
     raft.setReplicas(partition.replicas(), partition.generation());
+    if (host.extendedLeaseMarker.isSet()) {
+      raft.assumeExtendedLease();
+    }
     this.leaderChoice = new LeaderChoice(host, partition.id(), raft);
     leaderChoice.setAssignment(partition);
     this.commitQueue =
@@ -195,6 +198,10 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
       catchUp.setLeaderCommitIndex(append.commitIndex());
     }
     scheduleFlush();
+  }
+
+  void onMessagesDelayed(int senderId, boolean postponesElection) {
+    raft.onMessagesDelayed(host.loop.getNanoTime(), senderId, postponesElection);
   }
 
   void onDurable(long now, long position) {

@@ -24,6 +24,9 @@ final class PeerConnections implements ConnectionListener {
     /** Processes {@code message}. A {@link MalformedDataException} closes the connection. */
     void handleMessage(PeerMessage message);
 
+    /** Called while a frame arrives slowly. */
+    default void onPartialFrame() {}
+
     /** Called once, when either side closes the connection. No message follows. */
     void onClose();
   }
@@ -85,6 +88,14 @@ final class PeerConnections implements ConnectionListener {
       connection.close();
     } else if (!closingConnections.contains(connection)) {
       loop.runGuarded(() -> dispatchFrame(connection, frame));
+    }
+  }
+
+  @Override
+  public void onPartialFrame(Connection connection) {
+    Handler handler = handlers.get(connection);
+    if (handler != null) {
+      loop.runGuarded(handler::onPartialFrame);
     }
   }
 

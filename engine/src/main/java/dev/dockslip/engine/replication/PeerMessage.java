@@ -44,7 +44,8 @@ sealed interface PeerMessage {
     SNAPSHOT_CREDIT,
     PLACEMENT_UPDATE,
     JOURNAL_CHUNK,
-    RELAYED;
+    RELAYED,
+    ROUND_TRIP;
 
     private static final Tag[] VALUES = values();
   }
@@ -89,6 +90,12 @@ sealed interface PeerMessage {
 
   /** An {@link Application} message that a third node forwards, because the direct link is down. */
   record Relayed(int senderId, int receiverId, byte[] payload) implements PeerMessage {
+    /** The first cluster format whose nodes decode this message. */
+    static final int MIN_FORMAT_VERSION = 3;
+  }
+
+  /** Precedes a ping if the sender's pings take long, so that the receiver extends its leases. */
+  record RoundTrip(long nanos) implements PeerMessage {
     /** The first cluster format whose nodes decode this message. */
     static final int MIN_FORMAT_VERSION = 3;
   }
@@ -176,6 +183,7 @@ sealed interface PeerMessage {
               .writeVarint(relayed.senderId())
               .writeVarint(relayed.receiverId())
               .writeBytes(relayed.payload());
+      case RoundTrip roundTrip -> writer.writeEnum(Tag.ROUND_TRIP).writeVarint(roundTrip.nanos());
       case Ping ping ->
           writer
               .writeEnum(Tag.PING)
@@ -212,6 +220,7 @@ sealed interface PeerMessage {
       case APPLICATION -> new Application(reader.readBytes());
       case RELAYED ->
           new Relayed(reader.readVarintAsInt(), reader.readVarintAsInt(), reader.readBytes());
+      case ROUND_TRIP -> new RoundTrip(reader.readVarint());
       case PING -> new Ping(reader.readLong(), reader.readVarint());
       case PONG -> new Pong(reader.readLong(), reader.readLong());
       case SNAPSHOT_OFFER -> readOffer(reader);

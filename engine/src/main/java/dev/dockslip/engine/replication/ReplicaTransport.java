@@ -41,6 +41,18 @@ final class ReplicaTransport implements RaftTransport {
     replica.sendSnapshot(nodeId);
   }
 
+  @Override
+  public long getRoundTripNanos(int nodeId) {
+    return host.getPeerDelay(nodeId).getRoundTripNanos();
+  }
+
+  @Override
+  public boolean requestLeaseExtension() {
+    // A leader that gets no RoundTrip could take this replica for a near one, and hand over to it.
+    return host.placement.formatVersion() >= PeerMessage.RoundTrip.MIN_FORMAT_VERSION
+        && host.extendedLeaseMarker.requestExtension();
+  }
+
   /** Returns whether {@code acceptance} only answers a heartbeat, and repeats the previous one. */
   private boolean recordAcceptance(AppendAccepted acceptance) {
     AppendAccepted previous = lastAcceptance;

@@ -336,6 +336,8 @@ public final class ReplicationHost {
     host.clockEstimator.addSample(host.nodeId, now, wallClockNanos, host.loop.getNanoTime());
     diskMonitor.tick();
     boolean isDiskStalled = diskMonitor.isStalled();
+    host.extendedLeaseMarker.tick();
+    inboundConnections.tick();
     host.outboundLinks.values().forEach(OutboundLink::tick);
     for (PartitionReplica replica : host.replicas.values()) {
       replica.tick(host.loop.getNanoTime(), isDiskStalled);

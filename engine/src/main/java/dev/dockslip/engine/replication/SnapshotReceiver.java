@@ -113,6 +113,12 @@ final class SnapshotReceiver implements PeerConnections.Handler {
   }
 
   @Override
+  public void onPartialFrame() {
+    silentTicks = 0;
+    grantCredit(0);
+  }
+
+  @Override
   public void onClose() {
     isClosed = true;
     executor.execute(this::closeWriter);

@@ -27,7 +27,7 @@ final class SnapshotSender implements PeerConnections.Handler {
   /** The limit for all partitions of a node together. */
   static final int MAX_CONCURRENT_TRANSFERS = 4;
 
-  /** Either side abandons a transfer after ten seconds without a message. */
+  /** Either side abandons a transfer after ten seconds without progress. */
   static final int SILENCE_TIMEOUT_TICKS = 200;
 
   private static final int CHUNK_BYTES = 1 << 20;

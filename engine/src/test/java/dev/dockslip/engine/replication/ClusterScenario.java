@@ -27,6 +27,7 @@ abstract class ClusterScenario {
   final List<TestNode> nodes = new ArrayList<>();
   final SplittableRandom random = new SplittableRandom(1);
   Placement placement;
+  int formatVersion = FormatVersions.MIN;
 
   /** Creates stopped nodes with empty disks. Every node replicates every partition. */
   void createCluster(int nodeCount, int partitionCount) {
@@ -34,7 +35,15 @@ abstract class ClusterScenario {
         IntStream.rangeClosed(1, nodeCount)
             .mapToObj(id -> new Placement.Member(id, "node:" + id, "client:" + id))
             .toList();
-    placement = Placement.createUniform(new UUID(1, 2), members, partitionCount, nodeCount);
+    Placement uniform = Placement.createUniform(new UUID(1, 2), members, partitionCount, nodeCount);
+    placement =
+        new Placement(
+            uniform.clusterId(),
+            uniform.version(),
+            formatVersion,
+            members,
+            uniform.partitions(),
+            uniform.controlGroup());
     members.forEach(member -> nodes.add(new TestNode(member.id())));
   }
 
@@ -107,6 +116,8 @@ abstract class ClusterScenario {
     FakeLogStore logStore = new FakeLogStore(clock);
     InMemoryStateStore stateStore = new InMemoryStateStore();
     ReplicationHost host;
+    boolean isIsolated;
+    long nanosPerByte;
     long wallClockErrorNanos;
     long backgroundDelayMillis = 1;
     Consumer<Throwable> fatalErrorHandler =
@@ -181,7 +192,10 @@ abstract class ClusterScenario {
       ReplicationHost target = getNode(Integer.parseInt(address.substring("node:".length()))).host;
       dialedConnections.add(
           FakeConnection.connect(
-              clock, listener, target == null ? new RefusingListener() : target.getPeerListener()));
+              clock,
+              listener,
+              target == null || isIsolated ? new RefusingListener() : target.getPeerListener()));
+      dialedConnections.getLast().nanosPerByte = nanosPerByte;
       return dialedConnections.getLast();
     }
   }

@@ -8,6 +8,7 @@ import dev.dockslip.protocol.transport.ConnectionListener;
 /** One end of a connection with a latency of one millisecond. */
 final class FakeConnection implements Connection {
   private static final int MAX_QUEUED_BYTES = 2 << 20;
+  private static final long PARTIAL_FRAME_INTERVAL_NANOS = 100 * FakeClock.MILLISECOND;
 
   private final FakeClock clock;
   private final ConnectionListener listener;
@@ -35,6 +36,15 @@ final class FakeConnection implements Connection {
     return local;
   }
 
+  boolean hasEndpoint(ConnectionListener endpoint) {
+    return listener.equals(endpoint) || remote.listener.equals(endpoint);
+  }
+
+  void setRoundTrip(long roundTripMillis) {
+    latencyMillis = roundTripMillis / 2;
+    remote.latencyMillis = latencyMillis;
+  }
+
   /** Loses all further frames and the close notification, in both directions. */
   void silence() {
     isSilent = true;
@@ -52,6 +62,18 @@ final class FakeConnection implements Connection {
     long transmissionNanos =
         Math.max(0, transmissionEndNanos - clock.getNanoTime()) + frame.length * nanosPerByte;
     transmissionEndNanos = clock.getNanoTime() + transmissionNanos;
+    long startNanos = transmissionNanos - frame.length * nanosPerByte;
+    for (long nanos = startNanos + PARTIAL_FRAME_INTERVAL_NANOS;
+        nanos < transmissionNanos;
+        nanos += PARTIAL_FRAME_INTERVAL_NANOS) {
+      clock.schedule(
+          nanos + latencyMillis * FakeClock.MILLISECOND,
+          () -> {
+            if (!isSilent && !remote.isClosed) {
+              remote.listener.onPartialFrame(remote);
+            }
+          });
+    }
     clock.schedule(
         transmissionNanos + latencyMillis * FakeClock.MILLISECOND,
         () -> {

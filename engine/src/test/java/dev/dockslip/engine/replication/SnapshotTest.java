@@ -54,6 +54,15 @@ final class SnapshotTest extends ClusterScenario {
   }
 
   @Test
+  void snapshotFinishesIfOneChunkTakesLongerThanTheSilenceTimeout() {
+    getNode(1).nanosPerByte = 12_000;
+    follower.start();
+
+    clock.runUntil(
+        "the snapshot is installed", 200_000, () -> follower.getListener().openCount == 2);
+  }
+
+  @Test
   void logIsReleasedIfInstallationNeverEnds() {
     follower.backgroundDelayMillis = 1_000;
     follower.start();
