@@ -189,12 +189,11 @@ abstract class ClusterScenario {
 
     @Override
     public Connection connect(String address, ConnectionListener listener) {
-      ReplicationHost target = getNode(Integer.parseInt(address.substring("node:".length()))).host;
+      TestNode targetNode = getNode(Integer.parseInt(address.substring("node:".length())));
+      ReplicationHost target = isIsolated || targetNode.isIsolated ? null : targetNode.host;
       dialedConnections.add(
           FakeConnection.connect(
-              clock,
-              listener,
-              target == null || isIsolated ? new RefusingListener() : target.getPeerListener()));
+              clock, listener, target == null ? new RefusingListener() : target.getPeerListener()));
       dialedConnections.getLast().nanosPerByte = nanosPerByte;
       return dialedConnections.getLast();
     }
