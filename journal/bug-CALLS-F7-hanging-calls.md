@@ -15,6 +15,11 @@ would wait for hours.
 `callsThatTimeOutDelayHealthyOnesByOneTimeoutAtMost`. The first version of the former had no answer in between,
 so 400 hanging calls were rightly taken for an outage.
 
-**Cost and limits.** The first attempts of hanging calls look like any others, so each `maxConcurrency` of them
-still delays later calls by one timeout. Retries after timeouts get half of the slots, and an outage has one
+**First attempts.** Each `maxConcurrency` of them still delayed later calls by one timeout. After many timeouts,
+`LiveCallOrder` now starts the newest calls first, and keeps an eighth of the slots for the oldest
+(`severalRoundsOfFirstAttemptsDelayHealthyCallsByOneTimeoutAtMost`). With only 8 slots, the longest wait was 12.9 s at a
+timeout of 10 s, since the retries leave few of them. The wait of one timeout cannot be removed: a first attempt that
+will hang looks like any other, `maxConcurrency` is promised to the service, and ending attempts early would break `timeout`.
+
+**Cost.** Retries after timeouts get half of the slots, and an outage has one
 slow probe beside the new calls' one.

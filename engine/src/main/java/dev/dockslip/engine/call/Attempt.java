@@ -7,6 +7,9 @@ final class Attempt {
   final PendingCall call;
   final Priority priority;
 
+  /** Whether the call was taken from the back of its queue. */
+  final boolean wasNewest;
+
   /** The time at which the request was passed to the transport. */
   long startNanos;
 
@@ -25,7 +28,8 @@ final class Attempt {
   volatile boolean hasEnded;
   int chargedBytes;
 
-  Attempt(PendingCall call) {
+  Attempt(PendingCall call, boolean wasNewest) {
+    this.wasNewest = wasNewest;
     this.call = call;
     priority = call.getPriority();
   }

@@ -64,6 +64,7 @@ final class ServiceQueue {
 
   private final Application.ServiceBinding service;
   private final ServiceLimiter limiter;
+  private final LiveCallOrder liveOrder;
   private final BacklogPacer pacer;
   private final PermitHolder livePermits;
   private final PermitHolder backlogPermits;
@@ -109,6 +110,7 @@ final class ServiceQueue {
     this.service = service;
     pacer = new BacklogPacer(metrics, MIN_DRAIN_RATE, eventLoop.getNanoTime());
     limiter = new ServiceLimiter(service.policy());
+    liveOrder = new LiveCallOrder(service.policy());
     livePermits = new PermitHolder(service, /* isBacklog= */ false, network);
     backlogPermits = new PermitHolder(service, /* isBacklog= */ true, network);
     this.eventLoop = eventLoop;
@@ -252,14 +254,25 @@ final class ServiceQueue {
 
   private void startAttempts() {
     sendMarkedAttempts();
-    for (Priority priority = choosePriority(); priority != null; priority = choosePriority()) {
-      startAttempt(new Attempt(getDueCalls(priority).remove()));
+    while (true) {
+      long nowNanos = eventLoop.getNanoTime();
+      Priority priority = choosePriority(nowNanos);
+      if (priority == null) {
+        return;
+      }
+      ArrayDeque<PendingCall> calls = getDueCalls(priority);
+      boolean isNewest = prefersNewest(priority, nowNanos);
+      startAttempt(new Attempt(isNewest ? calls.removeLast() : calls.removeFirst(), isNewest));
     }
   }
 
-  /** Returns the priority whose first call starts next, or null if none can. */
-  private @Nullable Priority choosePriority() {
-    long nowNanos = eventLoop.getNanoTime();
+  /** While the limiter probes, the newest calls are at the front of their queues. */
+  private boolean prefersNewest(Priority priority, long nowNanos) {
+    return priority == Priority.LIVE && !limiter.isProbing() && liveOrder.prefersNewest(nowNanos);
+  }
+
+  /** Returns the priority whose call starts next, or null if none can. */
+  private @Nullable Priority choosePriority(long nowNanos) {
     boolean isLiveReady = prepareNextCall(Priority.LIVE, nowNanos);
     List<Priority> readyPriorities = new ArrayList<>();
     for (Priority priority : LOWER_PRIORITIES) {
@@ -282,7 +295,10 @@ final class ServiceQueue {
    * whether the next can start, and asks for permits if it lacks only that.
    */
   private boolean prepareNextCall(Priority priority, long nowNanos) {
-    Queue<PendingCall> calls = getDueCalls(priority);
+    Queue<PendingCall> calls =
+        prefersNewest(priority, nowNanos)
+            ? getDueCalls(priority).reversed()
+            : getDueCalls(priority);
     int slotCount = limiter.countFreeSlots(priority, nowNanos);
     while (slotCount > 0 && !calls.isEmpty()) {
       PendingCall call = calls.element();
@@ -355,6 +371,7 @@ final class ServiceQueue {
 
   private void startAttempt(Attempt attempt) {
     limiter.acquireSlot(attempt.priority);
+    liveOrder.countAttempt(attempt, 1);
     pacer.takeToken();
     AttemptMarker marker = attempt.call.marker;
     if (marker == null) {
@@ -392,9 +409,14 @@ final class ServiceQueue {
     if (isSendable(attempt.call, nowNanos)) {
       return false;
     }
-    limiter.releaseSlot(attempt.priority);
+    releaseSlot(attempt);
     retryCall(attempt.call, RECHECK_DELAY_MILLIS);
     return true;
+  }
+
+  private void releaseSlot(Attempt attempt) {
+    limiter.releaseSlot(attempt.priority);
+    liveOrder.countAttempt(attempt, -1);
   }
 
   private void sendAttempt(Attempt attempt) {
@@ -417,10 +439,15 @@ final class ServiceQueue {
     if (!sentAttempts.remove(attempt)) {
       return;
     }
-    limiter.releaseSlot(attempt.priority);
+    releaseSlot(attempt);
     PendingCall call = attempt.call;
     long nowNanos = eventLoop.getNanoTime();
     call.hasFailedSlowly = nowNanos - attempt.startNanos > call.getTimeout().toNanos() / 2;
+    if (call.hasFailedSlowly
+        && attempt.priority == Priority.LIVE
+        && result instanceof AttemptResult.Ambiguous) {
+      liveOrder.recordTimeout(nowNanos);
+    }
     switch (result) {
       case AttemptResult.Definite _, AttemptResult.Refused _ -> limiter.onAnswer();
       case AttemptResult.Ambiguous _, AttemptResult.Violated _, AttemptResult.NotProcessed _ ->

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.engine.spi.AttemptResult;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -52,11 +51,12 @@ class FailingCallsTest extends SimulatedScenario {
     assertThat(latencies.get(HEALTHY_CALL_COUNT * 3 / 4)).isLessThan(LATENCY.multipliedBy(2));
   }
 
-  @Test
-  @ExpectedFailure(bugs = "K16", message = "longest latency")
-  void severalRoundsOfFirstAttemptsDelayHealthyCallsByOneTimeoutAtMost() {
-    paymentPolicy = ServicePolicy.DEFAULT.withMaxConcurrency(64);
-    startFailingCalls(256, null);
+  @ParameterizedTest
+  @CsvSource({"256, 64", "1500, 64", "200, 32", "3000, 1024"})
+  void severalRoundsOfFirstAttemptsDelayHealthyCallsByOneTimeoutAtMost(
+      int failingCount, int maxConcurrency) {
+    paymentPolicy = ServicePolicy.DEFAULT.withMaxConcurrency(maxConcurrency);
+    startFailingCalls(failingCount, null);
 
     assertThat(measureHealthyCalls("first", Duration.ofMillis(300)).getLast())
         .as("longest latency")

@@ -1,0 +1,45 @@
+package dev.dockslip.engine.call;
+
+import dev.dockslip.api.ServicePolicy;
+import java.util.ArrayDeque;
+
+/**
+ * Chooses the end of the queue from which live calls start. After many first attempts have timed
+ * out, the calls that arrived with them probably will too. Those then get an eighth of the slots,
+ * and the newest calls get the rest.
+ */
+final class LiveCallOrder {
+  private final int maxOldestCount;
+  private final int minTimeoutCount;
+  private final long windowNanos;
+
+  /** The times of the latest slow failures, at most {@link #minTimeoutCount}. */
+  private final ArrayDeque<Long> timeoutTimes = new ArrayDeque<>();
+
+  /** The attempts in progress that were taken from the front of the queue. */
+  private int oldestCount;
+
+  LiveCallOrder(ServicePolicy policy) {
+    maxOldestCount = Math.ceilDiv(policy.maxConcurrency(), 8);
+    minTimeoutCount = Math.ceilDiv(policy.maxConcurrency(), 4);
+    windowNanos = 2 * policy.timeout().toNanos();
+  }
+
+  boolean prefersNewest(long nowNanos) {
+    return oldestCount >= maxOldestCount
+        && timeoutTimes.size() == minTimeoutCount
+        && nowNanos - timeoutTimes.element() < windowNanos;
+  }
+
+  /** Counts the start of {@code attempt} if {@code count} is 1, and its end if it is -1. */
+  void countAttempt(Attempt attempt, int count) {
+    oldestCount += attempt.priority == Priority.LIVE && !attempt.wasNewest ? count : 0;
+  }
+
+  void recordTimeout(long nowNanos) {
+    timeoutTimes.add(nowNanos);
+    if (timeoutTimes.size() > minTimeoutCount) {
+      timeoutTimes.remove();
+    }
+  }
+}
