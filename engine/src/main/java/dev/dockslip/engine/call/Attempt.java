@@ -1,9 +1,14 @@
 package dev.dockslip.engine.call;
 
+import java.util.concurrent.CompletableFuture;
+
 /** Compared by identity, so that the late result of an attempt that timed out is ignored. */
 final class Attempt {
   final PendingCall call;
   final Priority priority;
+
+  /** Whether the call was taken from the back of its queue. */
+  final boolean wasNewest;
 
   /** The time at which the request was passed to the transport. */
   long startNanos;
@@ -17,7 +22,14 @@ final class Attempt {
   /** Whether {@link #endNanos} was postponed after a stall of the event loop. */
   boolean isExtended;
 
-  Attempt(PendingCall call) {
+  // The state of the attempt in its ResponseBudget.
+  final CompletableFuture<Boolean> reservation = new CompletableFuture<>();
+  volatile boolean isAwaitingMemory;
+  volatile boolean hasEnded;
+  int chargedBytes;
+
+  Attempt(PendingCall call, boolean wasNewest) {
+    this.wasNewest = wasNewest;
     this.call = call;
     priority = call.getPriority();
   }

@@ -7,6 +7,7 @@ import dev.dockslip.engine.metrics.BacklogPacer;
 import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.metrics.ServiceSample;
 import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.engine.spi.ResponseReceiver;
 import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.protocol.message.PermitMessage;
 import dev.dockslip.protocol.transport.EventLoop;
@@ -22,6 +23,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -62,6 +64,7 @@ final class ServiceQueue {
 
   private final Application.ServiceBinding service;
   private final ServiceLimiter limiter;
+  private final LiveCallOrder liveOrder;
   private final BacklogPacer pacer;
   private final PermitHolder livePermits;
   private final PermitHolder backlogPermits;
@@ -85,7 +88,7 @@ final class ServiceQueue {
               first.endNanos != second.endNanos
                   ? Long.signum(first.endNanos - second.endNanos)
                   : Long.compare(first.sequence, second.sequence));
-  private final ResponseBudget responseBudget = new ResponseBudget();
+  private final ResponseBudget responseBudget;
   private long sentCount;
   private long tickNanos;
   private long sweepNanos;
@@ -101,10 +104,13 @@ final class ServiceQueue {
       EventLoop eventLoop,
       ServiceTransport transport,
       RandomGenerator random,
-      EngineMetrics metrics) {
+      EngineMetrics metrics,
+      ResponseBudget.Pool responsePool) {
+    responseBudget = new ResponseBudget(responsePool);
     this.service = service;
     pacer = new BacklogPacer(metrics, MIN_DRAIN_RATE, eventLoop.getNanoTime());
     limiter = new ServiceLimiter(service.policy());
+    liveOrder = new LiveCallOrder(service.policy());
     livePermits = new PermitHolder(service, /* isBacklog= */ false, network);
     backlogPermits = new PermitHolder(service, /* isBacklog= */ true, network);
     this.eventLoop = eventLoop;
@@ -169,6 +175,7 @@ final class ServiceQueue {
     }
     expireAttempts(nowNanos);
     responseBudget.releaseResults();
+    responseBudget.grantMemory(this::restartTimeout);
     while (!delayedCalls.isEmpty() && nowNanos - delayedCalls.element().nextAttemptNanos >= 0) {
       enqueueCall(delayedCalls.remove());
     }
@@ -201,7 +208,9 @@ final class ServiceQueue {
     tickNanos = nowNanos;
     while (!sentAttempts.isEmpty() && nowNanos - sentAttempts.getFirst().endNanos >= 0) {
       Attempt attempt = sentAttempts.getFirst();
-      if (hasStalled && attempt.call.isAtMostOnce() && !attempt.isExtended) {
+      if (attempt.isAwaitingMemory && attempt.call.owner.isLeading()) {
+        restartTimeout(attempt);
+      } else if (hasStalled && attempt.call.isAtMostOnce() && !attempt.isExtended) {
         sentAttempts.remove(attempt);
         attempt.isExtended = true;
         attempt.endNanos = nowNanos + STALL_GRACE_NANOS;
@@ -211,6 +220,13 @@ final class ServiceQueue {
             attempt,
             new AttemptResult.Ambiguous("no answer within " + attempt.call.getTimeout(), 0));
       }
+    }
+  }
+
+  private void restartTimeout(Attempt attempt) {
+    if (sentAttempts.remove(attempt)) {
+      attempt.endNanos = eventLoop.getNanoTime() + attempt.call.getTimeout().toNanos();
+      sentAttempts.add(attempt);
     }
   }
 
@@ -238,14 +254,25 @@ final class ServiceQueue {
 
   private void startAttempts() {
     sendMarkedAttempts();
-    for (Priority priority = choosePriority(); priority != null; priority = choosePriority()) {
-      startAttempt(new Attempt(getDueCalls(priority).remove()));
+    while (true) {
+      long nowNanos = eventLoop.getNanoTime();
+      Priority priority = choosePriority(nowNanos);
+      if (priority == null) {
+        return;
+      }
+      ArrayDeque<PendingCall> calls = getDueCalls(priority);
+      boolean isNewest = prefersNewest(priority, nowNanos);
+      startAttempt(new Attempt(isNewest ? calls.removeLast() : calls.removeFirst(), isNewest));
     }
   }
 
-  /** Returns the priority whose first call starts next, or null if none can. */
-  private @Nullable Priority choosePriority() {
-    long nowNanos = eventLoop.getNanoTime();
+  /** While the limiter probes, the newest calls are at the front of their queues. */
+  private boolean prefersNewest(Priority priority, long nowNanos) {
+    return priority == Priority.LIVE && !limiter.isProbing() && liveOrder.prefersNewest(nowNanos);
+  }
+
+  /** Returns the priority whose call starts next, or null if none can. */
+  private @Nullable Priority choosePriority(long nowNanos) {
     boolean isLiveReady = prepareNextCall(Priority.LIVE, nowNanos);
     List<Priority> readyPriorities = new ArrayList<>();
     for (Priority priority : LOWER_PRIORITIES) {
@@ -268,7 +295,10 @@ final class ServiceQueue {
    * whether the next can start, and asks for permits if it lacks only that.
    */
   private boolean prepareNextCall(Priority priority, long nowNanos) {
-    Queue<PendingCall> calls = getDueCalls(priority);
+    Queue<PendingCall> calls =
+        prefersNewest(priority, nowNanos)
+            ? getDueCalls(priority).reversed()
+            : getDueCalls(priority);
     int slotCount = limiter.countFreeSlots(priority, nowNanos);
     while (slotCount > 0 && !calls.isEmpty()) {
       PendingCall call = calls.element();
@@ -341,6 +371,7 @@ final class ServiceQueue {
 
   private void startAttempt(Attempt attempt) {
     limiter.acquireSlot(attempt.priority);
+    liveOrder.countAttempt(attempt, 1);
     pacer.takeToken();
     AttemptMarker marker = attempt.call.marker;
     if (marker == null) {
@@ -378,9 +409,14 @@ final class ServiceQueue {
     if (isSendable(attempt.call, nowNanos)) {
       return false;
     }
-    limiter.releaseSlot(attempt.priority);
+    releaseSlot(attempt);
     retryCall(attempt.call, RECHECK_DELAY_MILLIS);
     return true;
+  }
+
+  private void releaseSlot(Attempt attempt) {
+    limiter.releaseSlot(attempt.priority);
+    liveOrder.countAttempt(attempt, -1);
   }
 
   private void sendAttempt(Attempt attempt) {
@@ -396,22 +432,22 @@ final class ServiceQueue {
         request.callId(),
         request.body(),
         attempt.call.traceContext,
-        result ->
-            eventLoop.execute(
-                () -> {
-                  finishAttempt(attempt, result);
-                  startAttempts();
-                }));
+        new AttemptReceiver(attempt));
   }
 
   private void finishAttempt(Attempt attempt, AttemptResult result) {
     if (!sentAttempts.remove(attempt)) {
       return;
     }
-    limiter.releaseSlot(attempt.priority);
+    releaseSlot(attempt);
     PendingCall call = attempt.call;
     long nowNanos = eventLoop.getNanoTime();
     call.hasFailedSlowly = nowNanos - attempt.startNanos > call.getTimeout().toNanos() / 2;
+    if (call.hasFailedSlowly
+        && attempt.priority == Priority.LIVE
+        && result instanceof AttemptResult.Ambiguous) {
+      liveOrder.recordTimeout(nowNanos);
+    }
     switch (result) {
       case AttemptResult.Definite _, AttemptResult.Refused _ -> limiter.onAnswer();
       case AttemptResult.Ambiguous _, AttemptResult.Violated _, AttemptResult.NotProcessed _ ->
@@ -445,6 +481,7 @@ final class ServiceQueue {
         }
       }
     }
+    responseBudget.endAttempt(attempt);
   }
 
   /** The first probe is the newest call, as in {@link #submitCall}. */
@@ -481,5 +518,40 @@ final class ServiceQueue {
   private void delayCall(PendingCall call, long delayMillis) {
     call.nextAttemptNanos = eventLoop.getNanoTime() + TimeUnit.MILLISECONDS.toNanos(delayMillis);
     delayedCalls.add(call);
+  }
+
+  private final class AttemptReceiver implements ResponseReceiver {
+    private final Attempt attempt;
+
+    AttemptReceiver(Attempt attempt) {
+      this.attempt = attempt;
+    }
+
+    @Override
+    public void accept(AttemptResult result) {
+      responseBudget.chargeAttempt(
+          attempt,
+          switch (result) {
+            case AttemptResult.Definite definite -> definite.body().length;
+            case AttemptResult.Refused refused -> refused.body().length;
+            default -> 0;
+          });
+      eventLoop.execute(
+          () -> {
+            finishAttempt(attempt, result);
+            responseBudget.grantMemory(ServiceQueue.this::restartTimeout);
+            startAttempts();
+          });
+    }
+
+    @Override
+    public CompletableFuture<?> reserveMemory() {
+      return responseBudget.reserveMemory(attempt);
+    }
+
+    @Override
+    public boolean hasMemory() {
+      return responseBudget.hasMemory();
+    }
   }
 }
