@@ -110,6 +110,74 @@ class EventDecodingTest {
                             .hasMessageContaining(name)));
   }
 
+  record Keys(
+      Map<Byte, Integer> bytes,
+      Map<Float, Integer> floats,
+      Map<Date, Integer> dates,
+      Map<Calendar, Integer> calendars,
+      Map<LocalDate, Integer> days,
+      Map<Month, Integer> months) {}
+
+  @Test
+  @ExpectedFailure(bugs = "CLIENT-F17", message = "Expecting code to raise a throwable")
+  void mapKeyThatWouldChangeIsUndecodable() {
+    Map.of(
+            "bytes", List.of("200"),
+            "floats", List.of("1e60"),
+            "dates", List.of("2026-02-30", "1700000000"),
+            "calendars", List.of("2026-02-30"),
+            "days", List.of("2026-02-30", "20000"),
+            "months", List.of("1"))
+        .forEach(
+            (name, keys) ->
+                keys.forEach(
+                    key -> assertThatThrownBy(() -> decodeKey(name, key)).hasMessageContaining(name)));
+  }
+
+  @Test
+  void validMapKeysAreRead() {
+    Keys keys =
+        new Keys(
+            Map.of(Byte.MIN_VALUE, 1),
+            Map.of(Float.NEGATIVE_INFINITY, 1, Float.NaN, 2, 0.1f, 3),
+            Map.of(new Date(5), 1),
+            null,
+            Map.of(LocalDate.EPOCH, 1),
+            Map.of(Month.MAY, 1));
+    Codec<Keys> codec = Codec.json(Keys.class);
+
+    assertThat(codec.decode(codec.encode(keys))).isEqualTo(keys);
+    assertThat(decodeKey("dates", "1700000000000").dates())
+        .containsOnlyKeys(new Date(1_700_000_000_000L));
+    assertThat(decodeKey("calendars", "2024-02-29").calendars()).hasSize(1);
+  }
+
+  private static Keys decodeKey(String name, String key) {
+    return Codec.json(Keys.class).decode("{\"%s\":{\"%s\":1}}".formatted(name, key).getBytes(UTF_8));
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CLIENT-F17", message = "Expecting code to raise a throwable")
+  void quotedNumberThatOverflowsIsUndecodable() {
+    assertThatThrownBy(() -> decodeReading("{\"ratio\":\"1e39\"}")).hasMessageContaining("ratio");
+    assertThatThrownBy(() -> decodeStamps("{\"floats\":[\"1e39\"]}")).hasMessageContaining("floats");
+    assertThatThrownBy(() -> decodeStamps("{\"bytes\":[\"200\"]}")).hasMessageContaining("bytes");
+  }
+
+  /** Every release writes a month as its ISO-8601 number, so stored payloads have that form. */
+  @Test
+  void numberForAMonthIsItsIsoNumberOrUndecodable() {
+    for (Month month : Month.values()) {
+      for (String form : List.of("{\"month\":%d}", "{\"month\":\"%d\"}")) {
+        assertThat(decodeReading(form.formatted(month.getValue())).month()).isEqualTo(month);
+      }
+    }
+    for (String number : List.of("0", "13", "-1", "1.5", "4294967297", "\"0\"")) {
+      assertThatThrownBy(() -> decodeReading("{\"month\":%s}".formatted(number)), number)
+          .hasMessageContaining("month");
+    }
+  }
+
   @Test
   void formsThatTheCodecWritesAreRead() {
     String json =

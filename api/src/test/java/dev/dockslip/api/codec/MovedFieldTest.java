@@ -1,5 +1,9 @@
 package dev.dockslip.api.codec;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import java.util.concurrent.atomic.AtomicLong;
+import com.fasterxml.jackson.annotation.JsonFormat;
+import java.time.LocalDate;
 import static dev.dockslip.api.codec.StoredState.readState;
 import static dev.dockslip.api.codec.StoredState.writeState;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -80,6 +84,69 @@ class MovedFieldTest {
 
     assertThatThrownBy(() -> readState(MovedToMap.class, stored))
         .hasMessageContaining("\"balance\"");
+  }
+
+  /** The format and the getter each make it a value that is stored as JSON. */
+  record DatedCarrier(
+      @JsonFormat(pattern = "dd.MM.uuuu") LocalDate day, Map<String, Long> totals, long balance) {
+    @JsonProperty
+    long age() {
+      return System.nanoTime();
+    }
+  }
+
+  record DatedAndMoved(
+      @JsonFormat(pattern = "dd.MM.uuuu") LocalDate day, Map<String, Long> totals) {
+    @JsonProperty
+    long age() {
+      return -1;
+    }
+
+    @JsonProperty
+    long balance() {
+      return totals.getOrDefault("balance", 0L);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "MIXED-F14", message = "Expecting code to raise a throwable")
+  void fieldInEmbeddedJsonThatMovedIntoAnExistingMapIsNotDropped() {
+    byte[] stored = writeState(DatedCarrier.class, new DatedCarrier(LocalDate.EPOCH, Map.of(), 50));
+    byte[] array =
+        writeState(Carrier[].class, new Carrier[] {new Carrier(null, null, Map.of(), 50)});
+
+    assertThatThrownBy(() -> readState(DatedAndMoved.class, stored))
+        .hasMessageContaining("\"balance\"");
+    assertThatThrownBy(() -> readState(MovedToMap[].class, array))
+        .hasMessageContaining("\"balance\"");
+  }
+
+  @Test
+  void getterInEmbeddedJsonMayChangeItsResult() {
+    DatedCarrier carrier = new DatedCarrier(LocalDate.EPOCH, Map.of("balance", 50L), 50);
+    byte[] stored = writeState(DatedCarrier.class, carrier);
+
+    assertThat(readState(DatedCarrier.class, stored)).isEqualTo(carrier);
+    assertThat(readState(DatedAndMoved.class, stored).balance()).isEqualTo(50);
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record Stay(Long endTime) {
+    private static final AtomicLong CLOCK = new AtomicLong();
+
+    @JsonProperty
+    long billedUntil() {
+      return endTime == null ? CLOCK.get() : endTime;
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "MIXED-F3", message = "has no field")
+  void getterOfAnUnchangedClassMayReplaceAnOmittedFieldWithTheTime() {
+    byte[] stored = writeState(Stay.class, new Stay(null));
+    Stay.CLOCK.incrementAndGet();
+
+    assertThatCode(() -> readState(Stay.class, stored)).doesNotThrowAnyException();
   }
 
   sealed interface Price {}

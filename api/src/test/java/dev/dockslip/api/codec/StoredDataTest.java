@@ -1,5 +1,9 @@
 package dev.dockslip.api.codec;
 
+import java.util.Collections;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.JsonAlias;
 import static dev.dockslip.api.codec.StoredState.copyState;
 import static dev.dockslip.api.codec.StoredState.readFormat1State;
 import static dev.dockslip.api.codec.StoredState.readState;
@@ -235,6 +239,106 @@ class StoredDataTest {
     assertThat(copy.bids()).isInstanceOf(TreeMap.class);
     assertThat(copy.bids().get(7L)).isInstanceOf(LinkedHashSet.class).containsExactly("b", "a");
     assertThatIllegalArgumentException().isThrownBy(() -> Codec.json(Route.class).encode(route));
+  }
+
+  enum Reason {
+    RAIN,
+    SNOW
+  }
+
+  enum MergedReason {
+    @JsonAlias({"RAIN", "SNOW"})
+    WEATHER
+  }
+
+  record Tallies(Map<String, List<Integer>> byDock, Map<Reason, Integer> byReason, int level) {}
+
+  record NarrowTallies(
+      Map<Integer, List<Integer>> byDock, Map<MergedReason, Integer> byReason, byte level) {}
+
+  @Test
+  @ExpectedFailure(bugs = "VALUES-F1", message = "Expecting code to raise a throwable")
+  void mapKeysThatMergeInAChangedClassCannotBeDecoded() {
+    Map<String, List<Integer>> byDock = Map.of("1", List.of(1), "01", List.of(2));
+    for (Tallies tallies :
+        List.of(
+            new Tallies(byDock, null, 0),
+            new Tallies(new TreeMap<>(byDock), null, 0),
+            new Tallies(null, Map.of(Reason.RAIN, 1, Reason.SNOW, 1), 0))) {
+      byte[] packed = writeState(Tallies.class, tallies);
+      for (byte[] stored : List.of(packed, VersionedCodec.unpackValue(packed))) {
+        assertThatThrownBy(() -> readState(NarrowTallies.class, stored))
+            .hasMessageContaining("2 entries would merge into a map of 1");
+      }
+    }
+  }
+
+  record FilteredTallies(
+      @JsonIgnoreProperties("2") Map<String, List<Integer>> byDock,
+      @JsonSetter(contentNulls = Nulls.SKIP) Map<Reason, Integer> byReason,
+      int level) {}
+
+  @Test
+  void changedClassMayConvertDistinctKeysAndDropEntriesByAnnotation() {
+    Map<String, List<Integer>> byDock = Map.of("1", List.of(1, 2, 3), "2", List.of());
+    byte[] packed =
+        writeState(
+            Tallies.class, new Tallies(byDock, Collections.singletonMap(Reason.RAIN, null), -1));
+
+    for (byte[] stored : List.of(packed, VersionedCodec.unpackValue(packed))) {
+      assertThat(readState(NarrowTallies.class, stored).byDock()).containsOnlyKeys(1, 2);
+      assertThat(readState(FilteredTallies.class, stored))
+          .isEqualTo(new FilteredTallies(Map.of("1", List.of(1, 2, 3)), Map.of(), -1));
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "VALUES-F1", message = "Expecting code to raise a throwable")
+  void numberThatOverflowsANarrowedFieldCannotBeDecoded() {
+    byte[] stored = writeState(Tallies.class, new Tallies(null, null, 200));
+
+    assertThatThrownBy(() -> readState(NarrowTallies.class, stored)).hasMessageContaining("level");
+  }
+
+  static final class YesNoDeserializer extends ValueDeserializer<Boolean> {
+    @Override
+    public Boolean deserialize(JsonParser parser, DeserializationContext context) {
+      return parser.getString().equals("Y");
+    }
+  }
+
+  static final class Door {
+    @JsonDeserialize(using = YesNoDeserializer.class)
+    private boolean isOpen;
+
+    @JsonProperty("secured")
+    private boolean isLocked;
+
+    public boolean isOpen() {
+      return isOpen;
+    }
+
+    public boolean isLocked() {
+      return isLocked;
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "VALUES-F2", message = "Expecting value to be false")
+  void bothNamesOfABooleanFieldUseItsDeserializer() {
+    assertThat(decodeDoor("{\"open\":\"Y\"}").isOpen()).isTrue();
+    assertThat(decodeDoor("{\"isOpen\":\"true\"}").isOpen()).isFalse();
+    assertThat(decodeDoor("{\"isOpen\":\"Y\"}").isOpen()).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "VALUES-F2", message = "Expecting value to be true")
+  void booleanFieldWithAnExplicitNameHasNoOther() {
+    assertThat(decodeDoor("{\"secured\":true,\"isLocked\":false}").isLocked()).isTrue();
+  }
+
+  private static Door decodeDoor(String json) {
+    return Codec.json(Door.class).decode(json.getBytes(UTF_8));
   }
 
   static class Account {
