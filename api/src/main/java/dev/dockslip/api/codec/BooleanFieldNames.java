@@ -1,5 +1,6 @@
 package dev.dockslip.api.codec;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Arrays;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.DeserializationConfig;
@@ -7,6 +8,7 @@ import tools.jackson.databind.PropertyName;
 import tools.jackson.databind.PropertyNamingStrategy;
 import tools.jackson.databind.annotation.JsonNaming;
 import tools.jackson.databind.deser.BeanDeserializerBuilder;
+import tools.jackson.databind.deser.SettableBeanProperty;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
 import tools.jackson.databind.deser.impl.MethodProperty;
 import tools.jackson.databind.introspect.AnnotatedField;
@@ -28,6 +30,14 @@ final class BooleanFieldNames extends ValueDeserializerModifier {
             .anyMatch(method -> method.getName().equals(field.getName()));
   }
 
+  /**
+   * Jackson has merged the annotations of the accessors into {@code field}, so they are bypassed.
+   */
+  private static boolean hasExplicitName(AnnotatedField field) {
+    JsonProperty property = field.getAnnotated().getAnnotation(JsonProperty.class);
+    return property != null && !property.value().isEmpty();
+  }
+
   @Override
   public BeanDeserializerBuilder updateBuilder(
       DeserializationConfig config,
@@ -38,6 +48,7 @@ final class BooleanFieldNames extends ValueDeserializerModifier {
       AnnotatedField field = definition.getField();
       if (field == null
           || !hasGetterName(field)
+          || hasExplicitName(field)
           || !builder.hasProperty(definition.getFullName())) {
         continue;
       }
@@ -48,13 +59,18 @@ final class BooleanFieldNames extends ValueDeserializerModifier {
                   : ClassUtil.createInstance(naming.value(), true)
                       .nameForField(config, field, field.getName()));
       if (!builder.hasProperty(name)) {
-        builder.addProperty(
+        SettableBeanProperty original = builder.findProperty(definition.getFullName());
+        SettableBeanProperty added =
             new MethodProperty(
                 definition.withName(name),
                 field.getType(),
                 null,
                 description.getClassAnnotations(),
-                field));
+                field);
+        builder.addProperty(
+            original.hasValueDeserializer()
+                ? added.withValueDeserializer(original.getValueDeserializer())
+                : added);
       }
     }
     return builder;

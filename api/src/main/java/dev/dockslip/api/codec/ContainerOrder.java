@@ -40,6 +40,9 @@ final class ContainerOrder extends ValueSerializerModifier {
           "java.util.SequencedSet",
           "java.util.concurrent.CopyOnWriteArraySet");
 
+  /** The context attribute with which sets are written as they iterate, as in state of format 1. */
+  static final Object UNSORTED_SETS = new Object();
+
   private final boolean keepsInsertionOrder;
 
   /** Unless {@code keepsInsertionOrder}, an order is kept only where the field's type has one. */
@@ -119,21 +122,23 @@ final class ContainerOrder extends ValueSerializerModifier {
 
     @Override
     public void serialize(Object value, JsonGenerator generator, SerializationContext context) {
-      super.serialize(sortContainer(value), generator, context);
+      super.serialize(sortContainer(value, context), generator, context);
     }
 
     @Override
     public void serializeWithType(
         Object value, JsonGenerator generator, SerializationContext context, TypeSerializer types) {
-      super.serializeWithType(sortContainer(value), generator, context, types);
+      super.serializeWithType(sortContainer(value, context), generator, context, types);
     }
 
-    private Object sortContainer(Object value) {
+    private Object sortContainer(Object value, SerializationContext context) {
       if (Containers.isSorted(value) || (keepsInsertionOrder && !Containers.isUnordered(value))) {
         return value;
       }
       if (value instanceof Set<?> set) {
-        return set.size() < 2 ? set : new LinkedHashSet<>(CanonicalOrder.sortElements(set));
+        return (set.size() < 2 || context.getAttribute(UNSORTED_SETS) != null)
+            ? set
+            : new LinkedHashSet<>(CanonicalOrder.sortElements(set));
       }
       Map<?, ?> map = (Map<?, ?>) value;
       if (map.size() < 2) {

@@ -2,9 +2,12 @@ package dev.dockslip.api.codec;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.dockslip.api.codec.AbsentFields.AbsentField;
+import dev.dockslip.api.codec.MarkedJson.Origin;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -36,12 +39,15 @@ import tools.jackson.databind.util.TokenBuffer;
  * Reading state ignores a property that has only a getter. If its stored value is not what the
  * getter returns, and a field is absent from the JSON, that field was renamed and decoding fails. A
  * field that writing omits anyway counts only if the getter returns whatever that field holds, and
- * a field of a nested class only if the getter uses it. A packed value shows that the property was
- * a field, so there any difference fails.
+ * a field of a nested class only if the getter uses it. Those rules are for a property of unknown
+ * {@link Origin}. For one that was a field, any difference fails, and for a getter none. The origin
+ * is the native object id of the name's token, or comes from {@link MarkedJson}.
  */
 final class DerivedProperties extends ValueDeserializerModifier {
-  /** The native object id of the token that names a packed field. */
-  static final String FIELD_MARKER = "field";
+  /**
+   * A context attribute, with this class as its key, that counts the ignored properties by name.
+   */
+  record GetterCounts(Map<String, Integer> byName) {}
 
   private static final long serialVersionUID = 1;
 
@@ -106,18 +112,27 @@ final class DerivedProperties extends ValueDeserializerModifier {
       TokenBuffer unmarked = TokenBuffer.forGeneration();
       unmarked.copyCurrentStructure(tokens.asParserOnFirstToken(context));
       JsonNode stored = convertToTree(unmarked);
+      Map<String, Origin> origins = new HashMap<>();
+      for (String name : derivedNames) {
+        if (stored.has(name)
+            && context.getAttribute(GetterCounts.class) instanceof GetterCounts counts) {
+          counts.byName().merge(name, 1, Integer::sum);
+        }
+        if (stored.hasNonNull(name) && !stored.get(name).equals(writeProperty(value, name))) {
+          origins.put(name, findOrigin(tokens, name, context));
+        }
+      }
+      origins.values().removeIf(Origin.GETTER::equals);
       for (SettableBeanProperty property : (Iterable<SettableBeanProperty>) bean::properties) {
         if (!stored.has(property.getName())
             && property.findAliases(context.getConfig()).stream()
                 .noneMatch(alias -> stored.has(alias.getSimpleName()))) {
-          checkGetters(stored, value, property.getName(), context);
+          checkGetters(origins.keySet(), stored, value, property.getName(), context);
         }
       }
-      for (String name : derivedNames) {
-        if (stored.hasNonNull(name)
-            && !stored.get(name).equals(writeProperty(value, name))
-            && ((isPackedField(tokens, name, context) && writeProperty(value, name) != null)
-                || usesAbsentField(stored, value, name, context))) {
+      for (String name : origins.keySet()) {
+        if ((origins.get(name) == Origin.FIELD && writeProperty(value, name) != null)
+            || usesAbsentField(stored, value, name, context)) {
           context.reportInputMismatch(
               this,
               "stored property \"%s\" has no field, and its getter does not return the stored value; migrate the state to where the field has moved, or drop the property with @JsonIgnoreProperties",
@@ -127,17 +142,20 @@ final class DerivedProperties extends ValueDeserializerModifier {
       return value;
     }
 
-    private static boolean isPackedField(
+    private static Origin findOrigin(
         TokenBuffer tokens, String name, DeserializationContext context) {
+      if (context.getAttribute(MarkedJson.class) instanceof MarkedJson json) {
+        return json.findOrigin(name);
+      }
       try (JsonParser parser = tokens.asParserOnFirstToken(context)) {
         while (parser.canReadObjectId() && parser.nextToken() == JsonToken.PROPERTY_NAME) {
           if (parser.currentName().equals(name)) {
-            return FIELD_MARKER.equals(parser.getObjectId());
+            return parser.getObjectId() instanceof Origin origin ? origin : Origin.UNKNOWN;
           }
           parser.nextToken();
           parser.skipChildren();
         }
-        return false;
+        return Origin.UNKNOWN;
       }
     }
 
@@ -170,12 +188,14 @@ final class DerivedProperties extends ValueDeserializerModifier {
     }
 
     private void checkGetters(
-        JsonNode stored, Object value, String absentName, DeserializationContext context) {
-      for (String name : derivedNames) {
-        if (stored.hasNonNull(name)
-            && !stored.get(name).equals(writeProperty(value, name))
-            && (writeProperty(value, absentName) != null
-                || exposesField(stored, name, absentName, context))) {
+        Set<String> changedNames,
+        JsonNode stored,
+        Object value,
+        String absentName,
+        DeserializationContext context) {
+      for (String name : changedNames) {
+        if (writeProperty(value, absentName) != null
+            || exposesField(stored, name, absentName, context)) {
           context.reportInputMismatch(
               this,
               "stored property \"%s\" has no field, and field \"%s\" is not stored; add @JsonAlias to a renamed field, or drop the property with @JsonIgnoreProperties",

@@ -3,15 +3,18 @@ package dev.dockslip.api.codec;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.api.Codec;
+import dev.dockslip.api.codec.DerivedProperties.GetterCounts;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.ObjectReader;
@@ -34,6 +37,7 @@ public final class JsonCodec<T> implements Codec<T> {
   private final Class<T> type;
   private final Usage usage;
   private final ObjectReader reader;
+  private final ObjectReader uniqueNameReader;
   private final ObjectWriter writer;
   private final Proof proof;
   private volatile @Nullable PackedCodec<T> packedCodec;
@@ -47,6 +51,7 @@ public final class JsonCodec<T> implements Codec<T> {
     this.usage = usage;
     ObjectMapper mapper = Mappers.getMapper(usage);
     reader = mapper.readerFor(type);
+    uniqueNameReader = reader.with(StreamReadFeature.STRICT_DUPLICATE_DETECTION);
     writer =
         usage == Usage.OUTPUT
             ? UntypedSubtypes.createWriter(Mappers.getOutputMapper(), type)
@@ -78,20 +83,30 @@ public final class JsonCodec<T> implements Codec<T> {
 
   @Override
   public byte[] encode(T value) {
+    return encodeValue(value, /* getterCounts= */ null);
+  }
+
+  /** Returns the text of a {@link MarkedJson}. */
+  String encodeMarked(T value) {
+    GetterCounts getterCounts = new GetterCounts(new HashMap<>());
+    return MarkedJson.addMarkers(encodeValue(value, getterCounts), getterCounts.byName());
+  }
+
+  private byte[] encodeValue(T value, @Nullable GetterCounts getterCounts) {
     Traversal traversal = new Traversal();
     boolean isProven =
         proof.covers(requireNonNull(value, "value"), traversal) && !traversal.needsRoundTrip();
     byte[] bytes = writeValue(writer, value);
     if (!isProven) {
       try {
-        checkRoundTrip(value, bytes);
+        checkRoundTrip(value, bytes, getterCounts);
       } catch (InexactValueException difference) {
         // An omitted property, such as an empty list, may decode to another value, such as null.
         bytes =
             writeValue(
                 UntypedSubtypes.createWriter(Mappers.getMapperWithoutOmissions(usage), type),
                 value);
-        checkRoundTrip(value, bytes);
+        checkRoundTrip(value, bytes, getterCounts);
       }
     }
     return bytes;
@@ -163,7 +178,22 @@ public final class JsonCodec<T> implements Codec<T> {
 
   @Override
   public T decode(byte[] bytes) {
-    return readValue(() -> reader.readValue(bytes));
+    // Only messages come from other programs.
+    if (usage != Usage.MESSAGE) {
+      return readValue(() -> reader.readValue(bytes));
+    }
+    try {
+      return readValue(() -> uniqueNameReader.readValue(bytes));
+    } catch (JacksonException repeatedOrInvalid) {
+      T value = readValue(() -> reader.readValue(bytes));
+      RepeatedProperties.checkUnambiguous(bytes, value, reader);
+      return value;
+    }
+  }
+
+  @SuppressWarnings("unchecked") // The reader is that of T.
+  T decodeMarked(String text) {
+    return readValue(() -> (T) new MarkedJson(text).readValue(reader));
   }
 
   T decodeTokens(TokenBuffer tokens) {
@@ -173,6 +203,10 @@ public final class JsonCodec<T> implements Codec<T> {
   /** Decodes state with the order of sets in which a handler may have made journaled calls. */
   T decodeFormat1(byte[] bytes) {
     return readValue(() -> PlainState.readValue(bytes, type));
+  }
+
+  byte[] encodeFormat1(T value) {
+    return writeValue(writer.withAttribute(ContainerOrder.UNSORTED_SETS, true), value);
   }
 
   boolean isForState() {
@@ -212,11 +246,16 @@ public final class JsonCodec<T> implements Codec<T> {
     }
   }
 
-  private void checkRoundTrip(T value, byte[] bytes) {
+  private void checkRoundTrip(T value, byte[] bytes, @Nullable GetterCounts getterCounts) {
+    ObjectReader countingReader = reader;
+    if (getterCounts != null) {
+      getterCounts.byName().clear();
+      countingReader = reader.withAttribute(GetterCounts.class, getterCounts);
+    }
     T decoded;
-    JsonParser parser = reader.createParser(bytes);
+    JsonParser parser = countingReader.createParser(bytes);
     try (parser) {
-      decoded = reader.readValue(parser);
+      decoded = countingReader.readValue(parser);
     } catch (StreamConstraintsException exception) {
       // The parser reads a number along with its name, so the exception's path lacks that name.
       throw new InexactValueException(
@@ -236,7 +275,7 @@ public final class JsonCodec<T> implements Codec<T> {
 
   /** Throws {@link InexactValueException} if {@code decoded} differs from {@code value}. */
   void compareValues(T value, T decoded) {
-    new ValueComparison(usage, type).compareValues(reader.getValueType(), value, decoded);
+    new ValueComparison(usage, type).compareRoots(reader.getValueType(), value, decoded);
   }
 
   /** Returns the outermost sealed supertype, which a client is likely to decode, or the type. */

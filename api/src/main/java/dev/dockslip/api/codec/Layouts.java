@@ -119,6 +119,6 @@ final class Layouts {
           }
           return new String(writer.writeValueAsBytes(value), ISO_8859_1);
         },
-        text -> reader.readValue(text.getBytes(ISO_8859_1)));
+        text -> MarkedJson.ofFields(text).readValue(reader));
   }
 }

@@ -104,6 +104,7 @@ final class Mappers {
         .enable(DateTimeFeature.WRITE_DATES_WITH_ZONE_ID)
         .disable(DateTimeFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)
         .addModule(new SimpleModule("order").setSerializerModifier(new ContainerOrder(isState)))
+        .addModule(new SimpleModule("scalars").setDeserializerModifier(new StrictScalars()))
         .addModule(UntypedNumbers.createModule())
         .addModule(
             new SimpleModule("classes").setDeserializerModifier(new ConstructorlessClasses()));
@@ -117,7 +118,6 @@ final class Mappers {
     } else {
       builder
           .addModule(new SimpleModule("booleans").setDeserializerModifier(new BooleanFieldNames()))
-          .addModule(new SimpleModule("scalars").setDeserializerModifier(new StrictScalars()))
           .addModule(new SimpleModule("dates").setDeserializerModifier(new StrictDates()));
       for (Class<?> type : StrictDates.MILLISECOND_TYPES) {
         builder.withConfigOverride(

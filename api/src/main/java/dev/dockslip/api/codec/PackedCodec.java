@@ -1,6 +1,5 @@
 package dev.dockslip.api.codec;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Set;
@@ -22,6 +21,9 @@ final class PackedCodec<T> {
   private final Layout layout;
   private final byte[] schema;
 
+  /** False if the type as a whole is embedded JSON, which needs its markers. */
+  private final boolean hasLayout;
+
   /** Only grows, so that threads rarely write it. Any value is correct. */
   private int initialCapacity;
 
@@ -33,6 +35,7 @@ final class PackedCodec<T> {
     proof = types.getProof(javaType);
     layout = new Layouts(mapper, types).createLayout(javaType, Set.of());
     schema = layout.encodeSchema();
+    hasLayout = new PackedReader(schema).readKind() != Kind.JSON;
   }
 
   /** Embeds JSON if {@code value} has no layout, or if its fixed widths exceed {@code maxBytes}. */
@@ -43,7 +46,7 @@ final class PackedCodec<T> {
     }
     PackedWriter writer = PackedValue.startValue(version, 0);
     writer.writeKind(Kind.JSON);
-    writer.writeString(new String(json.encode(value), ISO_8859_1));
+    writer.writeString(json.encodeMarked(value));
     return writer.toByteArray();
   }
 
@@ -56,10 +59,10 @@ final class PackedCodec<T> {
         return null;
       }
       T value;
-      if (reader.skipRaw(schema)) {
+      if (hasLayout && reader.skipRaw(schema)) {
         value = (T) layout.readValue(reader);
       } else if (reader.readKind() == Kind.JSON) {
-        value = json.decode(requireNonNull(reader.readString()).getBytes(ISO_8859_1));
+        value = json.decodeMarked(requireNonNull(reader.readString()));
       } else {
         return null;
       }
@@ -73,7 +76,7 @@ final class PackedCodec<T> {
 
   private byte @Nullable [] packFields(T value, int version) {
     Traversal traversal = Traversal.forPacking();
-    if (!proof.covers(value, traversal)) {
+    if (!hasLayout || !proof.covers(value, traversal)) {
       return null;
     }
     PackedWriter writer = PackedValue.startValue(version, initialCapacity);

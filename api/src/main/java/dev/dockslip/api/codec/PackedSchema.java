@@ -97,7 +97,7 @@ record PackedSchema(Kind kind, List<String> names, List<PackedSchema> children, 
         PackedSchema property = children.get(index);
         if (property.kind != Kind.OMITTABLE || !reader.skipNull()) {
           if (json.canWriteObjectId()) {
-            json.writeObjectId(DerivedProperties.FIELD_MARKER);
+            json.writeObjectId(MarkedJson.Origin.FIELD);
           }
           property.copyValue(reader, json.writeName(names.get(index)));
         }
@@ -125,10 +125,15 @@ record PackedSchema(Kind kind, List<String> names, List<PackedSchema> children, 
     }
   }
 
-  private static void copyJson(byte[] document, JsonGenerator json) {
+  private void copyJson(byte[] document, JsonGenerator json) {
+    String text = new String(document, ISO_8859_1);
+    MarkedJson markers = depth == 0 ? new MarkedJson(text) : MarkedJson.ofFields(text);
     try (JsonParser parser = Mappers.getMapper(Usage.STATE).createParser(document)) {
       while (parser.nextToken() != null) {
-        if (parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT)) {
+        if (json.canWriteObjectId() && parser.hasToken(JsonToken.PROPERTY_NAME)) {
+          json.writeObjectId(markers.findOrigin(parser.currentName()));
+          json.writeName(parser.currentName());
+        } else if (parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT)) {
           writeFraction(parser.getString(), json);
         } else {
           json.copyCurrentEvent(parser);

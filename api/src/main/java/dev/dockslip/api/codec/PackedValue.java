@@ -45,7 +45,7 @@ record PackedValue(int version, TokenBuffer tokens) {
 
   /**
    * Returns the tokens of a valid packed value, with {@link StoredContainers#SORTED_MARKER}s and
-   * {@link DerivedProperties#FIELD_MARKER}s.
+   * {@link MarkedJson.Origin}s.
    */
   static TokenBuffer readMarkedTokens(byte[] bytes) {
     PackedReader reader = new PackedReader(bytes);

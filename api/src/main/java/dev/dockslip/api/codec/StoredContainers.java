@@ -1,12 +1,18 @@
 package dev.dockslip.api.codec;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonIncludeProperties;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.TokenStreamContext;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.BeanProperty;
 import tools.jackson.databind.DeserializationConfig;
@@ -20,8 +26,8 @@ import tools.jackson.databind.type.CollectionType;
 import tools.jackson.databind.type.MapType;
 
 /**
- * Decodes the sets and maps of state from JSON. One that was packed as sorted stays sorted, and a
- * set fails instead of merging different elements.
+ * Decodes the sets and maps of state from JSON. One that was packed as sorted stays sorted, and
+ * decoding fails instead of merging different elements or keys.
  */
 final class StoredContainers extends ValueDeserializerModifier {
   /** The native object id of the token that starts a sorted set or map. */
@@ -50,23 +56,27 @@ final class StoredContainers extends ValueDeserializerModifier {
   private static ValueDeserializer<?> wrapDeserializer(
       JavaType type, ValueDeserializer<?> deserializer) {
     return Classes.isOpaque(type.getRawClass()) && deserializer instanceof ContainerDeserializerBase
-        ? new ContainerDeserializer(deserializer, type, /* admitsSorted= */ false)
+        ? new ContainerDeserializer(
+            deserializer, type, /* admitsSorted= */ false, /* dropsEntries= */ false)
         : deserializer;
   }
 
   private static final class ContainerDeserializer extends DelegatingDeserializer {
     private final JavaType type;
     private final boolean admitsSorted;
+    private final boolean dropsEntries;
 
-    ContainerDeserializer(ValueDeserializer<?> delegate, JavaType type, boolean admitsSorted) {
+    ContainerDeserializer(
+        ValueDeserializer<?> delegate, JavaType type, boolean admitsSorted, boolean dropsEntries) {
       super(delegate);
       this.type = type;
       this.admitsSorted = admitsSorted;
+      this.dropsEntries = dropsEntries;
     }
 
     @Override
     protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> delegate) {
-      return new ContainerDeserializer(delegate, type, admitsSorted);
+      return new ContainerDeserializer(delegate, type, admitsSorted, dropsEntries);
     }
 
     /** {@link #type} is the class to instantiate, so only {@code property} has the declared one. */
@@ -85,7 +95,42 @@ final class StoredContainers extends ValueDeserializerModifier {
               && declared.isTypeOrSuperTypeOf(type.isMapLikeType() ? TreeMap.class : TreeSet.class)
               && (keyType.isTypeOrSubTypeOf(Comparable.class)
                   || keyType.isAbstract()
-                  || keyType.isJavaLangObject()));
+                  || keyType.isJavaLangObject()),
+          property != null && hasEntryFilter(property));
+    }
+
+    private static boolean hasEntryFilter(BeanProperty property) {
+      return property.getMetadata().getContentNulls() == Nulls.SKIP
+          || property.getAnnotation(JsonIgnoreProperties.class) != null
+          || property.getAnnotation(JsonIncludeProperties.class) != null;
+    }
+
+    private Map<?, ?> readMap(JsonParser parser, DeserializationContext context, boolean isSorted) {
+      boolean isCountable =
+          parser.hasToken(JsonToken.START_OBJECT)
+              && !dropsEntries
+              && !hasForwardReferences(context);
+      TokenStreamContext entries = parser.streamReadContext();
+      Map<?, ?> map =
+          (Map<?, ?>)
+              (isSorted
+                  ? super.deserialize(parser, context, new TreeMap<>())
+                  : super.deserialize(parser, context));
+      if (isCountable && map.size() < entries.getEntryCount()) {
+        context.reportInputMismatch(
+            this,
+            "%d entries would merge into a map of %d; migrate the state from its earlier key type",
+            entries.getEntryCount(),
+            map.size());
+      }
+      return map;
+    }
+
+    /** An element that is a forward reference is added after its container has been returned. */
+    private boolean hasForwardReferences(DeserializationContext context) {
+      ValueDeserializer<?> content =
+          ((ContainerDeserializerBase<?>) _delegatee).getContentDeserializer();
+      return content != null && content.getObjectIdReader(context) != null;
     }
 
     @Override
@@ -94,15 +139,11 @@ final class StoredContainers extends ValueDeserializerModifier {
       boolean isSorted =
           admitsSorted && parser.canReadObjectId() && SORTED_MARKER.equals(parser.getObjectId());
       if (type.isMapLikeType()) {
-        return isSorted
-            ? super.deserialize(parser, context, new TreeMap<>())
-            : super.deserialize(parser, context);
+        return readMap(parser, context, isSorted);
       }
       ContainerDeserializerBase<?> delegate = (ContainerDeserializerBase<?>) _delegatee;
-      ValueDeserializer<?> content = delegate.getContentDeserializer();
-      // An element that is a forward reference is added after this method returns.
       if (!delegate.getValueInstantiator().canCreateUsingDefault()
-          || (content != null && content.getObjectIdReader(context) != null)) {
+          || hasForwardReferences(context)) {
         return super.deserialize(parser, context);
       }
       Collection<?> elements =

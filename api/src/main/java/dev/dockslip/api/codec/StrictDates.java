@@ -21,6 +21,8 @@ import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.BeanProperty;
 import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.KeyDeserializer;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
 import tools.jackson.databind.deser.std.DelegatingDeserializer;
@@ -58,6 +60,14 @@ final class StrictDates extends ValueDeserializerModifier {
     Class<?> type = description.getBeanClass();
     return MILLISECOND_TYPES.contains(type) || DAY_TYPES.contains(type)
         ? new CheckingDeserializer(deserializer, null)
+        : deserializer;
+  }
+
+  @Override
+  public KeyDeserializer modifyKeyDeserializer(
+      DeserializationConfig config, JavaType type, KeyDeserializer deserializer) {
+    return MILLISECOND_TYPES.contains(type.getRawClass())
+        ? new ScalarKeyDeserializer(type.getRawClass(), deserializer)
         : deserializer;
   }
 

@@ -6,13 +6,15 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.KeyDeserializer;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
 import tools.jackson.databind.deser.std.DelegatingDeserializer;
 import tools.jackson.databind.type.ArrayType;
 import tools.jackson.databind.util.TokenBuffer;
 
-/** Rejects the numbers in a message that Jackson would wrap or overflow. */
+/** Rejects the numbers that Jackson would wrap or overflow. */
 final class StrictScalars extends ValueDeserializerModifier {
   private static final long serialVersionUID = 1;
   private static final Set<Class<?>> CHECKED_TYPES =
@@ -41,6 +43,14 @@ final class StrictScalars extends ValueDeserializerModifier {
         : deserializer;
   }
 
+  @Override
+  public KeyDeserializer modifyKeyDeserializer(
+      DeserializationConfig config, JavaType type, KeyDeserializer deserializer) {
+    return CHECKED_TYPES.contains(type.getRawClass())
+        ? new ScalarKeyDeserializer(type.getRawClass(), deserializer)
+        : deserializer;
+  }
+
   private static final class CheckingDeserializer extends DelegatingDeserializer {
     CheckingDeserializer(ValueDeserializer<?> delegate) {
       super(delegate);
@@ -53,14 +63,13 @@ final class StrictScalars extends ValueDeserializerModifier {
 
     @Override
     public Object deserialize(JsonParser parser, DeserializationContext context) {
-      boolean isNumber = parser.currentToken().isNumeric();
       Object value = super.deserialize(parser, context);
       boolean hasOverflow =
           value instanceof Byte number
               ? number < 0 && !parser.getString().trim().startsWith("-")
-              : isNumber
-                  && value instanceof Number fraction
-                  && Double.isInfinite(fraction.doubleValue());
+              : value instanceof Number fraction
+                  && Double.isInfinite(fraction.doubleValue())
+                  && parser.getString().chars().anyMatch(Character::isDigit);
       return hasOverflow
           ? context.reportInputMismatch(
               this, "the number is out of the range of %s", handledType().getName())
@@ -89,7 +98,7 @@ final class StrictScalars extends ValueDeserializerModifier {
       TokenBuffer tokens = context.bufferAsCopyOfValue(parser);
       JsonParser elements = tokens.asParserOnFirstToken(context);
       while (elements.nextToken() != null) {
-        if (elements.currentToken().isNumeric()) {
+        if (elements.currentToken().isNumeric() || elements.hasToken(JsonToken.VALUE_STRING)) {
           context.readValue(elements, handledType().getComponentType());
         }
       }

@@ -70,6 +70,11 @@ final class Traversal {
     return recordDepth == 0 && Containers.isModifiable(container);
   }
 
+  /** Like {@link #hasIdentity}, for a {@code container} that shows a part of another. */
+  boolean isLiveView(Object container) {
+    return recordDepth == 0 && CollectionViews.isView(container);
+  }
+
   /** Returns false if {@code object} was visited before. */
   @SuppressWarnings("ReferenceEquality")
   boolean markVisited(Object object) {

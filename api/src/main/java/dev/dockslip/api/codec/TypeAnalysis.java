@@ -143,6 +143,10 @@ final class TypeAnalysis {
     if (Containers.describeBehavior(backing) != null || !isUnshared(backing, traversal)) {
       return false;
     }
+    if (usage == Usage.STATE
+        && (LibraryContainers.dropsElements(backing) || traversal.isLiveView(backing))) {
+      traversal.requireRoundTrip();
+    }
     // A record's constructor may depend on the class, as EnumSet.copyOf does for an empty set.
     if (traversal.isWithinRecord() && Containers.isSpecialized(container)) {
       traversal.requireRoundTrip();

@@ -7,6 +7,7 @@ import java.lang.reflect.Field;
 import java.net.URL;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
@@ -37,14 +38,30 @@ final class ValueComparison {
   /** The objects that the value refers to other than through an unmodifiable wrapper. */
   private final Set<Object> exposedObjects = Collections.newSetFromMap(new IdentityHashMap<>());
 
+  private final IdentityHashMap<Object, String> pathsByView = new IdentityHashMap<>();
+  private final List<Object> modifiableContainers = new ArrayList<>();
+
   ValueComparison(Usage usage, Class<?> rootType) {
     this.usage = usage;
     path.add(rootType.getSimpleName());
   }
 
   /** Throws {@link InexactValueException} at the first difference. */
+  void compareRoots(JavaType type, Object original, Object copy) {
+    compareValues(type, original, copy);
+    Object view =
+        pathsByView.isEmpty()
+            ? null
+            : CollectionViews.findView(pathsByView.keySet(), modifiableContainers);
+    if (view != null) {
+      throw new InexactValueException(
+          requireNonNull(pathsByView.get(view)),
+          "it is a view of another field, and would be read back as a separate collection; store a copy, or derive it when it is needed");
+    }
+  }
+
   @SuppressWarnings("ReferenceEquality")
-  void compareValues(JavaType type, @Nullable Object original, @Nullable Object copy) {
+  private void compareValues(JavaType type, @Nullable Object original, @Nullable Object copy) {
     if (original == copy || (usage == Usage.OUTPUT && Classes.isUntyped(type))) {
       return;
     }
@@ -70,6 +87,15 @@ final class ValueComparison {
       throw createFailure(
           "another field refers to the same mutable %s, which would be read back as two objects; store a copy or an id"
               .formatted(backing.getClass().getTypeName()));
+    }
+    if (usage == Usage.STATE) {
+      if (backing.getClass() != copy.getClass() && LibraryContainers.dropsElements(backing)) {
+        throw createFailure("the behavior of " + describeClass(backing) + " would be lost");
+      } else if (traversal.isLiveView(backing)) {
+        pathsByView.put(backing, String.join("", path));
+      } else if (traversal.hasIdentity(backing) && exposedObjects.contains(backing)) {
+        modifiableContainers.add(backing);
+      }
     }
     if (path.size() > StreamWriteConstraints.DEFAULT_MAX_DEPTH + 1) {
       throw createFailure("it is cyclic or nested too deeply");

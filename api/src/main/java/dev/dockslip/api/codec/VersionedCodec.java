@@ -83,6 +83,13 @@ public final class VersionedCodec<T> implements Codec<T> {
         : stateJson.getPackedCodec().encodeValue(value, version, maxBytes);
   }
 
+  /** Returns a form from which {@link #decodeStored} reads sets in the order of data format 1. */
+  public byte[] encodeFormat1(T value) {
+    return stateJson == null
+        ? encode(value)
+        : new VersionEnvelope(version, stateJson.encodeFormat1(value)).toBytes();
+  }
+
   @Override
   public T decode(byte[] bytes) {
     return decodeBytes(bytes, /* isStored= */ false);

@@ -119,7 +119,6 @@ class EventDecodingTest {
       Map<Month, Integer> months) {}
 
   @Test
-  @ExpectedFailure(bugs = "CLIENT-F17", message = "Expecting code to raise a throwable")
   void mapKeyThatWouldChangeIsUndecodable() {
     Map.of(
             "bytes", List.of("200"),
@@ -127,11 +126,13 @@ class EventDecodingTest {
             "dates", List.of("2026-02-30", "1700000000"),
             "calendars", List.of("2026-02-30"),
             "days", List.of("2026-02-30", "20000"),
-            "months", List.of("1"))
+            "months", List.of("0", "13"))
         .forEach(
             (name, keys) ->
                 keys.forEach(
-                    key -> assertThatThrownBy(() -> decodeKey(name, key)).hasMessageContaining(name)));
+                    key ->
+                        assertThatThrownBy(() -> decodeKey(name, key), "%s %s", name, key)
+                            .hasMessageContaining(name)));
   }
 
   @Test
@@ -153,14 +154,15 @@ class EventDecodingTest {
   }
 
   private static Keys decodeKey(String name, String key) {
-    return Codec.json(Keys.class).decode("{\"%s\":{\"%s\":1}}".formatted(name, key).getBytes(UTF_8));
+    return Codec.json(Keys.class)
+        .decode("{\"%s\":{\"%s\":1}}".formatted(name, key).getBytes(UTF_8));
   }
 
   @Test
-  @ExpectedFailure(bugs = "CLIENT-F17", message = "Expecting code to raise a throwable")
   void quotedNumberThatOverflowsIsUndecodable() {
     assertThatThrownBy(() -> decodeReading("{\"ratio\":\"1e39\"}")).hasMessageContaining("ratio");
-    assertThatThrownBy(() -> decodeStamps("{\"floats\":[\"1e39\"]}")).hasMessageContaining("floats");
+    assertThatThrownBy(() -> decodeStamps("{\"floats\":[\"1e39\"]}"))
+        .hasMessageContaining("floats");
     assertThatThrownBy(() -> decodeStamps("{\"bytes\":[\"200\"]}")).hasMessageContaining("bytes");
   }
 
@@ -176,6 +178,12 @@ class EventDecodingTest {
       assertThatThrownBy(() -> decodeReading("{\"month\":%s}".formatted(number)), number)
           .hasMessageContaining("month");
     }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CLIENT-F17", message = "Expecting code to raise a throwable")
+  void numberForAMonthIsUndecodableLikeThatForAnotherEnum() {
+    assertThatThrownBy(() -> decodeReading("{\"month\":1}")).hasMessageContaining("month");
   }
 
   @Test
@@ -203,13 +211,23 @@ class EventDecodingTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "K11", message = "Expecting code to raise a throwable")
   void repeatedPropertyWithAnotherValueIsUndecodable() {
     assertThatThrownBy(() -> decodeReading("{\"level\":1,\"level\":2}"))
         .hasMessageContaining("level");
     assertThatThrownBy(() -> decodeReading("{\"attributes\":{\"cents\":1,\"cents\":2}}"))
         .hasMessageContaining("cents");
     assertThat(decodeReading("{\"level\":1,\"level\":1}").level()).isEqualTo((byte) 1);
+  }
+
+  @Test
+  void repeatedPropertyThatChangesNothingIsAccepted() {
+    Reading reading =
+        decodeReading(
+            """
+            {"note":{"a":[{"b":1,"b":2}]},"attributes":{"rate":1.5,"rate":1.5},"note":[],"note":2,"level":3}""");
+
+    assertThat(reading.attributes()).isEqualTo(Map.of("rate", 1.5));
+    assertThat(reading.level()).isEqualTo((byte) 3);
   }
 
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")

@@ -1,25 +1,25 @@
 package dev.dockslip.api.codec;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import java.util.concurrent.atomic.AtomicLong;
-import com.fasterxml.jackson.annotation.JsonFormat;
-import java.time.LocalDate;
 import static dev.dockslip.api.codec.StoredState.readState;
 import static dev.dockslip.api.codec.StoredState.writeState;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import dev.dockslip.testsupport.ExpectedFailure;
 import java.math.BigDecimal;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 /** A stored field that has become a getter is not dropped, wherever its value has moved. */
@@ -109,7 +109,6 @@ class MovedFieldTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "MIXED-F14", message = "Expecting code to raise a throwable")
   void fieldInEmbeddedJsonThatMovedIntoAnExistingMapIsNotDropped() {
     byte[] stored = writeState(DatedCarrier.class, new DatedCarrier(LocalDate.EPOCH, Map.of(), 50));
     byte[] array =
@@ -141,7 +140,6 @@ class MovedFieldTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "MIXED-F3", message = "has no field")
   void getterOfAnUnchangedClassMayReplaceAnOmittedFieldWithTheTime() {
     byte[] stored = writeState(Stay.class, new Stay(null));
     Stay.CLOCK.incrementAndGet();

@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -112,7 +113,6 @@ class SilentChangeTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CLIENT-F6", message = "Expecting code to raise a throwable")
   void subListOfAnotherFieldIsRefused() {
     Pair pair = new Pair();
     pair.otherNames = pair.names.subList(0, 1);
@@ -120,11 +120,55 @@ class SilentChangeTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CLIENT-F6", message = "Expecting code to raise a throwable")
   void keySetOfAnotherFieldIsRefused() {
     Pair pair = new Pair();
     pair.keys = pair.counts.keySet();
     assertRefused(pair, "Pair.keys");
+  }
+
+  @Test
+  void viewOfAContainerOutsideTheValueIsStoredAsItsContents() {
+    Pair pair = new Pair();
+    pair.otherNames = new ArrayList<>(pair.names).subList(1, 2);
+    pair.keys = new HashMap<>(pair.counts).keySet();
+
+    for (String name : pair.names) {
+      assertThat(copyState(Pair.class, pair)).as(name).usingRecursiveComparison().isEqualTo(pair);
+    }
+    assertThat(pair.names).containsExactly("a", "b");
+
+    pair.names = pair.names.subList(1, 2);
+    assertThat(copyState(Pair.class, pair).names).containsExactly("b");
+  }
+
+  @Test
+  void wrappedViewIsRefusedOutsideARecord() {
+    for (Map<String, String> map :
+        List.<Map<String, String>>of(
+            new TreeMap<>(), new LinkedHashMap<>(), new ConcurrentHashMap<>())) {
+      Index index = new Index();
+      index.map = map;
+      index.view = Collections.unmodifiableSet(map.keySet());
+      assertRefused(index, "Index.view");
+
+      Names names = new Names(index.view, map, null);
+      assertThat(copyState(Names.class, names)).isEqualTo(names);
+    }
+  }
+
+  static final class Index {
+    Set<String> view;
+    Map<String, String> map;
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CLIENT-F6", message = "Expecting code to raise a throwable")
+  void rangeOfAnotherFieldIsRefused() {
+    TreeMap<String, String> map = new TreeMap<>(Map.of("a", "b"));
+    Index index = new Index();
+    index.map = map;
+    index.view = map.headMap("c").keySet();
+    assertRefused(index, "Index.view");
   }
 
   record Scans(AtomicInteger count) {}
@@ -175,9 +219,52 @@ class SilentChangeTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "K11", message = "Expecting code to raise a throwable")
   void collectionOfALibraryIsRefused() {
     assertRefused(new Names(null, null, new BoundedList()), "Names.list");
+  }
+
+  static class ImmutableList extends AbstractList<String> {
+    final List<String> elements = new ArrayList<>();
+
+    @Override
+    public String get(int index) {
+      return elements.get(index);
+    }
+
+    @Override
+    public int size() {
+      return elements.size();
+    }
+  }
+
+  static final class OrdinaryList extends ImmutableList {
+    @Override
+    public boolean add(String element) {
+      return elements.add(element);
+    }
+  }
+
+  static final class SortedList extends ImmutableList {
+    @Override
+    public boolean add(String element) {
+      elements.add(element);
+      Collections.sort(elements);
+      return true;
+    }
+  }
+
+  @Test
+  void immutableOrOrdinaryCollectionOfALibraryIsStoredAsItsContents() {
+    for (ImmutableList list : List.of(new ImmutableList(), new OrdinaryList())) {
+      list.elements.add("a");
+      assertThat(copyState(Names.class, new Names(null, null, list)).list()).containsExactly("a");
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "K11", message = "Expecting code to raise a throwable")
+  void collectionOfALibraryThatSortsItselfIsRefused() {
+    assertRefused(new Names(null, null, new SortedList()), "Names.list");
   }
 
   record Reversed(List<String> stops) {

@@ -1,9 +1,5 @@
 package dev.dockslip.api.codec;
 
-import java.util.Collections;
-import com.fasterxml.jackson.annotation.Nulls;
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.JsonAlias;
 import static dev.dockslip.api.codec.StoredState.copyState;
 import static dev.dockslip.api.codec.StoredState.readFormat1State;
 import static dev.dockslip.api.codec.StoredState.readState;
@@ -13,13 +9,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.dockslip.api.Codec;
 import dev.dockslip.testsupport.ExpectedFailure;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
@@ -257,7 +257,6 @@ class StoredDataTest {
       Map<Integer, List<Integer>> byDock, Map<MergedReason, Integer> byReason, byte level) {}
 
   @Test
-  @ExpectedFailure(bugs = "VALUES-F1", message = "Expecting code to raise a throwable")
   void mapKeysThatMergeInAChangedClassCannotBeDecoded() {
     Map<String, List<Integer>> byDock = Map.of("1", List.of(1), "01", List.of(2));
     for (Tallies tallies :
@@ -293,7 +292,6 @@ class StoredDataTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "VALUES-F1", message = "Expecting code to raise a throwable")
   void numberThatOverflowsANarrowedFieldCannotBeDecoded() {
     byte[] stored = writeState(Tallies.class, new Tallies(null, null, 200));
 
@@ -324,7 +322,6 @@ class StoredDataTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "VALUES-F2", message = "Expecting value to be false")
   void bothNamesOfABooleanFieldUseItsDeserializer() {
     assertThat(decodeDoor("{\"open\":\"Y\"}").isOpen()).isTrue();
     assertThat(decodeDoor("{\"isOpen\":\"true\"}").isOpen()).isFalse();
@@ -332,7 +329,6 @@ class StoredDataTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "VALUES-F2", message = "Expecting value to be true")
   void booleanFieldWithAnExplicitNameHasNoOther() {
     assertThat(decodeDoor("{\"secured\":true,\"isLocked\":false}").isLocked()).isTrue();
   }

@@ -19,6 +19,7 @@ import dev.dockslip.api.StoredValue;
 import dev.dockslip.api.TerminalException;
 import dev.dockslip.api.Timers;
 import dev.dockslip.api.ValueState;
+import dev.dockslip.api.codec.RepeatedProperties;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.protocol.Limits;
 import dev.dockslip.protocol.TraceContext;
@@ -107,12 +108,46 @@ public final class InvocationContext implements Context {
   }
 
   /**
-   * Runs the handler once. Nothing that it throws escapes.
+   * Runs the handler. Nothing that it throws escapes.
    *
    * @param decodedEvent what the key type's codec made of the trigger's payload, or null to decode
    *     it now
    */
   public RunResult runHandler(@Nullable Object decodedEvent) {
+    return usesFormat2CallIds
+        ? RepeatedProperties.runLikeFormat2(() -> runLikeEarlierFormat(decodedEvent))
+        : runOnce(decodedEvent);
+  }
+
+  /**
+   * A journal does not tell formats 1 and 2 apart. If a run that has read its own state departs
+   * from the journal, another one reads that state as format 1 did, and counts if it matches every
+   * call.
+   */
+  private RunResult runLikeEarlierFormat(@Nullable Object decodedEvent) {
+    if (invocation.calls().isEmpty()) {
+      return runOnce(decodedEvent);
+    }
+    Runnable rollback = data.createRollback();
+    WrittenState writtenState = new WrittenState(/* usesFormat1= */ false);
+    guard.writtenState = writtenState;
+    RunResult result = runOnce(decodedEvent);
+    if (!(result instanceof RunResult.Failed failure)
+        || failure.cause() != null
+        || !calls.isReplaying()
+        || !writtenState.hasReadAfterWrite()) {
+      return result;
+    }
+    rollback.run();
+    InvocationContext retry = new InvocationContext(environment, keyId, invocation, data);
+    retry.stateListener = stateListener;
+    retry.recordedEffects = recordedEffects;
+    retry.guard.writtenState = new WrittenState(/* usesFormat1= */ true);
+    RunResult retryResult = retry.runOnce(/* decodedEvent= */ null);
+    return retry.calls.isReplaying() ? result : retryResult;
+  }
+
+  private RunResult runOnce(@Nullable Object decodedEvent) {
     RunResult result;
     try {
       Application.KeyTypeBinding<?> binding = application.keyTypes().get(keyId.getKeyType());

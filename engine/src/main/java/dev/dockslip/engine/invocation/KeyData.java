@@ -70,7 +70,7 @@ public final class KeyData {
   private final KeyId keyId;
   private final RowTransaction rows;
   private final List<Value> values;
-  private final InlineTimers inlineTimers;
+  private InlineTimers inlineTimers;
 
   /** The earliest timer outside the main row, without its payload. */
   private Trigger.@Nullable Timer firstOverflowTimer;
@@ -109,6 +109,23 @@ public final class KeyData {
     ByteWriter writer = new ByteWriter();
     writeTo(writer);
     return writer.toByteArray();
+  }
+
+  /** Returns an action that undoes all changes from now on. */
+  Runnable createRollback() {
+    byte[] inlinePart = encodeInlinePart();
+    RowTransaction savedRows = new RowTransaction(RowReader.EMPTY);
+    rows.applyTo(savedRows);
+    return () -> {
+      KeyData saved = new KeyData(keyId, RowReader.EMPTY, new ByteReader(inlinePart));
+      hasOwnRows = saved.hasOwnRows;
+      firstOverflowTimer = saved.firstOverflowTimer;
+      inlineTimers = saved.inlineTimers;
+      values.clear();
+      values.addAll(saved.values);
+      rows.clear();
+      savedRows.applyTo(rows);
+    };
   }
 
   /** Returns false if the key has no {@link Table#KEY_DATA} row. */

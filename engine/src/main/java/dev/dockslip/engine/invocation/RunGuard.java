@@ -33,6 +33,9 @@ final class RunGuard {
   /** Whether the current version takes over if this run's version does not fit the state. */
   boolean canChangeVersion;
 
+  /** Null unless the run replays calls that data format 1 may have journaled. */
+  @Nullable WrittenState writtenState;
+
   private final KeyId keyId;
   private final Thread ownerThread = Thread.currentThread();
   private @Nullable RunResult abortResult;

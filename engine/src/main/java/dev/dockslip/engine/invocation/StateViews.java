@@ -35,7 +35,7 @@ final class StateViews {
     @Override
     public void set(T value) {
       guard.checkActive();
-      data.setValue(state.name(), encodeState("state value", state.codec(), value));
+      data.setValue(state.name(), encodeState("state value", state.codec(), value, guard));
     }
 
     @Override
@@ -56,7 +56,8 @@ final class StateViews {
     @Override
     public void put(String entryKey, V value) {
       checkEntryKey(entryKey);
-      data.putMapEntry(state.name(), entryKey, encodeState("map entry", state.valueCodec(), value));
+      data.putMapEntry(
+          state.name(), entryKey, encodeState("map entry", state.valueCodec(), value, guard));
       checkEffectSize.run();
     }
 
@@ -163,12 +164,19 @@ final class StateViews {
     }
   }
 
-  private static <T> byte[] encodeState(String description, Codec<T> codec, T value) {
-    return Limits.checkPayload(
-        description, VersionedCodec.fromCodec(codec).encodeStored(value, Limits.MAX_PAYLOAD_BYTES));
+  private static <T> byte[] encodeState(
+      String description, Codec<T> codec, T value, RunGuard guard) {
+    VersionedCodec<T> versioned = VersionedCodec.fromCodec(codec);
+    byte[] stored =
+        Limits.checkPayload(description, versioned.encodeStored(value, Limits.MAX_PAYLOAD_BYTES));
+    if (guard.writtenState != null) {
+      guard.writtenState.recordWrite(versioned, value, stored);
+    }
+    return stored;
   }
 
-  private static <T> T decodeState(String name, Codec<T> codec, byte[] bytes, RunGuard guard) {
+  private static <T> T decodeState(String name, Codec<T> codec, byte[] stored, RunGuard guard) {
+    byte[] bytes = guard.writtenState == null ? stored : guard.writtenState.recordRead(stored);
     try {
       VersionedCodec<T> versioned = VersionedCodec.fromCodec(codec);
       T value = requireNonNull(versioned.decodeStored(bytes), "the codec returned null");

@@ -8,7 +8,6 @@ import dev.dockslip.api.Codec;
 import dev.dockslip.api.MapState;
 import dev.dockslip.api.Service;
 import dev.dockslip.api.ValueState;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.DayOfWeek;
 import java.time.ZonedDateTime;
 import java.util.LinkedHashSet;
@@ -85,31 +84,6 @@ class DefaultCodecTest extends SimulatedScenario {
     failOver();
 
     assertThat(waitUntilPaused("key").toString()).contains("its request differs");
-  }
-
-  /** Format 1 read the set back as a HashSet, in which "p" precedes "a". */
-  @Test
-  @ExpectedFailure(bugs = "UPGRADE-F13", message = "its request differs")
-  void setStoredWithinAnInvocationOfFormat1KeepsItsOrder() {
-    ValueState<Names> names = ValueState.of("names", Names.class);
-    openCall("p");
-
-    eventHandler =
-        (context, _) -> {
-          context.state(names).set(new Names(Set.of("a", "p")));
-          context
-              .state(names)
-              .get()
-              .orElseThrow()
-              .all()
-              .forEach(name -> context.call("hold", PAYMENTS, name));
-        };
-    services.responder = RecordingServices::answerWithIndex;
-    failOver();
-
-    waitUntil(
-        "the invocation ends", () -> readKey("key").paused() || !readKey("key").values().isEmpty());
-    assertThat(readKey("key").error()).isEmpty();
   }
 
   @Test

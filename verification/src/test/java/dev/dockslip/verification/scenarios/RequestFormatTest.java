@@ -3,16 +3,22 @@ package dev.dockslip.verification.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.api.Codec;
+import dev.dockslip.api.MapState;
 import dev.dockslip.api.Output;
 import dev.dockslip.api.Service;
+import dev.dockslip.api.ValueState;
 import dev.dockslip.engine.replay.KeyReplay;
 import dev.dockslip.engine.replay.ReplayResult;
 import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Format 3 writes more of a sealed type's value than the nodes of format 2 can replay. */
@@ -59,12 +65,7 @@ class RequestFormatTest extends SimulatedScenario {
     var _ = submitEvent("old", "a");
     waitUntil("the call is sent", () -> !services.getAttempts().isEmpty());
 
-    cluster.getNodes().forEach(node -> node.setMaxFormatVersion(FormatVersions.MAX));
-    restartAllNodes(Duration.ofSeconds(1));
-    pollUntil(
-        "the format is raised",
-        () -> cluster.findNewestPlacement().formatVersion() > FormatVersions.MIN);
-    runFor(Duration.ofSeconds(1));
+    raiseFormat();
     services.responder = _ -> RecordingServices.answerWithIndex(services.getAttempts().getFirst());
     processEvent("new", "a");
 
@@ -119,6 +120,89 @@ class RequestFormatTest extends SimulatedScenario {
 
     assertThat(replayEffect(effect, wrap("a")).difference()).as("difference").isNull();
     assertThat(replayEffect(effect, wrap("b")).difference()).isNotNull();
+  }
+
+  record Names(Set<String> all) {}
+
+  /** Format 1 read a HashSet, in which "p" precedes "a", and "q" has the bucket of "a". */
+  @ParameterizedTest
+  @CsvSource({"p, p q a", "q, q a p"})
+  void setStoredWithinAnInvocationKeepsTheOrderOfItsJournal(String firstRequest, String expected) {
+    replaySetCalls(firstRequest);
+
+    assertThat(readKey("key").error()).isEmpty();
+    assertThat(services.getRequests()).containsExactly(expected.split(" "));
+    assertEmits("key", "1 write, 1 entry, no earlier timer");
+  }
+
+  @Test
+  void callThatMatchesNeitherOrderOfASetPausesTheKey() {
+    replaySetCalls("a");
+
+    assertThat(readKey("key").error()).contains("its request differs");
+    assertThat(readKey("key").values()).isEmpty();
+    assertThat(services.getRequests()).containsExactly("a");
+  }
+
+  private void replaySetCalls(String journaledRequest) {
+    openCallAndRaiseFormat(journaledRequest, "event");
+    eventHandler =
+        (context, _) -> {
+          var count = context.state(ValueState.of("count", Integer.class));
+          var entries = context.state(MapState.of("entries", Integer.class));
+          var names = context.state(ValueState.of("names", Names.class));
+          count.set(count.orElse(0) + 1);
+          entries.put("count", entries.get("count").orElse(0) + 1);
+          context.emit(
+              LOG,
+              "%d write, %d entry, %s earlier timer"
+                  .formatted(
+                      count.orElse(0),
+                      entries.get("count").orElse(0),
+                      context.timers().getDueTime("timer").isPresent() ? "an" : "no"));
+          context.timers().set("timer", Duration.ofDays(1));
+          names.set(new Names(new LinkedHashSet<>(List.of("q", "a", "p"))));
+          names.get().orElseThrow().all().forEach(name -> context.call("hold", PAYMENTS, name));
+        };
+    services.responder = RecordingServices::answerWithIndex;
+
+    waitUntil(
+        "the invocation ends", () -> readKey("key").paused() || !readKey("key").values().isEmpty());
+  }
+
+  @Test
+  void invocationOfFormat2KeepsTheLastValueOfARepeatedProperty() {
+    String event = "{\"token\":\"a\",\"token\":\"b\"}";
+    openCallAndRaiseFormat("b", event);
+    eventHandler =
+        (context, json) -> {
+          String token = Codec.json(Card.class).decode(Codec.utf8().encode(json)).token();
+          context.call("hold", PAYMENTS, token);
+          context.emit(LOG, token);
+        };
+    services.responder = RecordingServices::answerWithIndex;
+
+    assertEmits("key", "b");
+    var _ = submitEvent("new", event);
+    assertThat(waitUntilPaused("new").toString()).contains("repeats a property", "token");
+  }
+
+  private void openCallAndRaiseFormat(String request, String event) {
+    eventHandler = (context, _) -> context.call("hold", PAYMENTS, request);
+    services.responder = _ -> RecordingServices.UNAVAILABLE;
+    startAtFormat2();
+    var _ = submitEvent("key", event);
+    waitUntil("the call is sent", () -> !services.getAttempts().isEmpty());
+    raiseFormat();
+  }
+
+  private void raiseFormat() {
+    cluster.getNodes().forEach(node -> node.setMaxFormatVersion(FormatVersions.MAX));
+    restartAllNodes(Duration.ofSeconds(1));
+    pollUntil(
+        "the format is raised",
+        () -> cluster.findNewestPlacement().formatVersion() > FormatVersions.MIN);
+    runFor(Duration.ofSeconds(1));
   }
 
   private ReplayResult replayEffect(String effect, Object value) {

@@ -1,0 +1,91 @@
+package dev.dockslip.api.codec;
+
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Executable;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Recognizes a collection or map outside the JDK that does not keep all that it is given, because
+ * it is bounded or ignores case. Immutable and ordinary ones are stored as their contents.
+ */
+final class LibraryContainers {
+  /** An ordinary container takes this argument as its initial capacity. */
+  private static final int CAPACITY = 2;
+
+  private static final int SAMPLE_COUNT = 4096;
+
+  private static final ClassValue<Boolean> DROPS_ELEMENTS =
+      Classes.memoize(type -> !Classes.isOpaque(type) && probeClass(type));
+
+  private LibraryContainers() {}
+
+  /** Examines a new instance of the class of {@code container}, and returns false without one. */
+  static boolean dropsElements(Object container) {
+    return (container instanceof Collection || container instanceof Map)
+        && DROPS_ELEMENTS.get(container.getClass());
+  }
+
+  private static boolean probeClass(Class<?> type) {
+    try {
+      Object container = createContainer(type);
+      Collection<?> elements = getElements(container);
+      if (!elements.isEmpty() || Classes.isOpaque(container.getClass())) {
+        return false;
+      }
+      addElement(container, "a");
+      // Instances that share their contents are a view of the application's data.
+      if (getElements(createContainer(type)).contains("a")) {
+        elements.remove("a");
+        return false;
+      }
+      addElement(container, "A");
+      for (int index = 2; index < SAMPLE_COUNT; index++) {
+        addElement(container, Integer.toString(index));
+      }
+      return getElements(container).size() < SAMPLE_COUNT;
+    } catch (ReflectiveOperationException | RuntimeException | LinkageError cannotBeProbed) {
+      return false;
+    }
+  }
+
+  private static Collection<?> getElements(Object container) {
+    return container instanceof Map<?, ?> map ? map.keySet() : (Collection<?>) container;
+  }
+
+  @SuppressWarnings("unchecked") // A container for other elements throws ClassCastException.
+  private static void addElement(Object container, String element) {
+    if (container instanceof Map) {
+      ((Map<Object, Object>) container).put(element, element);
+    } else {
+      ((Collection<Object>) container).add(element);
+    }
+  }
+
+  /** Prefers a constructor or {@code create} method with a capacity, which may be the bound. */
+  private static Object createContainer(Class<?> type) throws ReflectiveOperationException {
+    for (Constructor<?> constructor : type.getDeclaredConstructors()) {
+      if (takesCapacity(constructor)) {
+        return constructor.newInstance(CAPACITY);
+      }
+    }
+    for (Method method : type.getDeclaredMethods()) {
+      if (method.getName().equals("create")
+          && Modifier.isStatic(method.getModifiers())
+          && takesCapacity(method)) {
+        return method.invoke(null, CAPACITY);
+      }
+    }
+    Constructor<?> constructor = type.getDeclaredConstructor();
+    constructor.setAccessible(true);
+    return constructor.newInstance();
+  }
+
+  private static boolean takesCapacity(Executable factory) {
+    return List.of(factory.getParameterTypes()).equals(List.of(int.class))
+        && factory.trySetAccessible();
+  }
+}
