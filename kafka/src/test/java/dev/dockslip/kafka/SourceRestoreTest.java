@@ -1,5 +1,6 @@
 package dev.dockslip.kafka;
 
+import dev.dockslip.testsupport.ExpectedFailure;
 import static dev.dockslip.kafka.KafkaFixture.sendPings;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -52,6 +53,23 @@ class SourceRestoreTest {
         sendPings(fixture.broker, topic, 0, 1);
         expectOneEvent(client);
       }
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "VALUES-F4", message = "Expecting code to raise a throwable")
+  void idleSourceNoticesRestore(@TempDir Path directory) throws Exception {
+    try (LocalCluster cluster = KafkaFixture.configureCluster(directory).nodeCount(1).start();
+        var client = connectClient(cluster);
+        var source = RunningConnector.startSource(topic, client, fixture.broker.getClients())) {
+      source.expectWhileRunning(
+          "the events", () -> KafkaFixture.readEventCount(client, topic) == OLD_RECORD_COUNT);
+      // The source stores its offset within 2 s, and that request would reveal the restore.
+      Thread.sleep(3000);
+
+      restoreNode(cluster.getNodes().getFirst(), directory.resolve("original"));
+
+      source.expectFailure("(?i)restore|recover|fenced", () -> false);
     }
   }
 

@@ -1,5 +1,8 @@
 package dev.dockslip.kafka;
 
+import org.apache.kafka.clients.producer.KafkaProducer;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import dev.dockslip.testsupport.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -89,6 +92,42 @@ class TransactionWriterTest {
       }
     }
     assertThat(fixture.readValuesUntil(topic, "one")).containsExactly("one");
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "VALUES-F3", message = "Expecting code to raise a throwable")
+  void instanceThatWasPausedDuringItsStartYieldsToABusySuccessor() throws InterruptedException {
+    String cursorTopic = topic + "-cursors";
+    try (TransactionWriter second = createWriter(cursorTopic)) {
+      var pausingClients =
+          new KafkaClients(Map.of("bootstrap.servers", fixture.broker.getAddress())) {
+            private boolean hasPaused;
+
+            // Runs between the first instance's announcement and its initialization.
+            @Override
+            public KafkaProducer<byte[], byte[]> createProducer(String transactionalId) {
+              if (transactionalId != null && !hasPaused) {
+                hasPaused = true;
+                assertThatCode(second::claimSink).doesNotThrowAnyException();
+                appendCursorRecords(cursorTopic, 10_000);
+              }
+              return super.createProducer(transactionalId);
+            }
+          };
+      try (TransactionWriter first = createWriter(cursorTopic, pausingClients)) {
+        assertThatThrownBy(first::claimSink).hasMessageContaining("superseded");
+      }
+      second.writeBatches(List.of(createBatch(1, "one")));
+    }
+    assertThat(fixture.readValuesUntil(topic, "one")).containsExactly("one");
+  }
+
+  private void appendCursorRecords(String cursorTopic, int count) {
+    try (var producer = fixture.broker.getClients().createProducer(null)) {
+      for (int index = 0; index < count; index++) {
+        var _ = producer.send(new ProducerRecord<>(cursorTopic, 0, new byte[1], new byte[1]));
+      }
+    }
   }
 
   @Test
