@@ -106,6 +106,16 @@ public final class Producer implements AutoCloseable {
             flushed -> router.getLoop().<Void>startOperation(session::storeSettledPosition));
   }
 
+  /**
+   * Asks every partition whether this instance is still the current one of its name. An idle
+   * producer does not otherwise learn that a restore has fenced it, and may have lost its inputs.
+   *
+   * <p>The future fails if the producer is fenced, or after the delivery timeout.
+   */
+  public CompletableFuture<Void> checkNotFenced() {
+    return router.getLoop().startOperation(session::checkNotFenced);
+  }
+
   /** Submits {@code event} at the next position of the producer's own sequence. */
   public <E> CompletableFuture<Outcome> submit(KeyType<E> keyType, String key, E event) {
     return submit(Submission.of(keyType, key, event));

@@ -134,6 +134,18 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
         result::completeExceptionally);
   }
 
+  void checkNotFenced(CompletableFuture<Void> result) {
+    if (failure != null) {
+      result.completeExceptionally(failure);
+    } else {
+      sendSettledPosition(
+          /* toAllPartitions= */ true,
+          settings.deliveryTimeout(),
+          () -> result.complete(null),
+          result::completeExceptionally);
+    }
+  }
+
   /** Ends the session once its inputs have settled. The buffer must refuse new ones already. */
   void close() {
     if (!closing) {

@@ -32,7 +32,10 @@ final class CursorTopic {
 
   private static final String ANNOUNCEMENT_KEY_PREFIX = "dockslip-instance/";
 
-  /** Bounds the search for an announcement. A successor repeats it with each of its attempts. */
+  /**
+   * Bounds the search for an announcement by an instance that has committed. A successor repeats it
+   * with each of its attempts, and then commits a higher epoch.
+   */
   private static final long ANNOUNCEMENT_WINDOW_OFFSET_COUNT = 8 * FIRST_WINDOW_OFFSET_COUNT;
 
   /** What the topic holds for the sink. */
@@ -46,6 +49,8 @@ final class CursorTopic {
 
   /** The offset of this instance's latest announcement, or -1. */
   private long announcementOffset = -1;
+
+  private boolean hasCommitted;
 
   CursorTopic(String topic, String key, KafkaClients clients) {
     partition = new TopicPartition(topic, 0);
@@ -65,6 +70,15 @@ final class CursorTopic {
     } finally {
       producer.close(Duration.ZERO);
     }
+  }
+
+  void recordCommit() {
+    hasCommitted = true;
+  }
+
+  /** Until it has committed, this instance has no epoch with which to compare a checkpoint's. */
+  boolean hasCommitted() {
+    return hasCommitted;
   }
 
   boolean hasAnnouncedInstance() {
@@ -107,7 +121,7 @@ final class CursorTopic {
     long windowStart =
         Math.max(
             Math.max(firstOffset, announcementOffset + 1),
-            endOffset - ANNOUNCEMENT_WINDOW_OFFSET_COUNT);
+            hasCommitted ? endOffset - ANNOUNCEMENT_WINDOW_OFFSET_COUNT : 0);
     ConsumerRecord<byte[], byte[]> announcement =
         findLastRecord(consumer, announcementKey, windowStart, endOffset);
     return new Contents(

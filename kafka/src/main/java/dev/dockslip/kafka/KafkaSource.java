@@ -46,6 +46,7 @@ final class KafkaSource implements Connector {
   private static final Logger LOGGER = LoggerFactory.getLogger(KafkaSource.class);
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(500);
   private static final long POSITION_UPDATE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long FENCE_CHECK_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
   private static final Duration FINAL_UPDATE_TIMEOUT = Duration.ofSeconds(5);
 
   /** Divided among the topic's partitions, down to the minimum. */
@@ -162,6 +163,7 @@ final class KafkaSource implements Connector {
         settings.topic(),
         partitions.stream().map(SourcePartition::getNextOffset).toList());
     long updateTimeNanos = System.nanoTime();
+    long checkTimeNanos = updateTimeNanos + FENCE_CHECK_INTERVAL_NANOS;
     while (!stopRequest.isDone()) {
       ConsumerRecords<byte[], byte[]> records = pollRecords(claim);
       for (TopicPartition topicPartition : records.partitions()) {
@@ -178,6 +180,11 @@ final class KafkaSource implements Connector {
       if (System.nanoTime() - updateTimeNanos >= 0) {
         updateTimeNanos = System.nanoTime() + POSITION_UPDATE_INTERVAL_NANOS;
         partitions.forEach(SourcePartition::updatePosition);
+      }
+      if (System.nanoTime() - checkTimeNanos >= 0) {
+        checkTimeNanos = System.nanoTime() + FENCE_CHECK_INTERVAL_NANOS;
+        // A restore fences all producers, so one reveals it even if no record arrives.
+        partitions.getFirst().checkNotFenced();
       }
     }
   }

@@ -35,6 +35,7 @@ final class SourcePartition {
   private final long submittedEndOffset;
 
   private CompletableFuture<Void> positionUpdate = CompletableFuture.completedFuture(null);
+  private CompletableFuture<Void> fenceCheck = CompletableFuture.completedFuture(null);
   private long storedOffset;
   private long nextOffset;
 
@@ -131,6 +132,14 @@ final class SourcePartition {
         storedOffset = nextOffset;
         positionUpdate = producer.advancePosition(nextOffset);
       }
+    }
+  }
+
+  /** Throws the failure of the previous check, and starts the next one unless that is under way. */
+  void checkNotFenced() {
+    if (fenceCheck.isDone()) {
+      fenceCheck.join();
+      fenceCheck = producer.checkNotFenced();
     }
   }
 

@@ -37,7 +37,6 @@ final class TransactionWriter implements AutoCloseable {
   private final Future<?> stopRequest;
   private final AdminClient admin;
   private final CursorTopic cursorTopic;
-  private boolean hasCommitted;
   private SinkCheckpoint checkpoint = SinkCheckpoint.ABSENT;
   private @Nullable KafkaProducer<byte[], byte[]> producer;
 
@@ -88,7 +87,7 @@ final class TransactionWriter implements AutoCloseable {
   private void checkNotSuperseded(CursorTopic.Contents contents) {
     // A successor of an earlier release does not announce itself.
     if (contents.hasLaterInstance()
-        || (hasCommitted && contents.checkpoint().epoch() > checkpoint.epoch())) {
+        || (cursorTopic.hasCommitted() && contents.checkpoint().epoch() > checkpoint.epoch())) {
       throw new IllegalStateException(
           "superseded by a later instance with transactional id " + transactionalId);
     }
@@ -99,7 +98,7 @@ final class TransactionWriter implements AutoCloseable {
       // Initializing would abort the successor's transaction.
       checkNotSuperseded();
     }
-    if (!hasCommitted) {
+    if (!cursorTopic.hasCommitted()) {
       cursorTopic.announceInstance();
     }
     KafkaProducer<byte[], byte[]> newProducer = clients.createProducer(transactionalId);
@@ -108,7 +107,7 @@ final class TransactionWriter implements AutoCloseable {
     CursorTopic.Contents contents = cursorTopic.readLatestContents(newProducer);
     checkNotSuperseded(contents);
     SinkCheckpoint stored = contents.checkpoint();
-    if (!hasCommitted) {
+    if (!cursorTopic.hasCommitted()) {
       checkpoint = new SinkCheckpoint(stored.epoch() + 1, stored.positions());
     } else if (stored.epoch() < checkpoint.epoch()) {
       throw new IllegalStateException(
@@ -143,7 +142,7 @@ final class TransactionWriter implements AutoCloseable {
     sendRecord(transaction, cursorTopic.createRecord(nextCheckpoint));
     transaction.commitTransaction();
     checkpoint = nextCheckpoint;
-    hasCommitted = true;
+    cursorTopic.recordCommit();
   }
 
   /**

@@ -57,7 +57,6 @@ class SourceRestoreTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "VALUES-F4", message = "Expecting code to raise a throwable")
   void idleSourceNoticesRestore(@TempDir Path directory) throws Exception {
     try (LocalCluster cluster = KafkaFixture.configureCluster(directory).nodeCount(1).start();
         var client = connectClient(cluster);

@@ -95,7 +95,6 @@ class TransactionWriterTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "VALUES-F3", message = "Expecting code to raise a throwable")
   void instanceThatWasPausedDuringItsStartYieldsToABusySuccessor() throws InterruptedException {
     String cursorTopic = topic + "-cursors";
     try (TransactionWriter second = createWriter(cursorTopic)) {
