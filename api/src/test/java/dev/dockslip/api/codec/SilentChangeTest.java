@@ -1,5 +1,9 @@
 package dev.dockslip.api.codec;
 
+import java.util.Optional;
+import java.util.Queue;
+import java.util.ArrayDeque;
+import java.util.AbstractMap;
 import static dev.dockslip.api.codec.StoredState.copyState;
 import static dev.dockslip.api.codec.StoredState.writeState;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -284,6 +288,84 @@ class SilentChangeTest {
   void constructorThatChangesItsArgumentIsRefused() {
     assertRefused(new Reversed(new ArrayList<>(List.of("a", "b"))), "Reversed.stops");
     assertRefused(new Scaled(new long[] {1}), "Scaled.cents");
+  }
+
+  static final class Account {
+    long balance = 100;
+  }
+
+  record Charged(Account account) {
+    Charged {
+      account.balance -= 5;
+    }
+  }
+
+  record Tagged(Map<String, Optional<List<String>>> tags) {
+    Tagged {
+      tags.values().forEach(list -> list.orElseThrow().add("seen"));
+    }
+  }
+
+  record Stamped(JsonNode tree) {
+    Stamped {
+      tree.withArrayProperty("stamps").add(1);
+    }
+  }
+
+  record Counted(AtomicInteger count) {
+    Counted {
+      count.incrementAndGet();
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "ARCHIVE-F1", message = "Expecting code to raise a throwable")
+  void constructorThatChangesANestedObjectIsRefused() {
+    assertRefused(new Charged(new Account()), "Charged.account.balance");
+    assertRefused(new Tagged(Map.of("a", Optional.of(new ArrayList<>()))), "Tagged.tags[a]");
+    assertRefused(new Stamped(JsonNodeFactory.instance.objectNode()), "Stamped.tree.stamps");
+    assertRefused(new Counted(new AtomicInteger()), "Counted.count");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Codec.json(Charged.class).encode(new Charged(new Account())));
+  }
+
+  record Pending(Queue<String> names) {}
+
+  @Test
+  @ExpectedFailure(bugs = "ARCHIVE-F5", message = "Expecting code to raise a throwable")
+  void lifoQueueIsRefused() {
+    assertRefused(new Pending(Collections.asLifoQueue(new ArrayDeque<>())), "Pending.names");
+  }
+
+  static final class ReadOnlyMap extends AbstractMap<String, String> {
+    private final Map<String, String> delegate;
+
+    ReadOnlyMap(Map<String, String> delegate) {
+      this.delegate = delegate;
+      delegate.put("Toll", "paid");
+    }
+
+    @Override
+    public boolean containsKey(Object key) {
+      return delegate.containsKey(key);
+    }
+
+    @Override
+    public Set<Map.Entry<String, String>> entrySet() {
+      return Map.copyOf(delegate).entrySet();
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "K11", message = "Expecting code to raise a throwable")
+  @SuppressWarnings("IdentityHashMapUsage")
+  void lookupOfAnImmutableMapOfALibraryIsNotDropped() {
+    Map<String, String> ignoringCase = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    Names plain = new Names(null, new ReadOnlyMap(new HashMap<>()), null);
+
+    assertRefused(new Names(null, new ReadOnlyMap(ignoringCase), null), "Names.map");
+    assertRefused(new Names(null, new ReadOnlyMap(new IdentityHashMap<>()), null), "Names.map");
+    assertThat(copyState(Names.class, plain)).isEqualTo(plain);
   }
 
   record ConcurrentCounts(ConcurrentMap<Month, Integer> byMonth) {}
