@@ -1,5 +1,6 @@
 package dev.dockslip.api.codec;
 
+import java.util.ArrayDeque;
 import java.lang.reflect.Array;
 import java.lang.reflect.Modifier;
 import java.util.AbstractMap.SimpleImmutableEntry;
@@ -32,6 +33,9 @@ import tools.jackson.databind.JsonNode;
 
 /** The contents of collections, maps, arrays and references, and their behavior beyond those. */
 final class Containers {
+  private static final Class<?> LIFO_QUEUE_CLASS =
+      Collections.asLifoQueue(new ArrayDeque<>()).getClass();
+
   private Containers() {}
 
   /** Returns the elements or entries of {@code value}, or null if it is not a container. */
@@ -101,6 +105,8 @@ final class Containers {
       return "the comparator " + comparator.getClass().getName();
     } else if (extendsJdkContainer(container.getClass())) {
       return "the class " + container.getClass().getName();
+    } else if (container.getClass() == LIFO_QUEUE_CLASS) {
+      return "the LIFO order";
     } else if (container instanceof PriorityQueue || container instanceof PriorityBlockingQueue) {
       return "the priority order";
     } else if (container instanceof BlockingQueue<?> queue) {

@@ -1,5 +1,9 @@
 package dev.dockslip.api.codec;
 
+import java.util.stream.Stream;
+import java.util.Locale;
+import java.util.HashSet;
+import java.util.Set;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Method;
@@ -9,8 +13,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Recognizes a collection or map outside the JDK that does not keep all that it is given, because
- * it is bounded or ignores case. Immutable and ordinary ones are stored as their contents.
+ * Recognizes a collection or map outside the JDK that is bounded, or compares its keys
+ * by identity or without case. Immutable and ordinary ones are stored as their contents.
  */
 final class LibraryContainers {
   /** An ordinary container takes this argument as its initial capacity. */
@@ -19,14 +23,30 @@ final class LibraryContainers {
   private static final int SAMPLE_COUNT = 4096;
 
   private static final ClassValue<Boolean> DROPS_ELEMENTS =
-      Classes.memoize(type -> !Classes.isOpaque(type) && probeClass(type));
+      Classes.memoize(LibraryContainers::probeClass);
 
   private LibraryContainers() {}
 
-  /** Examines a new instance of the class of {@code container}, and returns false without one. */
-  static boolean dropsElements(Object container) {
+  /** Examines the lookups of {@code container}, and insertions into a new instance of its class. */
+  static boolean hasOwnBehavior(Object container) {
     return (container instanceof Collection || container instanceof Map)
-        && DROPS_ELEMENTS.get(container.getClass());
+        && !Classes.isOpaque(container.getClass())
+        && (DROPS_ELEMENTS.get(container.getClass())
+            || (getElements(container) instanceof Set<?> keys && hasOwnLookup(keys)));
+  }
+
+  private static boolean hasOwnLookup(Set<?> keys) {
+    Set<?> plainKeys = new HashSet<>(keys);
+    return plainKeys.stream()
+        .filter(String.class::isInstance)
+        .map(String.class::cast)
+        .flatMap(
+            key ->
+                Stream.of(
+                    String.valueOf(key.toCharArray()),
+                    key.toUpperCase(Locale.ROOT),
+                    key.toLowerCase(Locale.ROOT)))
+        .anyMatch(variant -> keys.contains(variant) != plainKeys.contains(variant));
   }
 
   private static boolean probeClass(Class<?> type) {

@@ -1,5 +1,6 @@
 package dev.dockslip.api.codec;
 
+import java.util.List;
 import static java.lang.invoke.MethodType.methodType;
 
 import java.lang.invoke.MethodHandle;
@@ -42,16 +43,19 @@ final class RecordConstructors {
     } catch (ReflectiveOperationException exception) {
       throw new IllegalStateException("the members of " + type + " are not accessible", exception);
     }
-    Field[] containers =
+    List<Field> mutableFields =
         Classes.getStoredFields(type).stream()
-            .filter(field -> Classes.toJavaType(field.getType()).isContainerType())
-            .toArray(Field[]::new);
+            .filter(field -> !ContentSnapshot.isImmutable(field.getType()))
+            .toList();
     return record -> {
       try {
+        if (mutableFields.isEmpty()) {
+          return (boolean) equalsCopy.invokeExact(record);
+        }
         // A constructor that modifies its argument changes the record and the copy alike.
-        Object[] contents = snapshotContents(containers, record);
+        @Nullable Object[] contents = ContentSnapshot.listParts(mutableFields, record);
         return (boolean) equalsCopy.invokeExact(record)
-            && Arrays.deepEquals(contents, snapshotContents(containers, record));
+            && Arrays.deepEquals(contents, ContentSnapshot.listParts(mutableFields, record));
       } catch (Error error) {
         throw error;
       } catch (Throwable rejection) {
@@ -113,22 +117,5 @@ final class RecordConstructors {
 
   static boolean isSame(@Nullable Object left, @Nullable Object right) {
     return Objects.deepEquals(left, right);
-  }
-
-  private static Object[] snapshotContents(Field[] containers, Object record) {
-    Object[] contents = new Object[containers.length];
-    for (int index = 0; index < containers.length; index++) {
-      Object value = Classes.readField(containers[index], record);
-      if (value instanceof Collection<?> collection) {
-        contents[index] = collection.toArray();
-      } else if (value instanceof Map<?, ?> map) {
-        contents[index] = new Object[] {map.keySet().toArray(), map.values().toArray()};
-      } else if (value instanceof Object[] array) {
-        contents[index] = array.clone();
-      } else {
-        contents[index] = Arrays.deepHashCode(new Object[] {value});
-      }
-    }
-    return contents;
   }
 }

@@ -144,7 +144,7 @@ final class TypeAnalysis {
       return false;
     }
     if (usage == Usage.STATE
-        && (LibraryContainers.dropsElements(backing) || traversal.isLiveView(backing))) {
+        && (LibraryContainers.hasOwnBehavior(backing) || traversal.isLiveView(backing))) {
       traversal.requireRoundTrip();
     }
     // A record's constructor may depend on the class, as EnumSet.copyOf does for an empty set.

@@ -89,7 +89,7 @@ final class ValueComparison {
               .formatted(backing.getClass().getTypeName()));
     }
     if (usage == Usage.STATE) {
-      if (backing.getClass() != copy.getClass() && LibraryContainers.dropsElements(backing)) {
+      if (backing.getClass() != copy.getClass() && LibraryContainers.hasOwnBehavior(backing)) {
         throw createFailure("the behavior of " + describeClass(backing) + " would be lost");
       } else if (traversal.isLiveView(backing)) {
         pathsByView.put(backing, String.join("", path));

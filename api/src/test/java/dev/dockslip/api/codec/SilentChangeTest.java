@@ -319,7 +319,6 @@ class SilentChangeTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "ARCHIVE-F1", message = "Expecting code to raise a throwable")
   void constructorThatChangesANestedObjectIsRefused() {
     assertRefused(new Charged(new Account()), "Charged.account.balance");
     assertRefused(new Tagged(Map.of("a", Optional.of(new ArrayList<>()))), "Tagged.tags[a]");
@@ -332,7 +331,6 @@ class SilentChangeTest {
   record Pending(Queue<String> names) {}
 
   @Test
-  @ExpectedFailure(bugs = "ARCHIVE-F5", message = "Expecting code to raise a throwable")
   void lifoQueueIsRefused() {
     assertRefused(new Pending(Collections.asLifoQueue(new ArrayDeque<>())), "Pending.names");
   }
@@ -357,7 +355,6 @@ class SilentChangeTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "K11", message = "Expecting code to raise a throwable")
   @SuppressWarnings("IdentityHashMapUsage")
   void lookupOfAnImmutableMapOfALibraryIsNotDropped() {
     Map<String, String> ignoringCase = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
