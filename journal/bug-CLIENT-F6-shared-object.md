@@ -10,10 +10,20 @@ so sharing, access order and identity are checked behind it. Atomics, bit sets, 
 containers count as mutable. A record constructor that reorders or changes its argument in place is detected.
 A `ConcurrentMap` of enums is decoded as a skip list, whose order is the same in every JVM.
 
-**Test.** `SilentChangeTest`.
+**Views.** `subList` and `keySet` are not serializable, and refusing them all would pause programs that store a trimmed list.
+`CollectionViews` refuses only a view of another container of the same value. A map returns the same view each time. For a list,
+an element is replaced for a moment. Comparing contents was rejected, because it refuses a `subList` of a copy.
 
-**Open:** `subList` and `keySet` views, which are not serializable, and the behavior of a library's
-collection. Refusing them all would pause programs that store a trimmed list or an immutable
-collection. A repeated JSON property takes its last value; refusing it would turn accepted events into dead letters
-at the upgrade. Each has a test that is expected to fail. **Cost:** one object stream per wrapper, and a copy of
-each record's containers, per write. Not measured.
+**A library's collections.** Refusing every modifiable one would refuse ordinary lists of other libraries. `LibraryContainers` fills
+a new instance and counts what it keeps, and tries a set's or map's lookups with variants of its keys. Of Guava's classes, it refuses
+`EvictingQueue`, and accepts the immutable lists, sets and maps, `HashBiMap` and the filtered views.
+
+**A repeated property.** `RepeatedProperties` refuses a message only if its first and last occurrences decode to different values.
+Jackson's own detection alone also refuses repeated comments, and a type id beside a field of its name. The last value still counts
+at cluster format 2, and in an invocation that made a call then. An ambiguous event that waits through the whole upgrade becomes a dead letter.
+
+**Test.** `SilentChangeTest`, `EventDecodingTest` and `RequestFormatTest.invocationOfFormat2KeepsTheLastValueOfARepeatedProperty`.
+
+**Open:** other views, and behavior that the probes do not show. Each has a test that is expected to fail.
+
+**Cost.** One object stream per wrapper, and a round trip for state with a view, per write; not measured. DECODE_COST

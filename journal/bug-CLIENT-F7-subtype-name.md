@@ -8,3 +8,6 @@
 `@JsonTypeName`. The error names the classes and that remedy.
 
 **Test.** `StoredDataTest.typeIdOfSeveralClassesCannotBeDecoded`.
+
+**Cost.** A jar that already had both classes could store the last one with `3f50a6f`. Those keys pause too, until the other class has a
+`@JsonTypeName`: their bytes and classes are the same as in this bug.

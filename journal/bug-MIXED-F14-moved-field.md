@@ -14,9 +14,16 @@ grows, as in [MIXED-F3](bug-MIXED-F3-derived-getter.md).
 
 **Also found.** A packed sorted set or map could not be read by a class with such a getter: the check tried to write its marker as JSON.
 
+**Second fix.** Those probes miss a value that moves into an existing field, such as a map. They also paused an unchanged class whose
+getter returns `endTime == null ? now : endTime`. So the writer now records the answer: `MarkedJson` marks the names that getters
+have written with whitespace, which `3f50a6f` reads as ordinary JSON. The write's own round trip finds them. JSON that is only a part
+of a packed value has always held fields alone.
+
+**Also rejected.** Probing existing fields: with `remaining = bonus + max(0, due - now)`, an unchanged class would pause. A marker on
+those parts, which changed the bytes that `PackedStateTest.formatIsFixed` pins.
+
 **Test.** `MovedFieldTest`.
 
-**Cost and limits.** If a getter's result has changed, one walk of the value, and up to four decodings per new field. Not measured. In
-state that is stored as JSON, a value that moves into an existing field, such as a map, or into a nested field that is omitted when
-null, is still dropped: those bytes are also what an unchanged class with a time-dependent getter stores. A test of that
-is expected to fail.
+**Cost and limits.** One byte per value that is stored as JSON, and one more parse if it has getters. Unmarked JSON keeps the probes, with
+up to four decodings per new field, and both of their errors: its bytes are the same whether a field or a time-dependent getter
+wrote them. A test of that is expected to fail. The time was not measured.

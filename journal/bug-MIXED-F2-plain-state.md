@@ -19,4 +19,8 @@ the fields. Refusing them would also refuse every such payload that format 2 wro
 Format 2 migrated these rows without recording their origin, so no later release can tell them apart.
 `StoredDataTest.payloadOfFormat1KeepsTheValueOfItsGetter` shows it, and is expected to fail.
 
+A direct upgrade from format 1 could record the origin, but that was only examined, and not built. Headers, inboxes, timers and map
+entries have the same rows in both formats. Only a key's main row differs, until its first rewrite, which a new input or a retry causes before
+any handler runs. The origin would need a marker in each of those rows, in dead letters and in messages between partitions.
+
 **Cost.** Plain JSON is decoded twice and written twice, until the state's next write. Not measured.

@@ -16,4 +16,4 @@ field, which is true for `endTime == null ? now : endTime` in an unchanged class
 `renamedFieldThatIsOmittedWhenNullIsNotDropped`.
 
 **Cost and limits.** One more decoding per omitted field and changed getter. A deployment that adds a primitive field to a class
-with a time-dependent getter still pauses its keys, with an error that names the remedy.
+with a time-dependent getter still pauses the keys whose JSON is [unmarked](bug-MIXED-F14-moved-field.md), with an error that names the remedy.

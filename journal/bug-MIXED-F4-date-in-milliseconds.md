@@ -16,4 +16,4 @@ overflows in `byte[]`, `float[]` and `double[]`.
 `impossibleDayInAPatternIsUndecodable`.
 
 **Cost and limits.** Milliseconds within 116 days of 1970 change their meaning, and those from 1962 to 1978 are refused, unless
-the field has a `@JsonFormat`; the changelog has that step. Map keys are not checked. Arrays of numbers are buffered once.
+the field has a `@JsonFormat`; the changelog has that step. Arrays of numbers are buffered once.

@@ -1,6 +1,5 @@
 package dev.dockslip.kafka;
 
-import dev.dockslip.testsupport.ExpectedFailure;
 import static dev.dockslip.kafka.KafkaFixture.sendPings;
 import static org.assertj.core.api.Assertions.assertThat;
 

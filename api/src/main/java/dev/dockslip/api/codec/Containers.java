@@ -1,9 +1,9 @@
 package dev.dockslip.api.codec;
 
-import java.util.ArrayDeque;
 import java.lang.reflect.Array;
 import java.lang.reflect.Modifier;
 import java.util.AbstractMap.SimpleImmutableEntry;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;

@@ -1,20 +1,20 @@
 package dev.dockslip.api.codec;
 
-import java.util.stream.Stream;
-import java.util.Locale;
-import java.util.HashSet;
-import java.util.Set;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
- * Recognizes a collection or map outside the JDK that is bounded, or compares its keys
- * by identity or without case. Immutable and ordinary ones are stored as their contents.
+ * Recognizes a collection or map outside the JDK that is bounded, or compares its keys by identity
+ * or without case. Immutable and ordinary ones are stored as their contents.
  */
 final class LibraryContainers {
   /** An ordinary container takes this argument as its initial capacity. */

@@ -1,9 +1,5 @@
 package dev.dockslip.api.codec;
 
-import java.util.Optional;
-import java.util.Queue;
-import java.util.ArrayDeque;
-import java.util.AbstractMap;
 import static dev.dockslip.api.codec.StoredState.copyState;
 import static dev.dockslip.api.codec.StoredState.writeState;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -16,6 +12,8 @@ import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.DayOfWeek;
 import java.time.Month;
 import java.util.AbstractList;
+import java.util.AbstractMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -24,6 +22,8 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
