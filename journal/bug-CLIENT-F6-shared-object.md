@@ -26,4 +26,5 @@ at cluster format 2, and in an invocation that made a call then. An ambiguous ev
 
 **Open:** other views, and behavior that the probes do not show. Each has a test that is expected to fail.
 
-**Cost.** One object stream per wrapper, and a round trip for state with a view, per write; not measured. DECODE_COST
+**Cost.** One object stream per wrapper, and a round trip for state with a view, per write; not measured. A message of six fields decodes in 392 to 746 ns instead of
+304 to 549 ns (six alternating runs on a loaded machine).
