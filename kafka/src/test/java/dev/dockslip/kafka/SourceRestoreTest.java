@@ -55,6 +55,22 @@ class SourceRestoreTest {
     }
   }
 
+  @Test
+  void idleSourceNoticesRestore(@TempDir Path directory) throws Exception {
+    try (LocalCluster cluster = KafkaFixture.configureCluster(directory).nodeCount(1).start();
+        var client = connectClient(cluster);
+        var source = RunningConnector.startSource(topic, client, fixture.broker.getClients())) {
+      source.expectWhileRunning(
+          "the events", () -> KafkaFixture.readEventCount(client, topic) == OLD_RECORD_COUNT);
+      // The source stores its offset within 2 s, and that request would reveal the restore.
+      Thread.sleep(3000);
+
+      restoreNode(cluster.getNodes().getFirst(), directory.resolve("original"));
+
+      source.expectFailure("(?i)restore|recover|fenced", () -> false);
+    }
+  }
+
   /** Models the restore of the partitions that knew the offset, to a time before the first run. */
   @Test
   void startOffsetIsStoredApartFromResumePosition() throws Exception {
