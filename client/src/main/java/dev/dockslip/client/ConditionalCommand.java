@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
  * A command that is a compare-and-set on its target's version, so that a delayed attempt cannot
  * undo a later change. The first request only reads the version. The command moves on to a newer
  * version only if every attempt with the previous one was refused, so it takes effect at most once.
+ * A cancelled command does not move on.
  */
 final class ConditionalCommand {
   /** Creates the request for one version. */
@@ -78,7 +79,7 @@ final class ConditionalCommand {
                         request.partition(),
                         PartitionCall.UNANSWERED_ATTEMPT_SUFFIX),
                 /* hasUnansweredAttempt= */ true));
-      } else {
+      } else if (!result.isDone()) {
         long elapsedNanos = router.getLoop().getNanoTime() - startTimeNanos;
         sendRequest(response.version(), router.getRequestTimeout().minusNanos(elapsedNanos));
       }

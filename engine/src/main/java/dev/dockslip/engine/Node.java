@@ -148,10 +148,13 @@ public final class Node {
   }
 
   /**
-   * Returns whether every local replica votes and has a leader that serves, unless it is moving.
+   * Returns whether every local replica votes and has a leader that serves, unless it is moving. A
+   * removed node is never ready.
    */
   public boolean isReady() {
-    return replication.isCaughtUp() && partitions.areReady();
+    return replication.isCaughtUp()
+        && partitions.areReady()
+        && !partitions.getPlacement().isRemoved(nodeId);
   }
 
   /** Returns the replication layer, for its status and for leadership transfers. */

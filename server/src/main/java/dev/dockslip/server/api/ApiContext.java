@@ -48,7 +48,9 @@ record ApiContext(Application application, CompletableFuture<DockslipClient> con
 
   /** Answers with an empty object once {@code command} has succeeded. */
   static CompletableFuture<ApiResponse> confirmCommand(CompletableFuture<Void> command) {
-    return command.thenApply(_ -> ApiResponse.ofJson(Map.of()));
+    CompletableFuture<ApiResponse> response = command.thenApply(_ -> ApiResponse.ofJson(Map.of()));
+    var _ = response.whenComplete((_, _) -> command.cancel(/* mayInterruptIfRunning= */ false));
+    return response;
   }
 
   /** Answers with the count of {@code deletion} once it has succeeded. */

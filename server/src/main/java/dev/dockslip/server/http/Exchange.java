@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +40,7 @@ final class Exchange {
   private boolean keepAlive;
   private boolean isHead;
   private boolean isCommand;
+  private @Nullable CompletableFuture<ApiResponse> runningCommand;
   private int maxBodyBytes;
   private long bodyBytes;
 
@@ -136,22 +138,23 @@ final class Exchange {
 
   private void startAttempt(BodyHandler handler, int remainingAttemptCount) {
     try {
+      CompletableFuture<ApiResponse> attempt =
+          handler.finishRequest(byteCount -> response == null && memory.tryReserveBytes(byteCount));
+      runningCommand = isCommand ? attempt : null;
       var _ =
-          handler
-              .finishRequest(byteCount -> response == null && memory.tryReserveBytes(byteCount))
-              .whenCompleteAsync(
-                  (result, failure) -> {
-                    if (remainingAttemptCount > 1 && mustRepeatRead(result)) {
-                      var _ =
-                          loop.schedule(
-                              () -> startAttempt(handler, remainingAttemptCount - 1),
-                              BufferBudget.STALL_TIMEOUT.toNanos(),
-                              TimeUnit.NANOSECONDS);
-                    } else {
-                      completeStartedRequest(result, failure);
-                    }
-                  },
-                  loop);
+          attempt.whenCompleteAsync(
+              (result, failure) -> {
+                if (remainingAttemptCount > 1 && mustRepeatRead(result)) {
+                  var _ =
+                      loop.schedule(
+                          () -> startAttempt(handler, remainingAttemptCount - 1),
+                          BufferBudget.STALL_TIMEOUT.toNanos(),
+                          TimeUnit.NANOSECONDS);
+                } else {
+                  completeStartedRequest(result, failure);
+                }
+              },
+              loop);
     } catch (RuntimeException exception) {
       failRequest(exception);
     }
@@ -166,6 +169,14 @@ final class Exchange {
     keepAlive = false;
     if (response == null) {
       failRequest(new Problem(ProblemType.INVALID_REQUEST, reason));
+    }
+  }
+
+  /** Stops the retries of a command whose sender has given up. It may have taken effect. */
+  void abortCommand() {
+    if (runningCommand != null) {
+      runningCommand.completeExceptionally(
+          new Problem(ProblemType.TIMEOUT, "the connection is closed"));
     }
   }
 

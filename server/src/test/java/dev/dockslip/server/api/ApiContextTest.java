@@ -21,6 +21,15 @@ class ApiContextTest {
         .isEqualTo(Outcome.Status.UNKNOWN);
   }
 
+  @Test
+  void abortedResponseCancelsItsCommand() {
+    CompletableFuture<Void> command = new CompletableFuture<>();
+
+    ApiContext.confirmCommand(command).completeExceptionally(new IllegalStateException("closed"));
+
+    assertThat(command).isCancelled();
+  }
+
   private static Outcome.Status getOutcome(List<CompletableFuture<Void>> parts) {
     return Problem.fromFailure(ApiContext.joinCommands(parts).exceptionNow()).getOutcome();
   }

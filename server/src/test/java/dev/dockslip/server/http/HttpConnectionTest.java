@@ -165,6 +165,16 @@ class HttpConnectionTest {
   }
 
   @Test
+  void startedCommandIsAbortedAfterDisconnect() {
+    sendText(channel, createHead("POST /deferred", ""));
+    runPendingTasks();
+
+    channel.close().syncUninterruptibly();
+
+    assertThat(pendingResponses.getFirst()).isCompletedExceptionally();
+  }
+
+  @Test
   void waitingRequestIsNotStartedAfterDisconnect() {
     sendText(channel, createHead("POST /deferred", "").repeat(2));
 

@@ -155,6 +155,20 @@ class ClusterMembershipTest extends SimulatedScenario {
   }
 
   @Test
+  void removedNodeIsNotReady() {
+    foundingNodeCount = 4;
+    startCluster();
+    drainNode(4);
+    runFor(Duration.ofSeconds(5));
+    assertThat(getNode(4).isReady()).isTrue();
+
+    setMemberState(4, MemberState.REMOVED);
+    runFor(Duration.ofSeconds(5));
+
+    assertThat(getNode(4).isReady()).isFalse();
+  }
+
+  @Test
   void partitionsFailOverAndNodesRestartWithoutTheControlGroup() {
     foundingNodeCount = 6;
     partitionCount = 6;

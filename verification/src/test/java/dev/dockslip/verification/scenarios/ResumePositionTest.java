@@ -14,6 +14,7 @@ import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Input;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
@@ -47,6 +48,18 @@ class ResumePositionTest extends SimulatedScenario {
     assertThat(source.getResumePosition()).as("resume position").isLessThanOrEqualTo(KEPT_COUNT);
     assertThat(advance.exceptionNow()).hasMessageContaining("was recovered");
     assertResendCompletes();
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "LEDGER-F5", message = "the closing has failed")
+  void idleInstanceFromBeforeARestoreFailsToClose() {
+    startSource();
+    restoreNodes(submitAroundBackup());
+
+    var closing = source.closeAsync();
+    waitUntil("the producer is closed", closing::isDone);
+
+    assertThat(closing.isCompletedExceptionally()).as("the closing has failed").isTrue();
   }
 
   @Test
