@@ -3,19 +3,23 @@ package dev.dockslip.api.codec;
 import static dev.dockslip.api.codec.StoredState.readState;
 import static dev.dockslip.api.codec.StoredState.writeState;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import dev.dockslip.testsupport.ExpectedFailure;
 import java.math.BigDecimal;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 /** A stored field that has become a getter is not dropped, wherever its value has moved. */
@@ -80,6 +84,67 @@ class MovedFieldTest {
 
     assertThatThrownBy(() -> readState(MovedToMap.class, stored))
         .hasMessageContaining("\"balance\"");
+  }
+
+  /** The format and the getter each make it a value that is stored as JSON. */
+  record DatedCarrier(
+      @JsonFormat(pattern = "dd.MM.uuuu") LocalDate day, Map<String, Long> totals, long balance) {
+    @JsonProperty
+    long age() {
+      return System.nanoTime();
+    }
+  }
+
+  record DatedAndMoved(
+      @JsonFormat(pattern = "dd.MM.uuuu") LocalDate day, Map<String, Long> totals) {
+    @JsonProperty
+    long age() {
+      return -1;
+    }
+
+    @JsonProperty
+    long balance() {
+      return totals.getOrDefault("balance", 0L);
+    }
+  }
+
+  @Test
+  void fieldInEmbeddedJsonThatMovedIntoAnExistingMapIsNotDropped() {
+    byte[] stored = writeState(DatedCarrier.class, new DatedCarrier(LocalDate.EPOCH, Map.of(), 50));
+    byte[] array =
+        writeState(Carrier[].class, new Carrier[] {new Carrier(null, null, Map.of(), 50)});
+
+    assertThatThrownBy(() -> readState(DatedAndMoved.class, stored))
+        .hasMessageContaining("\"balance\"");
+    assertThatThrownBy(() -> readState(MovedToMap[].class, array))
+        .hasMessageContaining("\"balance\"");
+  }
+
+  @Test
+  void getterInEmbeddedJsonMayChangeItsResult() {
+    DatedCarrier carrier = new DatedCarrier(LocalDate.EPOCH, Map.of("balance", 50L), 50);
+    byte[] stored = writeState(DatedCarrier.class, carrier);
+
+    assertThat(readState(DatedCarrier.class, stored)).isEqualTo(carrier);
+    assertThat(readState(DatedAndMoved.class, stored).balance()).isEqualTo(50);
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record Stay(Long endTime) {
+    private static final AtomicLong CLOCK = new AtomicLong();
+
+    @JsonProperty
+    long billedUntil() {
+      return endTime == null ? CLOCK.get() : endTime;
+    }
+  }
+
+  @Test
+  void getterOfAnUnchangedClassMayReplaceAnOmittedFieldWithTheTime() {
+    byte[] stored = writeState(Stay.class, new Stay(null));
+    Stay.CLOCK.incrementAndGet();
+
+    assertThatCode(() -> readState(Stay.class, stored)).doesNotThrowAnyException();
   }
 
   sealed interface Price {}
