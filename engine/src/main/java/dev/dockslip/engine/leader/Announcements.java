@@ -48,8 +48,8 @@ final class Announcements {
       if (input.position() <= (page == null ? admittedPosition : page.getLastPosition())) {
         return;
       }
-      if (page == null || page.isFull()) {
-        page = new AnnouncementPage();
+      if (page == null || !page.canAddInput(input.position(), time)) {
+        page = new AnnouncementPage(input.position(), time);
         pages.add(page);
       } else {
         usedBytes -= page.getUsedBytes();
@@ -140,8 +140,8 @@ final class Announcements {
     if (page == null) {
       return Long.MAX_VALUE;
     }
-    int index = page.findPosition(producer.lastPosition);
-    return index < 0 ? Long.MAX_VALUE : page.getTime(index);
+    int index = page.findInputAfter(producer.lastPosition - 1);
+    return page.getPosition(index) == producer.lastPosition ? page.getTime(index) : Long.MAX_VALUE;
   }
 
   /** Returns when the first input of {@code keyId} was announced, or {@link Long#MAX_VALUE}. */

@@ -7,6 +7,7 @@ import dev.dockslip.engine.invocation.Invocation;
 import dev.dockslip.engine.invocation.InvocationContext;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.engine.invocation.RunResult;
+import dev.dockslip.engine.invocation.Trigger;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.spi.HandlerRun;
 import dev.dockslip.engine.spi.Violation;
@@ -96,6 +97,11 @@ public final class Execution implements HandlerRun {
   @Override
   public long getTimerDelayMillis() {
     return timerDelayMillis;
+  }
+
+  @Override
+  public boolean followsCall() {
+    return !invocation.calls().isEmpty() || invocation.trigger() instanceof Trigger.AsyncResult;
   }
 
   @Override

@@ -28,7 +28,11 @@ final class InboxSpill {
   private long spilledBytes;
   private long spilledCount;
 
-  InboxSpill(LeaderClock clock, QueuedArrivals arrivals, InboxQuota inboxQuota, BooleanSupplier areRunsSlow) {
+  InboxSpill(
+      LeaderClock clock,
+      QueuedArrivals arrivals,
+      InboxQuota inboxQuota,
+      BooleanSupplier areRunsSlow) {
     this.areRunsSlow = areRunsSlow;
     this.clock = clock;
     this.arrivals = arrivals;

@@ -114,7 +114,12 @@ public final class Leader {
     streams = new Streams(context);
     arrivals =
         new QueuedArrivals(clock.getTimerTime(clock.getNanoTime()), new Announcements(context));
-    spill = new InboxSpill(clock, arrivals, inboxQuota, () -> runCosts.areHandlersSlow() || !runQueue.canDetachRun());
+    spill =
+        new InboxSpill(
+            clock,
+            arrivals,
+            inboxQuota,
+            () -> runCosts.areHandlersSlow() || !runQueue.canDetachRun());
     KeyStore keys = new KeyStore(context, timers, runQueue, inboxQuota, arrivals);
     calls = Calls.resume(context, keys);
     DeadLetters deadLetters = new DeadLetters(journal, streams);

@@ -19,6 +19,11 @@ public interface HandlerRun {
    */
   long getTimerDelayMillis();
 
+  /**
+   * Returns whether this run continues after a call, or takes the result of an asynchronous one.
+   */
+  boolean followsCall();
+
   /** Runs the handler, which may block or spin. Whatever it throws is kept as its result. */
   void execute();
 

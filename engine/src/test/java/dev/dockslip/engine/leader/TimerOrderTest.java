@@ -167,7 +167,8 @@ class TimerOrderTest {
 
     while (leader.hasWork()) {
       fixture.runRound(leader);
-      maxInboxBytes = Math.max(maxInboxBytes, fixture.journal.getHeader().backlogParts.getBytes(Table.INBOX));
+      maxInboxBytes =
+          Math.max(maxInboxBytes, fixture.journal.getHeader().backlogParts.getBytes(Table.INBOX));
     }
 
     assertThat(Duration.ofNanos(fixture.nowNanos)).isGreaterThan(TIMER_DELAY.plusSeconds(1));

@@ -82,7 +82,11 @@ final class ClockEstimatorTest {
     "-1, -1, 0, -60000000000, -60000000000"
   })
   void earlierMajorityOutvotesOneWallClockThatJumps(
-      int ownMinutes, int peerMinutes, int downPeerMinutes, long earliestOffset, long latestOffset) {
+      int ownMinutes,
+      int peerMinutes,
+      int downPeerMinutes,
+      long earliestOffset,
+      long latestOffset) {
     addSamplesOfBothClocks(0, 0, 0, downPeerMinutes * MINUTE);
     addSamplesOfBothClocks(2 * SECOND, ownMinutes * MINUTE, peerMinutes * MINUTE);
     assertThat(estimator.estimateBounds(REPLICAS, 2 * SECOND))

@@ -63,7 +63,7 @@ final class IsolatedPool {
   }
 
   private synchronized @Nullable IsolatedRun enqueueAndAcquireSlot(IsolatedRun run) {
-    waitingRuns.addRun(run, run.run.getTimerDelayMillis(), getNowMillis());
+    waitingRuns.addRun(run, run.run.getTimerDelayMillis(), run.run.followsCall(), getNowMillis());
     return acquireSlot();
   }
 

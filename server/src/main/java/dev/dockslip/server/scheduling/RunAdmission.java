@@ -105,7 +105,8 @@ final class RunAdmission {
     synchronized HeapShare.@Nullable Lease tryAdmit(Waiter waiter) {
       HeapShare.Lease lease = hasWaiters() ? null : tryAcquireLease();
       if (lease == null) {
-        waiters.addRun(waiter, waiter.run().getTimerDelayMillis(), getNowMillis());
+        waiters.addRun(
+            waiter, waiter.run().getTimerDelayMillis(), waiter.run().followsCall(), getNowMillis());
         logDelay();
       }
       return lease;

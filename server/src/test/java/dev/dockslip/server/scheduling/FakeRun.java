@@ -63,6 +63,11 @@ final class FakeRun implements HandlerRun {
   }
 
   @Override
+  public boolean followsCall() {
+    return false;
+  }
+
+  @Override
   public void execute() {
     isStarted = true;
     try {

@@ -56,14 +56,27 @@ class IsolatedPoolTest {
   @Test
   void inputPassesOthersOnceATimerOfItsKeyIsDue() {
     WaitingRuns<String> runs = new WaitingRuns<>();
-    runs.addRun("first", NO_TIMER, 0);
-    runs.addRun("second", NO_TIMER, 0);
-    runs.addRun("with timer", 100, 0);
+    runs.addRun("first", NO_TIMER, /* followsCall= */ false, 0);
+    runs.addRun("second", NO_TIMER, /* followsCall= */ false, 0);
+    runs.addRun("with timer", 100, /* followsCall= */ false, 0);
 
     assertThat(runs.pollRun(99)).isEqualTo("first");
     assertThat(runs.pollRun(100)).isEqualTo("with timer");
     assertThat(runs.pollRun(100)).isEqualTo("second");
     assertThat(runs.pollRun(100)).isNull();
+  }
+
+  @Test
+  void runAfterACallPassesInputsButNotDueTimers() {
+    WaitingRuns<String> runs = new WaitingRuns<>();
+    runs.addRun("input", NO_TIMER, /* followsCall= */ false, 0);
+    runs.addRun("call result", NO_TIMER, /* followsCall= */ true, 0);
+    runs.addRun("timer", 0, /* followsCall= */ false, 0);
+
+    assertThat(runs.pollRun(0)).isEqualTo("timer");
+    assertThat(runs.pollRun(0)).isEqualTo("call result");
+    assertThat(runs.pollRun(0)).isEqualTo("input");
+    assertThat(runs.pollRun(0)).isNull();
   }
 
   private IsolatedPool createPool(Resource resource, int maxRunCount) {
