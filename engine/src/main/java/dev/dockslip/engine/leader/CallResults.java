@@ -60,7 +60,7 @@ final class CallResults {
         row, keys.getOpenInvocation(row).withWaitTimeout(call.request().callId()));
     row.isWaitingForCall = false;
     keys.save(row);
-    keys.expediteKey(call.keyId());
+    keys.expediteKey(call.keyId(), /* followsCall= */ true);
   }
 
   /** Gives an awaited call whose row has no version the one that its invocation is pinned to. */
@@ -176,7 +176,7 @@ final class CallResults {
       row.isWaitingForCall = false;
     }
     keys.save(row);
-    keys.expediteKey(call.keyId());
+    keys.expediteKey(call.keyId(), /* followsCall= */ true);
   }
 
   static byte[] createExpiredKey(KeyId keyId, String callId) {

@@ -243,7 +243,7 @@ final class InputAdmission {
     spill.countSpilledInput(request.byteCount() / request.keyIds().size());
     starter.appendEvent(row, event, arrivalTime);
     if (request.keyIds().size() <= MAX_SMALL_REQUEST_INPUT_COUNT) {
-      keys.expediteKey(row.id);
+      keys.expediteKey(row.id, /* followsCall= */ false);
     }
     return null;
   }

@@ -91,8 +91,8 @@ final class KeyStore {
   }
 
   /** Lets the next run of a saved key pass the keys that wait in turn. */
-  void expediteKey(KeyId keyId) {
-    runQueue.expediteKey(keyId);
+  void expediteKey(KeyId keyId, boolean followsCall) {
+    runQueue.expediteKey(keyId, followsCall);
   }
 
   /** Returns whether a new input or a due timer of the key has to wait. */

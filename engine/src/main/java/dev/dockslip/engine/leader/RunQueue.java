@@ -43,6 +43,10 @@ final class RunQueue {
   private final LinkedHashSet<KeyId> keys = new LinkedHashSet<>();
   private final LinkedHashSet<KeyId> urgentKeys = new LinkedHashSet<>();
   private final LinkedHashSet<KeyId> expeditedKeys = new LinkedHashSet<>();
+
+  /** The expedited keys that have a call result, which precede the others. */
+  private final LinkedHashSet<KeyId> keysAfterCalls = new LinkedHashSet<>();
+
   private final Map<KeyId, Execution> detachedRuns = new LinkedHashMap<>();
   private final Map<KeyId, Backoff> backoffs = new HashMap<>();
   private final PriorityQueue<Backoff> backoffsByEnd =
@@ -71,16 +75,18 @@ final class RunQueue {
     if (hasDueTimer && !isHeld(keyId) && hasCapacity(urgentKeys)) {
       keys.remove(keyId);
       expeditedKeys.remove(keyId);
+      keysAfterCalls.remove(keyId);
       urgentKeys.add(keyId);
     } else {
       add(keyId);
     }
   }
 
-  void expediteKey(KeyId keyId) {
-    if (!isHeld(keyId) && !urgentKeys.contains(keyId) && hasCapacity(expeditedKeys)) {
-      keys.remove(keyId);
-      expeditedKeys.add(keyId);
+  void expediteKey(KeyId keyId, boolean followsCall) {
+    Set<KeyId> queue = followsCall ? keysAfterCalls : expeditedKeys;
+    if (!isHeld(keyId) && !urgentKeys.contains(keyId) && !keysAfterCalls.contains(keyId) && !queue.contains(keyId) && hasCapacity(queue)) {
+      dequeueKey(keyId);
+      queue.add(keyId);
     }
   }
 
@@ -89,7 +95,7 @@ final class RunQueue {
     if (isHeld(keyId)
         || keys.contains(keyId)
         || urgentKeys.contains(keyId)
-        || expeditedKeys.contains(keyId)) {
+        || expeditedKeys.contains(keyId) || keysAfterCalls.contains(keyId)) {
       return;
     }
     hasUnqueuedKeys |= scanKey != null || isFull();
@@ -118,11 +124,11 @@ final class RunQueue {
   }
 
   boolean hasExpeditedKeys() {
-    return !expeditedKeys.isEmpty();
+    return !expeditedKeys.isEmpty() || !keysAfterCalls.isEmpty();
   }
 
   KeyId removeFirstExpedited() {
-    return removeFirst(expeditedKeys);
+    return removeFirst(keysAfterCalls.isEmpty() ? expeditedKeys : keysAfterCalls);
   }
 
   /** Returns whether a run may start, given that any run may have to be detached. */
@@ -221,6 +227,8 @@ final class RunQueue {
   private void dequeueKey(KeyId keyId) {
     keys.remove(keyId);
     urgentKeys.remove(keyId);
+    expeditedKeys.remove(keyId);
+    keysAfterCalls.remove(keyId);
   }
 
   /** One page of keys is allowed even if the other queues have taken all the memory. */
@@ -235,7 +243,7 @@ final class RunQueue {
 
   private void updateKeyMemory() {
     keyMemory.setUsedBytes(
-        ((long) keys.size() + urgentKeys.size() + expeditedKeys.size()) * QUEUED_KEY_BYTES);
+        ((long) keys.size() + urgentKeys.size() + expeditedKeys.size() + keysAfterCalls.size()) * QUEUED_KEY_BYTES);
   }
 
   private void scanNextPage() {
