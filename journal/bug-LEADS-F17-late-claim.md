@@ -12,3 +12,6 @@
 
 **Attempts and cost.** An instance id would stop only that instance's own late attempt, and would change the
 stored cursor. A claim takes two round trips instead of one. It needs cluster format 3.
+
+**The first fix was incomplete,** in the same way as that of [CLIENT-F20](bug-CLIENT-F20-refused-position.md): the tester's case claims
+in a new cluster's first moments, at format 2. A claim now asks the nodes too (`delayedClaimDoesNotFenceALaterOneBeforeTheFormatIsRaised`).

@@ -1,5 +1,7 @@
 package dev.dockslip.client;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
@@ -16,6 +18,7 @@ final class ClaimCall {
   private final Consumer<Response.Claimed> onSuccess;
   private final Consumer<DockslipException> onFailure;
   private @Nullable PartitionCall<?> call;
+  private boolean isCancelled;
 
   ClaimCall(
       Router router,
@@ -29,7 +32,25 @@ final class ClaimCall {
   }
 
   void start(Duration timeout) {
-    if (router.getPlacement().formatVersion() >= Request.ConditionalClaim.MIN_FORMAT_VERSION) {
+    var unused =
+        router
+            .getFormatSupport()
+            .checkVersion(Request.ConditionalClaim.MIN_FORMAT_VERSION)
+            .whenComplete(
+                (isSupported, failure) -> {
+                  if (isCancelled) {
+                    return;
+                  }
+                  if (failure != null) {
+                    onFailure.accept((DockslipException) requireNonNull(failure.getCause()));
+                  } else {
+                    sendClaim(isSupported.orElse(false), timeout);
+                  }
+                });
+  }
+
+  private void sendClaim(boolean isConditional, Duration timeout) {
+    if (isConditional) {
       claimConditionally(Request.UNKNOWN_VERSION, timeout);
     } else {
       call = new PartitionCall<>(router, claim, Response.Claimed.class, onSuccess, onFailure);
@@ -39,6 +60,7 @@ final class ClaimCall {
 
   /** Stops retrying. No callback runs afterwards. */
   void cancel() {
+    isCancelled = true;
     if (call != null) {
       call.cancel();
     }

@@ -6,7 +6,6 @@ import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -37,25 +36,6 @@ public final class ClusterAdmin {
         Response.NodeStatus.class,
         STATUS_TIMEOUT,
         statuses -> ClusterStatus.create(router.getPlacement(), statuses, router::describeLink));
-  }
-
-  /**
-   * Returns whether the running nodes support format {@code minVersion}, or nothing if none reports
-   * its status. The format of a new cluster, or of one with a dead member, lags behind its nodes.
-   */
-  CompletableFuture<Optional<Boolean>> checkNodeSupport(int minVersion) {
-    if (router.getPlacement().formatVersion() >= minVersion) {
-      return CompletableFuture.completedFuture(Optional.of(true));
-    }
-    return getStatus()
-        .thenApply(
-            status ->
-                status.formatVersion() >= minVersion
-                    ? Optional.of(true)
-                    : status.nodes().stream()
-                        .filter(ClusterStatus.NodeState::reachable)
-                        .map(node -> node.maxFormatVersion() >= minVersion)
-                        .reduce(Boolean::logicalAnd));
   }
 
   /**

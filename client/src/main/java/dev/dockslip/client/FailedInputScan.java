@@ -22,8 +22,9 @@ final class FailedInputScan {
 
   void start(String producer, long firstPosition, IntToLongFunction lastPositions) {
     var unused =
-        new ClusterAdmin(router)
-            .checkNodeSupport(Request.ListFailedInputs.MIN_FORMAT_VERSION)
+        router
+            .getFormatSupport()
+            .checkVersion(Request.ListFailedInputs.MIN_FORMAT_VERSION)
             .whenComplete(
                 (isSupported, failure) -> {
                   if (failure != null) {

@@ -40,8 +40,9 @@ final class ProducerOpening {
     }
     int firstPartition = router.findPartition(name);
     var unused =
-        new ClusterAdmin(router)
-            .checkNodeSupport(Request.OpenNamedProducer.MIN_FORMAT_VERSION)
+        router
+            .getFormatSupport()
+            .checkVersion(Request.OpenNamedProducer.MIN_FORMAT_VERSION)
             .whenComplete(
                 (isSupported, failure) -> {
                   if (failure != null) {

@@ -65,7 +65,7 @@ final class HealthMonitor {
   }
 
   boolean isClusterReady() {
-    return cluster.getNodes().stream().allMatch(SimulatedNode::isReady);
+    return cluster.getNodes().stream().allMatch(node -> node.isReady() || node.isRemoved());
   }
 
   List<Placement.Partition> listMovingGroups() {

@@ -44,6 +44,19 @@ class ConsumerClaimTest extends SimulatedScenario {
     startCluster();
     waitUntil(
         "the format is raised", () -> client.getPlacement().formatVersion() == FormatVersions.MAX);
+
+    assertDelayedClaimFencesNobody();
+  }
+
+  @Test
+  void delayedClaimDoesNotFenceALaterOneBeforeTheFormatIsRaised() {
+    startsConsumer = false;
+    startClusterWithUnfinishedUpgrade();
+
+    assertDelayedClaimFencesNobody();
+  }
+
+  private void assertDelayedClaimFencesNobody() {
     DockslipClient delayedClient = connectClient(new SimulatedClient(cluster, "delayed"));
     runFor(Duration.ofSeconds(1));
     cluster.getNetwork().blockLink("delayed", findLeader().getHost());

@@ -231,12 +231,7 @@ class ResumePositionTest extends SimulatedScenario {
   @Test
   void refusedPositionIsNotAcceptedBeforeTheFormatIsRaised() {
     limitBacklog(400_000);
-    maxFormatVersion = FormatVersions.MIN;
-    startCluster();
-    cluster.getNodes().forEach(node -> node.setMaxFormatVersion(FormatVersions.MAX));
-    cluster.getNodes().forEach(SimulatedNode::kill);
-    cluster.getNodes().subList(0, 2).forEach(SimulatedNode::start);
-    runFor(Duration.ofSeconds(10));
+    startClusterWithUnfinishedUpgrade();
 
     assertRefusedPositionIsNotAccepted();
     assertThat(cluster.findNewestPlacement().formatVersion()).isEqualTo(2);

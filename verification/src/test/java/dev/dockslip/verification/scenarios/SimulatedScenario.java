@@ -22,6 +22,7 @@ import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
 import dev.dockslip.engine.NodeSettings;
+import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
@@ -113,7 +114,25 @@ abstract class SimulatedScenario {
   /** Runs before the nodes have exchanged a message. */
   void configureNodes() {}
 
+  /** Starts two upgraded nodes, whose cluster keeps format 2 because the third is down. */
+  void startClusterWithUnfinishedUpgrade() {
+    startCluster(() -> restartWithFormat(FormatVersions.MIN, cluster.getNodes()));
+    restartWithFormat(FormatVersions.MAX, cluster.getNodes().subList(0, 2));
+    runFor(Duration.ofSeconds(10));
+    assertThat(cluster.findNewestPlacement().formatVersion()).isEqualTo(FormatVersions.MIN);
+  }
+
+  private void restartWithFormat(int maxFormatVersion, List<SimulatedNode> startedNodes) {
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    startedNodes.forEach(node -> node.setMaxFormatVersion(maxFormatVersion));
+    startedNodes.forEach(SimulatedNode::start);
+  }
+
   void startCluster() {
+    startCluster(this::configureNodes);
+  }
+
+  private void startCluster(Runnable nodeConfigurer) {
     application
         .addKeyType(ITEMS, new Handler())
         .addOutput(LOG, SUBSCRIPTION)
@@ -125,7 +144,7 @@ abstract class SimulatedScenario {
             createConfiguration().withJoiningNodes(joiningNodeCount).withNodeSettings(nodeSettings),
             application.build(),
             services);
-    configureNodes();
+    nodeConfigurer.run();
     waitUntilReady();
     client = connectClient(new SimulatedClient(cluster, CLIENT_HOST));
     producer = openProducer(ProducerSettings.named("main"));

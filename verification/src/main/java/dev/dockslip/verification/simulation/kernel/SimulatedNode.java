@@ -208,6 +208,11 @@ public final class SimulatedNode {
     return node != null && node.isReady();
   }
 
+  /** Returns whether the node runs, and knows that it is no member any more. */
+  public boolean isRemoved() {
+    return node != null && node.getReplication().getPlacement().isRemoved(getId());
+  }
+
   /** Returns whether the node runs, and has a replica that recovers from a loss of data. */
   public boolean isRecovering() {
     return node != null && node.getReplication().isRecovering();
