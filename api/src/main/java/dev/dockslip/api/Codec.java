@@ -5,7 +5,8 @@ import java.util.function.Function;
 
 /**
  * Converts values to and from bytes. A codec is thread-safe, and encodes equal values to equal
- * bytes on every node, because a replayed request is compared with the journaled one.
+ * bytes on every node, because a replayed request is compared with the journaled one. Where a type
+ * keeps its order, that order is part of the value.
  *
  * <p>The codecs that this interface creates for a class are exact: a value decodes to an equal one
  * of the same classes, or {@link #encode} throws an {@link IllegalArgumentException} with the path

@@ -77,7 +77,7 @@ public final class NodeMetrics implements AutoCloseable {
         () -> toNumber(isReady.getAsBoolean()));
     addGauge(
         "disk.space.low",
-        "1 if the node refuses input for lack of disk space",
+        "1 if the node has less free disk space than limits.min-free-disk",
         Tags.empty(),
         () -> toNumber(isDiskSpaceLow.getAsBoolean()));
   }
