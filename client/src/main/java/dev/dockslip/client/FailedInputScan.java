@@ -3,6 +3,7 @@ package dev.dockslip.client;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntToLongFunction;
 import java.util.function.ObjLongConsumer;
 
 /** Finds a producer's inputs among the dead letters, with one request per partition in flight. */
@@ -19,45 +20,39 @@ final class FailedInputScan {
     this.result = result;
   }
 
-  void start(String producer, long firstPosition, long lastPosition) {
+  void start(String producer, long firstPosition, IntToLongFunction lastPositions) {
     var unused =
-        checkNodeSupport()
+        new ClusterAdmin(router)
+            .checkNodeSupport(Request.ListFailedInputs.MIN_FORMAT_VERSION)
             .whenComplete(
                 (isSupported, failure) -> {
                   if (failure != null) {
                     result.completeExceptionally(failure);
-                  } else if (isSupported) {
-                    requestFirstPages(producer, firstPosition, lastPosition);
+                  } else if (isSupported.isEmpty()) {
+                    result.completeExceptionally(
+                        new DockslipException(
+                            DockslipException.Reason.TIMEOUT,
+                            "the earlier failures of producer '%s' are unknown: the cluster has format 2, and no node reported its release; finish the upgrade, or use a token with the role consume"
+                                .formatted(producer)));
+                  } else if (isSupported.get()) {
+                    requestFirstPages(producer, firstPosition, lastPositions);
                   } else {
                     result.complete(null);
                   }
                 });
   }
 
-  /** The format of a new cluster, or of one with a dead member, lags behind what its nodes know. */
-  private CompletableFuture<Boolean> checkNodeSupport() {
-    int minVersion = Request.ListFailedInputs.MIN_FORMAT_VERSION;
-    if (router.getPlacement().formatVersion() >= minVersion) {
-      return CompletableFuture.completedFuture(true);
-    }
-    return new ClusterAdmin(router)
-        .getStatus()
-        .thenApply(
-            status ->
-                status.nodes().stream()
-                        .filter(ClusterStatus.NodeState::reachable)
-                        .mapToInt(ClusterStatus.NodeState::maxFormatVersion)
-                        .min()
-                        .orElse(0)
-                    >= minVersion);
-  }
-
-  private void requestFirstPages(String producer, long firstPosition, long lastPosition) {
+  private void requestFirstPages(
+      String producer, long firstPosition, IntToLongFunction lastPositions) {
     remainingPartitionCount = router.getRoutes().size();
     for (Route route : router.getRoutes()) {
       requestPage(
           new Request.ListFailedInputs(
-              route.getPartition(), producer, firstPosition, lastPosition, new byte[0]));
+              route.getPartition(),
+              producer,
+              firstPosition,
+              lastPositions.applyAsLong(route.getPartition()),
+              new byte[0]));
     }
   }
 

@@ -46,6 +46,7 @@ final class ScriptedCluster implements Network {
   private final List<Response.Leader> leaders =
       new ArrayList<>(List.of(new Response.Leader(0, 1, 1), new Response.Leader(1, 1, 2)));
   private final List<Exchange<?>> exchanges = new ArrayList<>();
+  boolean forbidsStatus;
 
   DockslipClient connectClient() {
     return getResult(
@@ -240,6 +241,11 @@ final class ScriptedCluster implements Network {
         responder.accept(new Response.Done());
       } else if (frame.message() instanceof Request.GetMetadata) {
         responder.accept(node.getMetadata());
+      } else if (frame.message() instanceof Request.GetNodeStatus) {
+        responder.accept(
+            forbidsStatus
+                ? new Response.Failure(ErrorCode.FORBIDDEN, "missing role")
+                : createNodeStatus(placement, node.id));
       } else {
         exchanges.add(
             new Exchange<>(
@@ -268,5 +274,16 @@ final class ScriptedCluster implements Network {
         loop.execute(() -> listener.onFrame(this, bytes));
       }
     }
+  }
+
+  /** Returns the status of a node that supports no newer format than that of {@code placement}. */
+  static Response.NodeStatus createNodeStatus(Placement placement, int nodeId) {
+    return new Response.NodeStatus(
+        placement.findMember(nodeId),
+        placement.version(),
+        placement.formatVersion(),
+        /* controllerId= */ 0,
+        List.of(),
+        List.of());
   }
 }

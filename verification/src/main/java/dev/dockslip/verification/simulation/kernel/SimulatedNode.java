@@ -62,7 +62,7 @@ public final class SimulatedNode {
   }
 
   /** Marks the empty storage as that of a founding member. */
-  void bootstrap() {
+  public void bootstrap() {
     updateLog(
         log -> {
           LogTrust.bootstrap(log, member.id(), cluster.getPlacement());
@@ -189,6 +189,10 @@ public final class SimulatedNode {
 
   public String getHost() {
     return member.peerAddress().substring(0, member.peerAddress().lastIndexOf(':'));
+  }
+
+  public String getClientAddress() {
+    return member.clientAddress();
   }
 
   public int getStartCount() {
