@@ -1,5 +1,7 @@
 package dev.dockslip.verification.scenarios;
 
+import dev.dockslip.testsupport.ExpectedFailure;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -36,6 +38,12 @@ class CallVersionTest extends SimulatedScenario {
 
   record SecondShipment(int stopCount, String carrier) {}
 
+  record StopSet(Set<String> stops) {}
+
+  record StopList(List<String> stops) {}
+
+  private Record firstState = new FirstShipment(1);
+  private Record secondState = new SecondShipment(1, "carrier");
   private boolean isStateLenient;
   private final Application slowVersion = createVersion("v1", SLOW_POLICY);
   private final Application fastVersion = createVersion("v2", FAST_POLICY);
@@ -72,6 +80,37 @@ class CallVersionTest extends SimulatedScenario {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void resultRunsOnTheCurrentVersionIfThatHasAddedAFieldToTheState(boolean isLenient) {
+    deliverResultAfterUpdate(isLenient);
+
+    assertEmits("key", "v2 got v1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @ExpectedFailure(bugs = "OVERLOAD-F1", message = "stored stops")
+  void resultDoesNotRewriteStateWithANarrowerType(boolean isLenient) {
+    firstState = new StopSet(Set.of());
+    secondState = new StopList(List.of("b", "a", "b"));
+
+    deliverResultAfterUpdate(isLenient);
+
+    assertThat(new String(readKey("key").values().getFirst().value(), UTF_8))
+        .as("stored stops")
+        .isEqualTo("{\"stops\":[\"b\",\"a\",\"b\"]}");
+    assertEmits("key", "v2 got v1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resultKeepsItsVersionIfTheStateKeepsItsClass(boolean isLenient) {
+    firstState = secondState = new StopSet(Set.of("p", "a", "q"));
+
+    deliverResultAfterUpdate(isLenient);
+
+    assertEmits("key", "v1 got v1");
+  }
+
+  private void deliverResultAfterUpdate(boolean isLenient) {
     isStateLenient = isLenient;
     services.responder = _ -> RecordingServices.UNAVAILABLE;
     startCall("async");
@@ -82,7 +121,6 @@ class CallVersionTest extends SimulatedScenario {
     runFor(Duration.ofSeconds(10));
 
     assertThat(readKey("key").openCalls()).isEmpty();
-    assertEmits("key", "v2 got v1");
   }
 
   @Test
@@ -144,12 +182,10 @@ class CallVersionTest extends SimulatedScenario {
             emitResponse(context, result.decodeResponse(PAYMENTS));
           }
 
+          @SuppressWarnings("unchecked")
           private void updateState(Context context) {
-            if (version.equals("v1")) {
-              initializeState(context, FirstShipment.class, new FirstShipment(1));
-            } else {
-              initializeState(context, SecondShipment.class, new SecondShipment(1, "carrier"));
-            }
+            Record value = version.equals("v1") ? firstState : secondState;
+            initializeState(context, (Class<Record>) value.getClass(), value);
           }
 
           private <T> void initializeState(Context context, Class<T> type, T initialValue) {
