@@ -11,5 +11,5 @@ released and the current version runs the result. This counts as no failure.
 
 **Test.** `CallVersionTest.resultRunsOnTheCurrentVersionIfThatHasAddedAFieldToTheState`.
 
-**Cost and limits.** One more run of the handler. A custom codec that ignores unknown fields, or a write without
-a read, is not detected.
+**Cost and limits.** One more run of the handler. A write without a read is not detected. Counting properties missed
+[changed types](bug-OVERLOAD-F1-narrowed-state.md), and was replaced.

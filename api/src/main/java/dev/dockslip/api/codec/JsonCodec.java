@@ -13,7 +13,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.databind.ObjectMapper;
@@ -147,21 +146,6 @@ public final class JsonCodec<T> implements Codec<T> {
     } catch (RuntimeException needsOwnCodec) {
       return false;
     }
-  }
-
-  /** Returns whether {@code bytes}, which decode to {@code value}, have more properties than it. */
-  boolean ignoresProperties(T value, byte[] bytes) {
-    return countProperties(bytes) > countProperties(writeValue(writer, value));
-  }
-
-  private int countProperties(byte[] bytes) {
-    int propertyCount = 0;
-    try (JsonParser parser = reader.createParser(bytes)) {
-      for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
-        propertyCount += token == JsonToken.PROPERTY_NAME ? 1 : 0;
-      }
-    }
-    return propertyCount;
   }
 
   /**

@@ -55,6 +55,12 @@ record PackedValue(int version, TokenBuffer tokens) {
     return tokens;
   }
 
+  /** Returns whether {@code bytes} hold packed fields, and not just embedded JSON. */
+  static boolean hasLayout(byte[] bytes) {
+    PackedReader reader = new PackedReader(bytes);
+    return readVersion(reader) > 0 && reader.readKind() != Kind.JSON;
+  }
+
   static boolean hasMagic(byte[] bytes) {
     return new PackedReader(bytes).skipRaw(MAGIC);
   }

@@ -3,6 +3,7 @@ package dev.dockslip.api.codec;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.api.Codec;
+import java.util.Arrays;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -58,12 +59,19 @@ public final class VersionedCodec<T> implements Codec<T> {
         < version;
   }
 
-  /** Returns whether {@code value}, decoded from {@code stored}, lacks some of its properties. */
-  public boolean ignoresProperties(T value, byte[] stored) {
-    return stateJson == null
-        && current instanceof JsonCodec<T> json
-        && !needsMigration(stored)
-        && json.ignoresProperties(value, VersionEnvelope.parseBytes(unpackValue(stored)).content());
+  /**
+   * Returns whether writing {@code value}, which was decoded from {@code stored}, would store
+   * something else. A migration and the results of getters do not count.
+   */
+  public boolean changesOnRewrite(T value, byte[] stored, int maxBytes) {
+    if (needsMigration(stored)) {
+      return false;
+    }
+    if (stateJson == null || PackedValue.hasLayout(stored)) {
+      return !Arrays.equals(encodeStored(value, maxBytes), stored);
+    }
+    return !new MarkedJson(stateJson.encodeMarked(value))
+        .hasSameFields(VersionEnvelope.parseBytes(unpackValue(stored)).content());
   }
 
   /** Returns the codec of the next version. */

@@ -180,8 +180,9 @@ final class StateViews {
     try {
       VersionedCodec<T> versioned = VersionedCodec.fromCodec(codec);
       T value = requireNonNull(versioned.decodeStored(bytes), "the codec returned null");
-      if (guard.canChangeVersion && versioned.ignoresProperties(value, bytes)) {
-        throw new IllegalArgumentException("a write would drop the properties of another version");
+      if (guard.canChangeVersion
+          && versioned.changesOnRewrite(value, bytes, Limits.MAX_PAYLOAD_BYTES)) {
+        throw new IllegalArgumentException("a write would change what another version has stored");
       }
       return value;
     } catch (Throwable failure) {

@@ -1,7 +1,5 @@
 package dev.dockslip.verification.scenarios;
 
-import dev.dockslip.testsupport.ExpectedFailure;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +17,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -87,7 +86,6 @@ class CallVersionTest extends SimulatedScenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedFailure(bugs = "OVERLOAD-F1", message = "stored stops")
   void resultDoesNotRewriteStateWithANarrowerType(boolean isLenient) {
     firstState = new StopSet(Set.of());
     secondState = new StopList(List.of("b", "a", "b"));
