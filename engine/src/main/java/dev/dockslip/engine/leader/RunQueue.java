@@ -84,7 +84,11 @@ final class RunQueue {
 
   void expediteKey(KeyId keyId, boolean followsCall) {
     Set<KeyId> queue = followsCall ? keysAfterCalls : expeditedKeys;
-    if (!isHeld(keyId) && !urgentKeys.contains(keyId) && !keysAfterCalls.contains(keyId) && !queue.contains(keyId) && hasCapacity(queue)) {
+    if (!isHeld(keyId)
+        && !urgentKeys.contains(keyId)
+        && !keysAfterCalls.contains(keyId)
+        && !queue.contains(keyId)
+        && hasCapacity(queue)) {
       dequeueKey(keyId);
       queue.add(keyId);
     }
@@ -95,7 +99,8 @@ final class RunQueue {
     if (isHeld(keyId)
         || keys.contains(keyId)
         || urgentKeys.contains(keyId)
-        || expeditedKeys.contains(keyId) || keysAfterCalls.contains(keyId)) {
+        || expeditedKeys.contains(keyId)
+        || keysAfterCalls.contains(keyId)) {
       return;
     }
     hasUnqueuedKeys |= scanKey != null || isFull();
@@ -243,7 +248,8 @@ final class RunQueue {
 
   private void updateKeyMemory() {
     keyMemory.setUsedBytes(
-        ((long) keys.size() + urgentKeys.size() + expeditedKeys.size() + keysAfterCalls.size()) * QUEUED_KEY_BYTES);
+        ((long) keys.size() + urgentKeys.size() + expeditedKeys.size() + keysAfterCalls.size())
+            * QUEUED_KEY_BYTES);
   }
 
   private void scanNextPage() {

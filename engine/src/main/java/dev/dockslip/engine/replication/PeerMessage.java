@@ -106,7 +106,8 @@ sealed interface PeerMessage {
   record Ping(long timestamp, long placementVersion) implements PeerMessage {}
 
   /** Returns a ping's timestamp with the responder's clocks. */
-  record Pong(long timestamp, long wallClockNanos, OptionalLong monotonicNanos) implements PeerMessage {
+  record Pong(long timestamp, long wallClockNanos, OptionalLong monotonicNanos)
+      implements PeerMessage {
     /** The first cluster format whose nodes decode {@code monotonicNanos}. */
     static final int MIN_MONOTONIC_FORMAT_VERSION = 3;
 
@@ -199,7 +200,10 @@ sealed interface PeerMessage {
               .writeLong(ping.timestamp())
               .writeVarint(ping.placementVersion());
       case Pong pong -> {
-        writer.writeEnum(pong.monotonicNanos().isPresent() ? Tag.MONOTONIC_PONG : Tag.PONG).writeLong(pong.timestamp()).writeLong(pong.wallClockNanos());
+        writer
+            .writeEnum(pong.monotonicNanos().isPresent() ? Tag.MONOTONIC_PONG : Tag.PONG)
+            .writeLong(pong.timestamp())
+            .writeLong(pong.wallClockNanos());
         pong.monotonicNanos().ifPresent(writer::writeLong);
       }
       case SnapshotOffer offer ->
@@ -234,7 +238,8 @@ sealed interface PeerMessage {
       case ROUND_TRIP -> new RoundTrip(reader.readVarint());
       case PING -> new Ping(reader.readLong(), reader.readVarint());
       case PONG -> new Pong(reader.readLong(), reader.readLong());
-      case MONOTONIC_PONG -> new Pong(reader.readLong(), reader.readLong(), OptionalLong.of(reader.readLong()));
+      case MONOTONIC_PONG ->
+          new Pong(reader.readLong(), reader.readLong(), OptionalLong.of(reader.readLong()));
       case SNAPSHOT_OFFER -> readOffer(reader);
       case PLACEMENT_UPDATE -> new PlacementUpdate(reader.readBytes());
       case JOURNAL_CHUNK -> new JournalChunk(RaftMessageCodec.readCommittedEntries(reader));
