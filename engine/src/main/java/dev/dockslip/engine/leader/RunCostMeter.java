@@ -4,11 +4,11 @@ import java.util.concurrent.TimeUnit;
 
 /** Compares the recent time in inline handlers with the time for recording their results. */
 final class RunCostMeter {
-  /** A spill loads and writes rows too, so it saves little time below this ratio. */
-  private static final int MIN_SLOW_HANDLER_RATIO = 4;
+  /** A spill costs a few recordings. Preemption on busy cores can multiply the measured ratio. */
+  private static final int MIN_SLOW_HANDLER_RATIO = 16;
 
   /** Both sums are halved whenever they reach this total. */
-  private static final long MAX_TOTAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long MAX_TOTAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private long handlerNanos;
   private long recordingNanos;
