@@ -15,3 +15,5 @@ stored cursor. A claim takes two round trips instead of one. It needs cluster fo
 
 **The first fix was incomplete,** in the same way as that of [CLIENT-F20](bug-CLIENT-F20-refused-position.md): the tester's case claims
 in a new cluster's first moments, at format 2. A claim now asks the nodes too (`delayedClaimDoesNotFenceALaterOneBeforeTheFormatIsRaised`).
+The case still failed then: its stalled connection also swallowed that question, and silence counted as an old release. The question is now
+repeated until a node answers (`claimWaitsUntilANodeHasReportedItsFormat`).

@@ -4,7 +4,7 @@
 
 **Cause.** The client asks the nodes whether they know the scan for earlier failures. That needs the role `consume`, and no answer counted as "no", which ends the scan with nothing.
 
-**Fix.** Without any answer, and still at format 2, the scan fails with the remedy.
+**Fix.** If the nodes refuse the question, and the format is still 2, the scan fails with the remedy.
 
 **Test.** `EarlierFailuresTest`.
 

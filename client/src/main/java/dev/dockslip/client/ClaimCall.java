@@ -1,10 +1,9 @@
 package dev.dockslip.client;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +17,7 @@ final class ClaimCall {
   private final Consumer<Response.Claimed> onSuccess;
   private final Consumer<DockslipException> onFailure;
   private @Nullable PartitionCall<?> call;
-  private boolean isCancelled;
+  private @Nullable CompletableFuture<?> formatCheck;
 
   ClaimCall(
       Router router,
@@ -32,21 +31,23 @@ final class ClaimCall {
   }
 
   void start(Duration timeout) {
-    var unused =
+    long startTimeNanos = router.getLoop().getNanoTime();
+    var check =
         router
             .getFormatSupport()
-            .checkVersion(Request.ConditionalClaim.MIN_FORMAT_VERSION)
-            .whenComplete(
-                (isSupported, failure) -> {
-                  if (isCancelled) {
-                    return;
-                  }
-                  if (failure != null) {
-                    onFailure.accept((DockslipException) requireNonNull(failure.getCause()));
-                  } else {
-                    sendClaim(isSupported.orElse(false), timeout);
-                  }
-                });
+            .checkVersion(Request.ConditionalClaim.MIN_FORMAT_VERSION, timeout);
+    formatCheck = check;
+    var unused =
+        check.whenComplete(
+            (isSupported, failure) -> {
+              if (failure == null) {
+                sendClaim(
+                    isSupported.orElse(false),
+                    timeout.minusNanos(router.getLoop().getNanoTime() - startTimeNanos));
+              } else if (!check.isCancelled()) {
+                onFailure.accept((DockslipException) failure);
+              }
+            });
   }
 
   private void sendClaim(boolean isConditional, Duration timeout) {
@@ -60,7 +61,9 @@ final class ClaimCall {
 
   /** Stops retrying. No callback runs afterwards. */
   void cancel() {
-    isCancelled = true;
+    if (formatCheck != null) {
+      formatCheck.cancel(/* mayInterruptIfRunning= */ false);
+    }
     if (call != null) {
       call.cancel();
     }

@@ -24,7 +24,7 @@ final class FailedInputScan {
     var unused =
         router
             .getFormatSupport()
-            .checkVersion(Request.ListFailedInputs.MIN_FORMAT_VERSION)
+            .checkVersion(Request.ListFailedInputs.MIN_FORMAT_VERSION, router.getRequestTimeout())
             .whenComplete(
                 (isSupported, failure) -> {
                   if (failure != null) {
@@ -32,7 +32,7 @@ final class FailedInputScan {
                   } else if (isSupported.isEmpty()) {
                     result.completeExceptionally(
                         new DockslipException(
-                            DockslipException.Reason.TIMEOUT,
+                            DockslipException.Reason.ACCESS_DENIED,
                             "the earlier failures of producer '%s' are unknown: the cluster has format 2, and no node reported its release; finish the upgrade, or use a token with the role consume"
                                 .formatted(producer)));
                   } else if (isSupported.get()) {

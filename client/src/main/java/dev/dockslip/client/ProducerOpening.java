@@ -42,7 +42,7 @@ final class ProducerOpening {
     var unused =
         router
             .getFormatSupport()
-            .checkVersion(Request.OpenNamedProducer.MIN_FORMAT_VERSION)
+            .checkVersion(Request.OpenNamedProducer.MIN_FORMAT_VERSION, router.getRequestTimeout())
             .whenComplete(
                 (isSupported, failure) -> {
                   if (failure != null) {

@@ -56,6 +56,21 @@ class ConsumerClaimTest extends SimulatedScenario {
     assertDelayedClaimFencesNobody();
   }
 
+  @Test
+  void claimWaitsUntilANodeHasReportedItsFormat() {
+    startsConsumer = false;
+    startClusterWithUnfinishedUpgrade();
+    cluster.getNodes().forEach(node -> cluster.getNetwork().blockLink(node.getHost(), CLIENT_HOST));
+
+    var _ = client.getManualConsumer(LOG, "reports").claimPartition(0);
+    runFor(Duration.ofSeconds(10));
+
+    var firstClaim = new Request.ConditionalClaim(0, LOG.name(), "reports", /* expectedEpoch= */ 0);
+    assertThat(
+            connectToLeader().exchangeRequest(firstClaim, Response.ClaimResult.class).isClaimed())
+        .isTrue();
+  }
+
   private void assertDelayedClaimFencesNobody() {
     DockslipClient delayedClient = connectClient(new SimulatedClient(cluster, "delayed"));
     runFor(Duration.ofSeconds(1));
