@@ -59,7 +59,9 @@ abstract class AllocationWindow {
 
   /**
    * Returns nothing unless {@code windows} may together retain more than the limit. Then it returns
-   * the largest ones, until the others cannot account for half of the limit.
+   * the largest ones, until the others cannot account for half of the limit. Until the heap is
+   * contended, it returns only a window that exceeds the limit whatever the others retain, because
+   * the largest may consist of garbage.
    */
   static <W extends AllocationWindow> List<W> findCausesOfGrowth(
       Collection<W> windows, long retainedBytes) {
@@ -80,7 +82,22 @@ abstract class AllocationWindow {
               window.getBytesAllocatedInWindow(), 0, retainedBytes - window.minRetainedBytes);
       totalBytes += window.attributedBytes;
     }
+    if (retainedBytes < HeapUsage.CONTENDED_BYTES) {
+      return findSoleCause(windows, retainedBytes, totalBytes, limitBytes);
+    }
     return totalBytes <= limitBytes ? List.of() : takeLargest(windows, totalBytes - limitBytes / 2);
+  }
+
+  private static <W extends AllocationWindow> List<W> findSoleCause(
+      Collection<W> windows, long retainedBytes, long totalBytes, long limitBytes) {
+    return windows.stream()
+        .filter(
+            (AllocationWindow window) -> {
+              long otherBytes = totalBytes - window.attributedBytes;
+              return window.attributedBytes > limitBytes
+                  && window.getHeapGrowthBytes(retainedBytes) - otherBytes > limitBytes;
+            })
+        .toList();
   }
 
   private static <W extends AllocationWindow> List<W> takeLargest(

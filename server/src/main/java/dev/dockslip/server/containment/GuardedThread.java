@@ -119,12 +119,12 @@ public final class GuardedThread implements AutoCloseable {
   }
 
   /**
-   * Returns the allocated bytes. Those beyond a limit are taken for garbage, unless the heap has
+   * Returns {@code allocatedBytes}. Those beyond a limit are taken for garbage, unless the heap has
    * grown by as much. Thread-safe.
    */
-  long estimateRetainedBytes() {
+  long estimateRetainedBytes(long allocatedBytes) {
     return Math.clamp(
-        getAllocatedBytes(), 0, Math.max(AllocationWindow.MIN_LIMIT_BYTES, heapGrowthBytes));
+        allocatedBytes, 0, Math.max(AllocationWindow.MIN_LIMIT_BYTES, heapGrowthBytes));
   }
 
   long getCallbackId() {

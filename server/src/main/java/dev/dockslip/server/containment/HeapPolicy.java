@@ -13,8 +13,10 @@ import java.util.concurrent.TimeUnit;
  * garbage, so they are first suspended, and are stopped only if a collection confirms it.
  */
 final class HeapPolicy {
-  /** From here on, callbacks that retain little each are stopped too. */
-  private static final long CONTENDED_BYTES = HeapUsage.MAX_BYTES / 8 * 5;
+  /** A collection for waiting callbacks that leaves more than this is not repeated at once. */
+  private static final long PRODUCTIVE_COLLECTION_BYTES = HeapUsage.MAX_BYTES / 16 * 7;
+
+  private static final long COLLECTION_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** How long a collection waits for the suspects to reach a poll. */
   private static final long SUSPENSION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -25,6 +27,7 @@ final class HeapPolicy {
   private boolean hasCollected;
   private long suspensionNanos = System.nanoTime();
   private long retainedBytes;
+  private long lastCollectionNanos = System.nanoTime() - COLLECTION_BACKOFF_NANOS;
 
   /** Whether a collection has confirmed that such callbacks fill the heap, and they still do. */
   private volatile boolean isShedding;
@@ -43,7 +46,8 @@ final class HeapPolicy {
   void checkThreads(List<ObservedCallback> callbacks, long nowNanos) {
     List<ObservedCallback> causes = AllocationWindow.findCausesOfGrowth(callbacks, retainedBytes);
     List<ObservedCallback> largeCauses = causes.stream().filter(AllocationWindow::isLarge).toList();
-    boolean isContended = retainedBytes >= CONTENDED_BYTES && causes.size() > largeCauses.size();
+    boolean isContended =
+        retainedBytes >= HeapUsage.CONTENDED_BYTES && causes.size() > largeCauses.size();
     boolean hasKnownCause =
         !largeCauses.isEmpty() || callbacks.stream().anyMatch(ObservedCallback::hasHeapViolation);
     List<AllocationWindow> suspects =
@@ -78,6 +82,23 @@ final class HeapPolicy {
       }
     }
     StopRequest.setSuspendedThreads(suspendedIds);
+    collectForAdmission(suspects.isEmpty() && !isContended && HeapShare.isRefusing(), nowNanos);
+  }
+
+  /**
+   * Waiting callbacks allocate nothing, so nothing else may remove the garbage that delays them.
+   */
+  private void collectForAdmission(boolean isNeeded, long nowNanos) {
+    if (!isNeeded) {
+      collector.cancelOptionalRequest();
+    } else if (collector.isRunning()) {
+      lastCollectionNanos = nowNanos;
+    } else if ((retainedBytes <= PRODUCTIVE_COLLECTION_BYTES
+            && HeapShare.hasUncollectedAllocations())
+        || nowNanos - lastCollectionNanos >= COLLECTION_BACKOFF_NANOS) {
+      lastCollectionNanos = nowNanos;
+      collector.requestOptionalCollection();
+    }
   }
 
   private static boolean isRunnable(AllocationWindow window) {

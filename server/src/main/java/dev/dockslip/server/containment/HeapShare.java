@@ -17,7 +17,7 @@ public final class HeapShare {
   /** Each share gets this much, whatever the others use. */
   private static final long MIN_SHARE_BYTES = BUDGET_BYTES / 16;
 
-  /** Allocations include garbage, so the budget applies only if the heap would fill beyond this. */
+  /** Allocations include garbage, so the budget applies only if the live data may exceed this. */
   private static final long UNRESTRICTED_HEAP_BYTES = HeapUsage.MAX_BYTES / 2;
 
   /** Fewer callbacks say little about the next ones. */
@@ -26,13 +26,23 @@ public final class HeapShare {
   private static final long MAX_SAMPLE_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
   private static final long HALF_LIFE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  private static final long REFUSAL_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   /** The shares that have leases. Its monitor guards all other state. */
   private static final Set<HeapShare> ACTIVE_SHARES = new HashSet<>();
 
+  private static final HeapUsage HEAP = new HeapUsage();
+  private static long lastCollectionCount;
   private static long totalChargedBytes;
   private static long lastSampleNanos = System.nanoTime();
 
-  /** The heap's usage, plus the reservations that have not been allocated yet. */
+  /** What has survived the latest collection, plus what the callbacks have allocated since. */
+  private static long liveHeapBytes = HeapUsage.MAX_BYTES;
+
+  private static volatile long uncollectedBytes;
+  private static volatile long lastRefusalNanos = System.nanoTime() - REFUSAL_LIFETIME_NANOS;
+
+  /** The live heap, plus the reservations that have not been allocated yet. */
   private static long projectedHeapBytes;
 
   private static volatile boolean hasOverdrawnShare;
@@ -50,6 +60,16 @@ public final class HeapShare {
     return hasOverdrawnShare;
   }
 
+  /** Returns whether a callback has just been refused a lease. */
+  static boolean isRefusing() {
+    return System.nanoTime() - lastRefusalNanos < REFUSAL_LIFETIME_NANOS;
+  }
+
+  /** Returns whether a collection could show that much of what is charged is garbage. */
+  static boolean hasUncollectedAllocations() {
+    return uncollectedBytes >= MIN_SHARE_BYTES;
+  }
+
   /** Returns whether the allocations alone, without the reservations, leave no room. */
   public boolean isOverdrawn() {
     return isOverdrawn;
@@ -62,9 +82,11 @@ public final class HeapShare {
         takeSample(); // A burst of callbacks can starve the guard's thread.
       }
       long bytes = estimateCallbackBytes();
-      return exceedsBudget(chargedBytes, totalChargedBytes + bytes, projectedHeapBytes + bytes)
-          ? null
-          : acquireLease();
+      if (exceedsBudget(chargedBytes, totalChargedBytes + bytes, projectedHeapBytes + bytes)) {
+        lastRefusalNanos = System.nanoTime();
+        return null;
+      }
+      return acquireLease();
     }
   }
 
@@ -83,11 +105,12 @@ public final class HeapShare {
   /** Updates all charges. */
   static void takeSample() {
     synchronized (ACTIVE_SHARES) {
+      updateLiveHeapBytes();
       long allocatedBytes = 0;
       for (HeapShare share : ACTIVE_SHARES) {
         allocatedBytes += share.updateCharges();
       }
-      long usedBytes = ACTIVE_SHARES.isEmpty() ? 0 : HeapUsage.getUsedBytes();
+      long usedBytes = ACTIVE_SHARES.isEmpty() ? 0 : liveHeapBytes;
       projectedHeapBytes = usedBytes + totalChargedBytes - allocatedBytes;
       boolean isAnyOverdrawn = false;
       for (HeapShare share : ACTIVE_SHARES) {
@@ -97,6 +120,23 @@ public final class HeapShare {
       hasOverdrawnShare = isAnyOverdrawn;
       lastSampleNanos = System.nanoTime();
     }
+  }
+
+  private static void updateLiveHeapBytes() {
+    if (ACTIVE_SHARES.isEmpty()) {
+      liveHeapBytes = HeapUsage.MAX_BYTES;
+      return;
+    }
+    long collectionCount = HEAP.getCollectionCount();
+    long byteCount = 0;
+    for (HeapShare share : ACTIVE_SHARES) {
+      for (Lease lease : share.leases) {
+        byteCount += lease.sampleUncollectedBytes(collectionCount != lastCollectionCount);
+      }
+    }
+    lastCollectionCount = collectionCount;
+    uncollectedBytes = byteCount;
+    liveHeapBytes = Math.min(HeapUsage.getUsedBytes(), HEAP.estimateSurvivingBytes() + byteCount);
   }
 
   private static boolean exceedsBudget(long shareBytes, long totalBytes, long heapBytes) {
@@ -110,15 +150,17 @@ public final class HeapShare {
     int runningCount = 0;
     for (Lease lease : leases) {
       if (lease.thread != null) {
-        lease.retainedBytes = lease.thread.estimateRetainedBytes();
         runningCount++;
       }
     }
     long retainedBytes = sumRetainedBytes();
-    meanRunningBytes = runningCount < MIN_SAMPLE_COUNT ? 0 : retainedBytes / runningCount;
+    meanRunningBytes =
+        runningCount < MIN_SAMPLE_COUNT ? 0 : Math.min(retainedBytes, liveHeapBytes) / runningCount;
     long reservationBytes = estimateCallbackBytes();
+    long nowNanos = System.nanoTime();
     for (Lease lease : leases) {
-      lease.setCharge(Math.max(lease.retainedBytes, reservationBytes));
+      lease.setCharge(
+          Math.max(lease.retainedBytes, lease.hasTimedOut(nowNanos) ? 0 : reservationBytes));
     }
     return retainedBytes;
   }
@@ -152,6 +194,11 @@ public final class HeapShare {
     private @Nullable GuardedThread thread;
     private long retainedBytes;
     private long leaseBytes;
+    private long attachNanos;
+    private long allocatedBytes;
+
+    /** The allocated bytes at the last sample before the latest collection. */
+    private long collectedBytes;
 
     private Lease() {}
 
@@ -159,7 +206,9 @@ public final class HeapShare {
     public void attachThread(GuardedThread guardedThread) {
       synchronized (ACTIVE_SHARES) {
         thread = guardedThread;
+        attachNanos = System.nanoTime();
         if (leases.size() == MIN_SAMPLE_COUNT) {
+          leases.forEach(Lease::sampleAllocations);
           updateCharges();
         }
       }
@@ -169,7 +218,7 @@ public final class HeapShare {
     public void close() {
       synchronized (ACTIVE_SHARES) {
         if (thread != null) {
-          addFinishedCallback(thread.estimateRetainedBytes());
+          addFinishedCallback(thread.estimateRetainedBytes(thread.getAllocatedBytes()));
         }
         setCharge(0);
         leases.remove(this);
@@ -179,6 +228,28 @@ public final class HeapShare {
           meanRunningBytes = 0;
         }
       }
+    }
+
+    private void sampleAllocations() {
+      if (thread != null) {
+        allocatedBytes = thread.getAllocatedBytes();
+        retainedBytes = thread.estimateRetainedBytes(allocatedBytes);
+      }
+    }
+
+    /** Returns the part of the retained bytes that no collection has examined. */
+    private long sampleUncollectedBytes(boolean hasCollectionEnded) {
+      if (hasCollectionEnded) {
+        collectedBytes = allocatedBytes;
+      }
+      sampleAllocations();
+      return Math.clamp(allocatedBytes - collectedBytes, 0, retainedBytes);
+    }
+
+    /** Such a callback may block forever, and must not keep a reservation for as long. */
+    private boolean hasTimedOut(long nowNanos) {
+      return thread != null
+          && nowNanos - attachNanos > TimeUnit.NANOSECONDS.convert(thread.timeout);
     }
 
     private void setCharge(long newBytes) {

@@ -13,6 +13,9 @@ import java.util.Objects;
 final class HeapUsage {
   static final long MAX_BYTES = Runtime.getRuntime().maxMemory();
 
+  /** From here on, callbacks that exceed their limit only together are stopped too. */
+  static final long CONTENDED_BYTES = MAX_BYTES / 8 * 5;
+
   /** From here on, the heap may be exhausted before its next collection. */
   static final long CRITICAL_BYTES = MAX_BYTES / 4 * 3;
 
@@ -20,6 +23,11 @@ final class HeapUsage {
   private final List<MemoryPoolMXBean> oldPools =
       ManagementFactory.getMemoryPoolMXBeans().stream()
           .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
+          .toList();
+
+  private final List<MemoryPoolMXBean> youngPools =
+      ManagementFactory.getMemoryPoolMXBeans().stream()
+          .filter(pool -> pool.getType() == MemoryType.HEAP && !pool.isUsageThresholdSupported())
           .toList();
 
   /** Omits G1's concurrent cycle, which counts the large arrays allocated during it as live. */
@@ -30,6 +38,7 @@ final class HeapUsage {
 
   private long lastCollectionCount;
   private long bytesAfterCollection;
+  private long survivorBytes;
 
   /**
    * Returns the size of the old generation after the latest collection. Large arrays enter it
@@ -38,13 +47,20 @@ final class HeapUsage {
   long estimateRetainedBytes() {
     long collectionCount = getCollectionCount();
     if (collectionCount != lastCollectionCount) {
-      bytesAfterCollection = readBytesAfterCollection();
+      bytesAfterCollection = readBytesAfterCollection(oldPools);
+      survivorBytes = readBytesAfterCollection(youngPools);
       lastCollectionCount = collectionCount;
     }
     long currentBytes = getOldGenerationBytes();
     return currentBytes >= CRITICAL_BYTES
         ? currentBytes
         : Math.min(currentBytes, bytesAfterCollection);
+  }
+
+  /** Also counts the young objects that survived the latest collection. */
+  long estimateSurvivingBytes() {
+    long retainedBytes = estimateRetainedBytes();
+    return retainedBytes + survivorBytes;
   }
 
   /** Returns the size of both generations, with their garbage. */
@@ -71,14 +87,14 @@ final class HeapUsage {
     return byteCount;
   }
 
-  private long readBytesAfterCollection() {
+  private long readBytesAfterCollection(List<MemoryPoolMXBean> pools) {
     return collectors.stream()
         .map(GarbageCollectorMXBean::getLastGcInfo)
         .filter(Objects::nonNull)
         .max(Comparator.comparingLong(GcInfo::getEndTime))
         .stream()
         .flatMap(
-            info -> oldPools.stream().map(pool -> info.getMemoryUsageAfterGc().get(pool.getName())))
+            info -> pools.stream().map(pool -> info.getMemoryUsageAfterGc().get(pool.getName())))
         .mapToLong(usage -> Objects.requireNonNull(usage).getUsed())
         .sum();
   }

@@ -29,6 +29,9 @@ final class OldGenerationCollector {
   /** Whether the result of the latest collection is still of use. */
   private volatile boolean isNeeded;
 
+  /** Whether a collection without a result, which only frees memory, is still of use. */
+  private volatile boolean isOptionalRequested;
+
   OldGenerationCollector(HeapUsage heap) {
     this.heap = heap;
     thread = Thread.ofPlatform().name("heap-collector").daemon().start(this::collectForever);
@@ -47,6 +50,23 @@ final class OldGenerationCollector {
     }
   }
 
+  /** Starts a collection that {@link #pollCompletion} does not report, unless one is running. */
+  void requestOptionalCollection() {
+    if (!isRunning) {
+      isOptionalRequested = true;
+      isRunning = true;
+      startPermits.release();
+    }
+  }
+
+  void cancelOptionalRequest() {
+    isOptionalRequested = false;
+  }
+
+  boolean isRunning() {
+    return isRunning;
+  }
+
   void cancelRequest() {
     isNeeded = false;
   }
@@ -62,9 +82,13 @@ final class OldGenerationCollector {
     while (true) {
       try {
         startPermits.acquireUninterruptibly();
-        System.gc();
         if (needsMixedCollections) {
+          System.gc();
           runMixedCollections();
+        } else if (isNeeded) {
+          System.gc();
+        } else {
+          runYoungCollection(); // An optional collection does not justify a long pause.
         }
       } catch (OutOfMemoryError _) {
         // The JVM has collected everything before it threw this.
@@ -78,11 +102,15 @@ final class OldGenerationCollector {
     int unproductiveCount = 0;
     for (int count = 0; count < MAX_YOUNG_COLLECTION_COUNT && unproductiveCount < 2; count++) {
       long previousBytes = heap.getOldGenerationBytes();
-      for (long startCount = heap.getCollectionCount();
-          isNeeded && heap.getCollectionCount() == startCount; ) {
-        filler = new byte[FILLER_BYTES];
-      }
+      runYoungCollection();
       unproductiveCount = heap.getOldGenerationBytes() < previousBytes ? 0 : unproductiveCount + 1;
+    }
+  }
+
+  private void runYoungCollection() {
+    for (long startCount = heap.getCollectionCount();
+        (isNeeded || isOptionalRequested) && heap.getCollectionCount() == startCount; ) {
+      filler = new byte[FILLER_BYTES];
     }
   }
 

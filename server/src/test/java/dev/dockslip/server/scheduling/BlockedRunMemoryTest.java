@@ -14,6 +14,8 @@ import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BlockedRunMemoryTest {
   /** Runs in a JVM of its own, which exits at its first {@link OutOfMemoryError}. */
@@ -23,9 +25,7 @@ class BlockedRunMemoryTest {
     private BlockedRuns() {}
 
     public static void main(String[] arguments) throws InterruptedException {
-      var scheduler =
-          new ThreadedWorkerScheduler(1, Duration.ofHours(1), Throwable::printStackTrace);
-      FakePartition partition = new FakePartition(scheduler);
+      FakePartition partition = createPartition();
       List<FakeRun> runs =
           IntStream.range(0, 300)
               .mapToObj(index -> partition.submit("type", "key-" + index, BlockedRuns::holdMemory))
@@ -54,16 +54,72 @@ class BlockedRunMemoryTest {
     }
   }
 
+  /** Its young generation exceeds half of the heap, so garbage fills that without a collection. */
+  static final class RunsWithGarbage {
+    private static final int RUN_COUNT = 200;
+    static volatile Object garbage;
+
+    private RunsWithGarbage() {}
+
+    public static void main(String[] arguments) throws InterruptedException {
+      int allocatingRunInterval = Integer.parseInt(arguments[0]);
+      FakePartition partition = createPartition();
+      CountDownLatch starts = new CountDownLatch(RUN_COUNT);
+      for (int index = 0; index < RUN_COUNT; index++) {
+        int arrayCount = index % allocatingRunInterval == 0 ? 4096 : 0;
+        partition.submit(
+            "type",
+            "key-" + index,
+            () -> {
+              for (int count = 0; count < arrayCount; count++) {
+                garbage = new byte[1024];
+              }
+              starts.countDown();
+              new CountDownLatch(1).await();
+            });
+      }
+      starts.await();
+      // Garbage of other threads must not delay the runs either.
+      for (int count = 0; count < 200; count++) {
+        garbage = new byte[1000][1024];
+        partition.submit("type", "fast-key", () -> {}).completion.join();
+      }
+      System.out.println("all runs have started");
+    }
+  }
+
   @Test
   void runsThatTogetherExceedTheHeapTakeTurns(@TempDir Path directory) {
+    assertThat(runProgram(directory, BlockedRuns.class, List.of("-Xmx128m")))
+        .content()
+        .contains("violations: 0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1", "2"})
+  void garbageOfBlockedRunsDelaysNoOthers(String allocatingRunInterval, @TempDir Path directory) {
+    List<String> options =
+        List.of("-Xms128m", "-Xmx128m", "-Xmn96m", "-XX:+ExplicitGCInvokesConcurrent");
+
+    assertThat(runProgram(directory, RunsWithGarbage.class, options, allocatingRunInterval))
+        .content()
+        .contains("all runs have started");
+  }
+
+  private static FakePartition createPartition() {
+    return new FakePartition(
+        new ThreadedWorkerScheduler(1, Duration.ofHours(1), Throwable::printStackTrace));
+  }
+
+  /** Returns the log of the program, once it has exited. */
+  private static Path runProgram(
+      Path directory, Class<?> program, List<String> options, String... arguments) {
     Path log = directory.resolve("log");
     List<String> command =
-        JavaCommand.create(List.of("-Xmx128m"), List.of(), BlockedRuns.class.getName(), List.of());
-
+        JavaCommand.create(options, List.of(), program.getName(), List.of(arguments));
     try (ChildProcess child = ChildProcess.start(command, Map.of(), log)) {
       waitUntil("the JVM has exited", () -> !child.isAlive());
     }
-
-    assertThat(log).content().contains("violations: 0");
+    return log;
   }
 }
