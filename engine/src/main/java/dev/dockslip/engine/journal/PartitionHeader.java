@@ -70,6 +70,9 @@ public final class PartitionHeader {
    */
   public boolean requiresCheckedResume;
 
+  /** Whether {@link Table#BLOCKED_TIMER} is known to be complete. Format 1 had no such table. */
+  public boolean hasBlockedTimerIndex = true;
+
   private long skippedInvocationIdCount;
 
   /**
@@ -129,6 +132,7 @@ public final class PartitionHeader {
       header.skippedInvocationIdCount = reader.hasRemaining() ? reader.readVarint() : 0;
       header.backlogParts.readFrom(reader);
       header.requiresCheckedResume = reader.hasRemaining() && reader.readBoolean();
+      header.hasBlockedTimerIndex = reader.hasRemaining() && reader.readBoolean();
     }
     return header;
   }
@@ -155,6 +159,7 @@ public final class PartitionHeader {
             .writeVarint(skippedInvocationIdCount)
             .writeRaw(backlogParts.encode())
             .writeBoolean(requiresCheckedResume)
+            .writeBoolean(hasBlockedTimerIndex)
             .toByteArray());
   }
 }

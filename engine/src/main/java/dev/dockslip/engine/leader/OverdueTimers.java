@@ -83,6 +83,7 @@ final class OverdueTimers {
   }
 
   void tick(long nowNanos) {
+    timers.backfillBlockedTimers();
     // A resend that starts late interrupts the drain, which then has less time.
     isDraining &= !isStormDeferred();
     if (!isDraining) {

@@ -25,6 +25,9 @@ final class Quarantine {
   /** One lost run is what any failover causes. A second delays the key, and a third pauses it. */
   private static final int MAX_LOST_RUN_COUNT = 3;
 
+  /** Stands for a conclusive violation. Earlier releases pause the key for it too. */
+  private static final int CONCLUSIVE_COUNT = Byte.MAX_VALUE;
+
   /** Lets the failed nodes restart, and an unrelated series of failovers end. */
   private static final long LAST_RUN_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -67,10 +70,13 @@ final class Quarantine {
       return;
     }
     run.isSuspect = violationCounts.containsKey(run.keyId);
-    if (unfinishedRunCounts.getOrDefault(run.keyId, 0) >= MAX_LOST_RUN_COUNT) {
+    int count = unfinishedRunCounts.getOrDefault(run.keyId, 0);
+    if (count >= MAX_LOST_RUN_COUNT) {
       String message =
-          MAX_LOST_RUN_COUNT
-              + " leaders were lost while they ran this invocation, which may be the cause";
+          count == CONCLUSIVE_COUNT
+              ? "this invocation endangered the JVM of the previous leader"
+              : MAX_LOST_RUN_COUNT
+                  + " leaders were lost while they ran this invocation, which may be the cause";
       run.reportViolation(new Violation(new Error(message), /* isConclusive= */ true));
     }
   }
@@ -82,11 +88,17 @@ final class Quarantine {
     }
   }
 
-  /** Takes back the count of a run that a planned handover ends. */
+  /**
+   * Takes back the count of a run that a planned handover ends, unless it is known to be at fault.
+   */
   void discountRun(Execution run) {
     if (run.isCounted) {
       run.isCounted = false;
       addToCount(run.keyId, -1);
+    }
+    if (run.hasConclusiveViolation()
+        && unfinishedRunCounts.getOrDefault(run.keyId, 0) < MAX_LOST_RUN_COUNT) {
+      setCount(run.keyId, CONCLUSIVE_COUNT);
     }
   }
 

@@ -41,6 +41,12 @@ final class TimeIndex {
     }
   }
 
+  void addIfAbsent(long time, byte[] suffix) {
+    if (journal.get(createKey(time, suffix)) == null) {
+      add(time, suffix);
+    }
+  }
+
   /** Undoes {@link #add}. */
   void remove(long time, byte[] suffix) {
     if (time != NO_TIME) {

@@ -32,6 +32,7 @@ final class TimerIndex {
   private final KeyLoader keyLoader;
   private final int pageSize;
   private final TimeIndex blockedTimers;
+  private final BlockedTimerBackfill backfill;
   private Cursor overdueCursor;
   private Cursor currentCursor;
 
@@ -46,6 +47,7 @@ final class TimerIndex {
     this.keyLoader = keyLoader;
     this.journal = journal;
     blockedTimers = new TimeIndex(journal, Table.BLOCKED_TIMER);
+    backfill = new BlockedTimerBackfill(journal, blockedTimers, pageSize);
     openCursors(journal.getHeader().firstHintTime);
   }
 
@@ -85,6 +87,11 @@ final class TimerIndex {
   long getLagMillis() {
     return Math.max(
         0, journal.getHeader().time - Math.min(getFirstHintTime(), blockedTimers.getFirstTime()));
+  }
+
+  /** Continues to index the timers that were already blocked in format 1. */
+  void backfillBlockedTimers() {
+    backfill.indexNextPage();
   }
 
   /** Records how far the next leader may skip. */

@@ -51,6 +51,34 @@ class QuarantineTest {
   }
 
   @Test
+  @ExpectedFailure(bugs = "K3", message = "runs of the input")
+  void inputThatCrashesADeposedLeaderIsNotRunAgain() {
+    Execution run = startRunAfter(Duration.ZERO);
+    detachLongRun(run);
+    replaceLeader();
+    run.reportViolation(new Violation(new Error("crash"), /* isConclusive= */ true));
+
+    completeRun(startRunAfter(Duration.ofMinutes(1)));
+
+    assertThat(handlerRunCount).as("runs of the input").isOne();
+  }
+
+  @Test
+  void plannedHandoverPassesOnAViolationThatIsNotRecordedYet() {
+    Execution run = startRunAfter(Duration.ZERO);
+    detachLongRun(run);
+    run.reportViolation(new Violation(new Error("crash"), /* isConclusive= */ true));
+    leader.discountDetachedRuns();
+    fixture.finishRound(leader);
+    replaceLeader();
+
+    completeRun(startRunAfter(Duration.ZERO));
+
+    assertThat(handlerRunCount).as("runs of the input").isOne();
+    assertKeyIsPaused();
+  }
+
+  @Test
   void lostLeadersDoNotCountAgainstTheNextInvocation() {
     loseLeaderDuringRun();
     loseLeaderDuringRun();

@@ -177,6 +177,19 @@ class HttpResponseTest {
   }
 
   @Test
+  void errorOfAClassifierIsReportedWithoutItsMessage() throws IOException {
+    ResponseClassifier classifier =
+        _ -> {
+          throw new AssertionError("secret");
+        };
+    endpointCustomizer = endpoint -> endpoint.withClassifier(classifier);
+
+    assertThat(receiveFramedResponse(200, "Content-Type: text/plain", new byte[0]))
+        .isEqualTo(
+            new Ambiguous("HTTP status 200: the classifier threw java.lang.AssertionError", 0));
+  }
+
+  @Test
   void classifierDecidesWhetherACloseDelimitedBodyIsComplete() throws IOException {
     ResponseClassifier classifier =
         new ResponseClassifier() {

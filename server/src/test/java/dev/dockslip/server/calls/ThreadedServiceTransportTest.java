@@ -253,6 +253,22 @@ class ThreadedServiceTransportTest {
   }
 
   @Test
+  void errorFromAHeaderSupplierLeavesTheCallUnsent() throws IOException {
+    URI uri = startServer(ThreadedServiceTransportTest::echoRequest);
+    bindService(
+        new ServiceEndpoint.Http(
+            uri,
+            () -> {
+              throw new NoClassDefFoundError("secret");
+            }),
+        LONG_TIMEOUT);
+
+    assertThat(readUnsentReason(sendAttempt("id", "")))
+        .isEqualTo("cannot create the headers: java.lang.NoClassDefFoundError");
+    assertThat(exchanges).isEmpty();
+  }
+
+  @Test
   void headerWithLineBreakIsNotSent() throws IOException {
     URI uri = startServer(ThreadedServiceTransportTest::echoRequest);
     bindService(
@@ -290,6 +306,16 @@ class ThreadedServiceTransportTest {
     assertThat(readUnsentReason(sendAttempt("id", "other name")))
         .contains("No name matching localhost");
     assertThat(exchanges).hasSize(1);
+  }
+
+  @Test
+  void functionRunsOnVirtualThread() {
+    bindService(
+        new ServiceEndpoint.Local(
+            (callId, _) -> (callId + Thread.currentThread().isVirtual()).getBytes(UTF_8)),
+        LONG_TIMEOUT);
+
+    assertThat(readBody(sendAttempt("virtual=", ""))).isEqualTo("virtual=true");
   }
 
   @Test
