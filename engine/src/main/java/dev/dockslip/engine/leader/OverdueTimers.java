@@ -19,6 +19,7 @@ final class OverdueTimers {
   /** Fewer timers drain within 4 s, and are not worth delaying their keys' later timers for. */
   private static final int MIN_STORM_SIZE = 32_000;
 
+  private final TimerIndex timers;
   private final LeaderContext context;
   private final ResendDetector resendDetector;
   private final InvocationStarter starter;
@@ -30,6 +31,7 @@ final class OverdueTimers {
   private boolean isDraining;
 
   OverdueTimers(LeaderContext context, TimerIndex timers, InvocationStarter starter) {
+    this.timers = timers;
     this.context = context;
     this.starter = starter;
     resendDetector = context.clock().getResendDetector();
