@@ -27,7 +27,6 @@ class BlockedTimerBackfillTest {
 
   private final LeaderFixture fixture = new LeaderFixture();
   private Leader leader = fixture.createLeader(HANDLER);
-  private long commandId;
 
   @Test
   void timersThatWereBlockedInFormat1CountUntilTheyFire() {
@@ -35,7 +34,7 @@ class BlockedTimerBackfillTest {
       fixture.submitEvent(leader, "key-" + index, "first", new byte[0]);
     }
     runForSeconds(1);
-    controlAllKeys(Request.KeyAction.PAUSE);
+    controlAllKeys(Request.KeyAction.PAUSE, /* commandId= */ 1);
     runForSeconds(60);
     // The remaining row stands for one that format 2 has added.
     listIndexRows().stream().skip(1).forEach(fixture.journal::delete);
@@ -48,7 +47,7 @@ class BlockedTimerBackfillTest {
     assertThat(listIndexRows()).as("blocked timers").hasSize(KEY_COUNT);
     assertThat(fixture.journal.getHeader().hasBlockedTimerIndex).isTrue();
     assertThat(getTimerLagMillis()).isBetween(110_000L, 120_000L);
-    controlAllKeys(Request.KeyAction.RETRY);
+    controlAllKeys(Request.KeyAction.RETRY, /* commandId= */ 2);
     runForSeconds(60);
     assertThat(listIndexRows()).isEmpty();
     assertThat(getTimerLagMillis()).isZero();
@@ -65,10 +64,11 @@ class BlockedTimerBackfillTest {
     return rowKeys;
   }
 
-  private void controlAllKeys(Request.KeyAction action) {
+  private void controlAllKeys(Request.KeyAction action, long commandId) {
     for (int index = 0; index < KEY_COUNT; index++) {
       fixture.handleRequest(
-          leader, new Request.ControlKey(0, "item", "key-" + index, action, 0, ++commandId, 0));
+          leader,
+          new Request.ControlKey(0, "item", "key-" + index, action, 0, commandId, commandId - 1));
     }
   }
 
