@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.server.cluster.LocalCluster;
 import dev.dockslip.server.cluster.LocalNode;
 import dev.dockslip.server.config.ServerConfiguration;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,12 +24,7 @@ class ClusterBootstrapTest {
   void foundersWithDifferentSettingsDoNotBothRun() throws IOException {
     try (LocalCluster cluster = createCluster(3)) {
       LocalNode misconfigured = cluster.getNode(3);
-      Path file = misconfigured.getConfigurationFile();
-      Files.writeString(
-          file,
-          Files.readString(file).replaceAll("cluster.replicas *= *3", "cluster.replicas = 1"));
-      Files.move(misconfigured.getDataDirectory(), directory.resolve("unused"));
-      DockslipServer.bootstrap(ServerConfiguration.load(file));
+      bootstrapWithOneReplica(misconfigured);
 
       cluster.getNodes().forEach(LocalNode::start);
 
@@ -37,6 +34,34 @@ class ClusterBootstrapTest {
           .contains("settings differ")
           .doesNotContain("leads partition");
       assertThat(List.of(cluster.getNode(1), cluster.getNode(2))).allMatch(LocalNode::isAlive);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "SCALE-F5", message = "running nodes")
+  void founderThatListsOnlyItselfDoesNotStopTheOthers() throws IOException {
+    try (LocalCluster cluster = createCluster(3)) {
+      LocalNode misconfigured = cluster.getNode(3);
+      Path file = misconfigured.getConfigurationFile();
+      Files.writeString(file, Files.readString(file).replaceAll("member\\.[12]\\..*", ""));
+      bootstrapWithOneReplica(misconfigured);
+      misconfigured.start();
+      Conditions.waitUntil("node 3 leads", () -> hasLedPartition(misconfigured));
+      misconfigured.stop();
+      List<LocalNode> majority = List.of(cluster.getNode(1), cluster.getNode(2));
+      majority.forEach(LocalNode::start);
+      Conditions.waitUntil(
+          "node 1 or 2 leads",
+          () -> majority.stream().anyMatch(ClusterBootstrapTest::hasLedPartition));
+
+      misconfigured.start();
+
+      Conditions.waitUntil(
+          "a node exits", () -> !cluster.getNodes().stream().allMatch(LocalNode::isAlive));
+      assertThat(cluster.getNodes().stream().filter(LocalNode::isAlive))
+          .as("running nodes")
+          .isEqualTo(majority);
+      assertThat(misconfigured.getLogFile()).content().contains("nodes [3]", "nodes [1, 2, 3]");
     }
   }
 
@@ -62,6 +87,22 @@ class ClusterBootstrapTest {
               .doesNotContain(publicSeed);
         }
       }
+    }
+  }
+
+  private void bootstrapWithOneReplica(LocalNode node) throws IOException {
+    Path file = node.getConfigurationFile();
+    Files.writeString(
+        file, Files.readString(file).replaceAll("cluster.replicas *= *3", "cluster.replicas = 1"));
+    Files.move(node.getDataDirectory(), directory.resolve("unused"));
+    DockslipServer.bootstrap(ServerConfiguration.load(file));
+  }
+
+  private static boolean hasLedPartition(LocalNode node) {
+    try {
+      return Files.readString(node.getLogFile()).contains("leads partition");
+    } catch (IOException cause) {
+      throw new UncheckedIOException(cause);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.dockslip.verification.scenarios;
 
 import dev.dockslip.client.ClusterStatus;
 import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.protocol.Placement.MemberState;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
@@ -28,6 +29,15 @@ abstract class RecoveryScenario extends SimulatedScenario {
       getNode(nodeId).start();
     }
     runFor(Duration.ofSeconds(10));
+  }
+
+  void drainNodes(int... nodeIds) {
+    for (int nodeId : nodeIds) {
+      awaitResult(client.getClusterAdmin().setMemberState(nodeId, MemberState.DRAINING));
+      waitUntil(
+          "node " + nodeId + " holds no replica",
+          () -> cluster.findNewestPlacement().listGroups(nodeId).isEmpty());
+    }
   }
 
   /** Processes {@code event} with a new producer, and leaves time for its call. */

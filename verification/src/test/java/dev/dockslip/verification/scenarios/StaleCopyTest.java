@@ -88,9 +88,7 @@ class StaleCopyTest extends RecoveryScenario {
     getNode(3).losePower();
     SimulatedNode replacement = cluster.startReplacement(4, "new-host");
     runFor(Duration.ofSeconds(5));
-    awaitResult(client.getClusterAdmin().setMemberState(3, MemberState.DRAINING));
-    waitUntil(
-        "node 3 holds no replica", () -> cluster.findNewestPlacement().listGroups(3).isEmpty());
+    drainNodes(3);
     runFor(Duration.ofSeconds(5));
     cluster.getNodes().forEach(SimulatedNode::losePower);
     replacement.losePower();
@@ -127,6 +125,30 @@ class StaleCopyTest extends RecoveryScenario {
 
     assertThat(getNode(3).isRunning()).isTrue();
     assertThat(getNode(3).getStatus()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @ExpectedFailure(bugs = "RECOVER-F1", message = "calls are suspended")
+  void moveToANodeThatDeletedARecoveredReplicaStartsNoRecovery(boolean isForced) {
+    List<NodeStorage> copies = copyAndReplaceNode3();
+    getNode(3).replaceStorage(copies.get(2));
+    if (isForced) {
+      getNode(3).forceRecover(Set.of(1, 2));
+    } else {
+      getNode(3).trustStorage();
+    }
+    startNodes(3);
+
+    awaitResult(client.getClusterAdmin().setMemberState(3, MemberState.ACTIVE));
+    drainNodes(4);
+
+    assertThat(readStatus().groups().getFirst().status().callsSuspended())
+        .as("calls are suspended")
+        .isFalse();
+    assertThat(cluster.findNewestPlacement().listGroups())
+        .allMatch(group -> group.recoveries().isEmpty());
+    assertThat(readCount("key")).isEqualTo(2);
   }
 
   @Test
@@ -270,9 +292,7 @@ class StaleCopyTest extends RecoveryScenario {
     startCluster();
     processAndWait("before the move");
     List<NodeStorage> copies = copyStorages(NodeStorage::takeSnapshot);
-    awaitResult(client.getClusterAdmin().setMemberState(3, MemberState.DRAINING));
-    waitUntil(
-        "node 3 holds no replica", () -> cluster.findNewestPlacement().listGroups(3).isEmpty());
+    drainNodes(3);
     processAndWait("after the move");
     return copies;
   }

@@ -1,0 +1,123 @@
+package dev.dockslip.verification.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.testsupport.ExpectedFailure;
+import dev.dockslip.verification.simulation.kernel.NodeStorage;
+import dev.dockslip.verification.simulation.kernel.SimulatedClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Restores of nodes 4 to 6 from copies that predate the move of their partitions to 7 to 9. */
+class FormerReplicaRestoreTest extends RecoveryScenario {
+  private static final List<String> KEYS = createNames("key", 30);
+  private static final List<Integer> NEW_NODE_IDS = List.of(7, 8, 9);
+
+  /** Node 6's has two events per key, and the others have one. */
+  private List<NodeStorage> copies;
+
+  @BeforeEach
+  void copyAndMovePartitions() {
+    startsConsumer = false;
+    foundingNodeCount = 6;
+    joiningNodeCount = 3;
+    partitionCount = 6;
+    startCluster();
+    processEvents(KEYS, "first");
+    runFor(Duration.ofSeconds(3));
+    copies = new ArrayList<>(copyStorages(NodeStorage::copyFiles));
+    processEvents(KEYS, "second");
+    runFor(Duration.ofSeconds(1));
+    copies.set(5, getNode(6).getStorage().copyFiles());
+    drainNodes(4, 5, 6);
+    processEvents(KEYS, "third");
+    assertThat(cluster.findNewestPlacement().partitions())
+        .anyMatch(
+            group -> group.founders().contains(4) && NEW_NODE_IDS.containsAll(group.replicas()));
+    IntStream.rangeClosed(4, 9).forEach(id -> getNode(id).losePower());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @ExpectedFailure(bugs = "RECOVER-F5", message = "partitions without a leader")
+  void newestCopyServesAfterTheLossOfAllNewReplicas(boolean startsNewestLast) {
+    startEmptyNewNodes();
+
+    if (startsNewestLast) {
+      restoreNodes(copies, 4, 5);
+      restoreNodes(copies, 6);
+    } else {
+      restoreNodes(copies, 4, 5, 6);
+    }
+
+    assertMinEventCount(2);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "RECOVER-F5", message = "partitions without a leader")
+  void copiesSurviveARestartWhileTheNewReplicasAreDown() {
+    restoreNodes(copies, 4, 5, 6);
+    List.of(4, 5, 6).forEach(id -> getNode(id).losePower());
+    startNodes(4, 5, 6);
+
+    startEmptyNewNodes();
+
+    assertMinEventCount(2);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "RECOVER-F5", message = "partitions without a leader")
+  void copiesThatStartUntrustedWaitForTheCommand() {
+    startEmptyNewNodes();
+    List.of(4, 5, 6).forEach(id -> getNode(id).replaceStorage(copies.get(id - 1)));
+    startNodes(4, 5, 6);
+    assertThat(listLeaderlessPartitions()).isNotEmpty();
+
+    List.of(4, 5, 6).forEach(id -> getNode(id).losePower());
+    List.of(4, 5, 6).forEach(id -> getNode(id).trustStorage());
+    startNodes(4, 5, 6);
+
+    assertMinEventCount(2);
+  }
+
+  @Test
+  void copiesYieldToIntactNewReplicasThatStartLater() {
+    restoreNodes(copies, 4, 5, 6);
+    getNode(7).replaceStorage(NodeStorage.createEmpty(simulator));
+    startNodes(7);
+
+    startNodes(8, 9);
+
+    assertMinEventCount(3);
+    assertThat(cluster.findNewestPlacement().listGroups())
+        .allMatch(group -> group.recoveries().isEmpty());
+  }
+
+  private void startEmptyNewNodes() {
+    NEW_NODE_IDS.forEach(id -> getNode(id).replaceStorage(NodeStorage.createEmpty(simulator)));
+    startNodes(7, 8, 9);
+  }
+
+  private List<Placement.Partition> listLeaderlessPartitions() {
+    return cluster.findNewestPlacement().partitions().stream()
+        .filter(group -> cluster.findLeader(group.id()).isEmpty())
+        .toList();
+  }
+
+  /** Also checks that the partitions settle on their new nodes, and that no copy is left. */
+  private void assertMinEventCount(int expected) {
+    runFor(Duration.ofSeconds(30));
+    assertThat(listLeaderlessPartitions()).as("partitions without a leader").isEmpty();
+    assertThat(cluster.findNewestPlacement().listGroups()).noneMatch(Placement.Partition::isMoving);
+    client = connectClient(new SimulatedClient(cluster, "new-client"));
+    assertThat(KEYS.stream().mapToInt(this::readCount).min()).hasValue(expected);
+    assertThat(readStatus().nodes()).flatMap(node -> node.waitReasons()).isEmpty();
+  }
+}
