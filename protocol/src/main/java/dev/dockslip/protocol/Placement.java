@@ -223,6 +223,13 @@ public record Placement(
           recoveries);
     }
 
+    /** Adds {@code nodeIds} as replicas, and starts a move that removes them again. */
+    public Partition withLeavingReplicas(List<Integer> nodeIds) {
+      List<Integer> all = Stream.concat(replicas.stream(), nodeIds.stream()).toList();
+      return new Partition(id, firstHash, all, joining, leaving, generation, founders, recoveries)
+          .startMove(getTarget());
+    }
+
     public Partition finishMove() {
       return new Partition(
           id, firstHash, getTarget(), List.of(), List.of(), generation, founders, recoveries);

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.server.cluster.LocalCluster;
 import dev.dockslip.server.cluster.LocalNode;
 import dev.dockslip.server.config.ServerConfiguration;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -38,7 +37,6 @@ class ClusterBootstrapTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "SCALE-F5", message = "running nodes")
   void founderThatListsOnlyItselfDoesNotStopTheOthers() throws IOException {
     try (LocalCluster cluster = createCluster(3)) {
       LocalNode misconfigured = cluster.getNode(3);

@@ -97,7 +97,7 @@ public final class ForcedRecovery {
         && Terms.isBeforeRecovery(log.getTerm(log.getLastIndex()), state.term());
   }
 
-  private static Membership findMembership(
+  static Membership findMembership(
       Placement.Partition group, PartitionLog log, Checkpoint checkpoint) {
     List<Entry> entries = log.getMembershipEntries();
     return entries.isEmpty() || !containsCheckpoint(log, checkpoint)

@@ -40,14 +40,29 @@ final class FoundingQuorum {
   static void checkSettings(int nodeId, Placement own, Placement offered) {
     if (!haveSameFounders(own, offered)) {
       throw new IllegalStateException(
-          "the founders' settings differ: node %d has cluster.partitions = %d and cluster.replicas = %d, and the cluster has %d and %d; these settings, the members and their zones must be equal on all founders. Correct the file, and start the node with an empty data directory"
+          "the founders' settings differ: node %d has cluster.partitions = %d, cluster.replicas = %d and founders %s, and the cluster has %d, %d and %s; these settings, the members and their zones must be equal on all founders. Correct the file, and start the node with an empty data directory"
               .formatted(
                   nodeId,
                   own.partitions().size(),
                   own.getReplicaCount(),
+                  listFounderIds(own),
                   offered.partitions().size(),
-                  offered.getReplicaCount()));
+                  offered.getReplicaCount(),
+                  listFounderIds(offered)));
     }
+  }
+
+  /** Returns whether two placements in use have one cluster id, but differ in their founding. */
+  static boolean areFoundedSeparately(Placement own, Placement offered) {
+    return own.version() > 0
+        && offered.version() > 0
+        && own.clusterId().equals(offered.clusterId())
+        && !haveSameFounders(own, offered);
+  }
+
+  static String describeConflict(int nodeId, Placement own, Placement offered) {
+    return "two clusters have cluster.id = %s: that of node %d was founded by nodes %s, and a peer's by nodes %s. The data of both is unchanged. Choose the cluster to keep, correct the files of the other one's nodes, and start those with empty data directories"
+        .formatted(own.clusterId(), nodeId, listFounderIds(own), listFounderIds(offered));
   }
 
   /** Records the proposal of {@code senderId}, and returns whether a majority agrees now. */
@@ -76,6 +91,10 @@ final class FoundingQuorum {
 
   private static boolean haveSameFounders(Placement first, Placement second) {
     return listFounders(first).equals(listFounders(second));
+  }
+
+  private static List<Integer> listFounderIds(Placement placement) {
+    return listFounders(placement).stream().flatMap(Set::stream).distinct().sorted().toList();
   }
 
   private static List<Set<Integer>> listFounders(Placement placement) {

@@ -7,6 +7,7 @@ import dev.dockslip.engine.replication.PeerMessage.PlacementUpdate;
 import dev.dockslip.protocol.MalformedDataException;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.PlacementFormat;
+import dev.dockslip.protocol.transport.Connection;
 import dev.dockslip.storage.log.LogStore;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -36,6 +37,7 @@ final class HostContext {
   final BootHistory bootHistory;
   final ClockEstimator clockEstimator = new ClockEstimator();
   final Map<Integer, PartitionReplica> replicas = new LinkedHashMap<>();
+  final Map<Integer, RetainedCopy> retainedCopies = new LinkedHashMap<>();
   final Map<Integer, OutboundLink> outboundLinks = new LinkedHashMap<>();
 
   /** What members have reported of themselves while no controller could commit it, by id. */
@@ -112,9 +114,23 @@ final class HostContext {
             TimeUnit.NANOSECONDS.toMillis(environment.wallClockNanos().getAsLong()));
   }
 
-  /** Offers a peer's placement. One whose format is too new stops the node, and is not stored. */
-  void handlePlacementUpdate(PlacementUpdate update) {
-    offerPlacement(PlacementFormat.decodePlacement(update.encodedPlacement(), maxFormatVersion));
+  /**
+   * Offers the placement that a peer has sent on {@code connection}. One whose format is too new
+   * stops the node, and one with other founders ends the connection. Neither is stored.
+   */
+  void handlePlacementUpdate(Connection connection, PlacementUpdate update) {
+    Placement offered =
+        PlacementFormat.decodePlacement(update.encodedPlacement(), maxFormatVersion);
+    if (FoundingQuorum.areFoundedSeparately(placement, offered)) {
+      String error = FoundingQuorum.describeConflict(nodeId, placement, offered);
+      if (offered.findMember(nodeId) != null) {
+        // The other cluster's clients would get this node's answers.
+        throw new IllegalStateException(error);
+      }
+      connection.send(PeerMessage.encodeFrame(new PlacementUpdate(placement)));
+      throw new MalformedDataException(error);
+    }
+    offerPlacement(offered);
   }
 
   /** Adopts and stores {@code offered} unless it is outdated. See {@link HistoryGuard}. */

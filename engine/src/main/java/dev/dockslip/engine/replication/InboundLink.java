@@ -82,13 +82,13 @@ final class InboundLink implements PeerConnections.Handler {
       case Progress progress -> handleProgress(progress.position());
       case Raft raft -> {
         PartitionReplica replica = host.findSharedReplica(raft.partition(), peerId);
-        if (replica != null) {
+        if (!RetainedCopy.handleMessage(host, peerId, raft) && replica != null) {
           replica.handleMessage(peerId, raft.message());
         }
       }
       case Application application -> listener.onNodeMessage(peerId, application.payload());
       case PeerMessage.Relayed relayed -> handleRelayed(relayed);
-      case PlacementUpdate update -> host.handlePlacementUpdate(update);
+      case PlacementUpdate update -> host.handlePlacementUpdate(requireNonNull(connection), update);
       case Ping ping -> {
         sendReply(new Pong(ping.timestamp(), host.environment.wallClockNanos().getAsLong()));
         sendPlacementIfNewer(ping.placementVersion());

@@ -1,7 +1,12 @@
 package dev.dockslip.engine.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.raft.HardState;
+import dev.dockslip.raft.Terms;
 import dev.dockslip.storage.log.PartitionLog;
+import dev.dockslip.storage.state.Checkpoint;
 import dev.dockslip.storage.state.PartitionStore;
 import dev.dockslip.storage.state.StateStore;
 import java.util.HashMap;
@@ -14,9 +19,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Creates and deletes this node's replicas, as the placement assigns them.
  *
- * <p>A deleted replica keeps its term and is marked as recovering, and so is every replica that is
- * created later. If the node gets the same group again, it therefore votes only after it has caught
- * up, whatever an interrupted deletion has left of the log and the rows.
+ * <p>A deleted replica is marked as recovering, and so is every replica that is created later. If
+ * the node gets the same group again, it therefore votes only after it has caught up, whatever an
+ * interrupted deletion has left of the log and the rows.
  */
 final class LocalReplicas {
   private static final Logger LOGGER = LoggerFactory.getLogger(LocalReplicas.class);
@@ -41,6 +46,10 @@ final class LocalReplicas {
     for (Placement.Partition group : host.placement.listGroups()) {
       if (group.replicas().contains(host.nodeId)) {
         createReplica(group, stateStore.openPartition(group.id()));
+      } else if (host.logStore.getLog(group.id()).getLastIndex() > 0 && canRetainCopies()) {
+        try (PartitionStore store = stateStore.openPartition(group.id())) {
+          retainCopy(group, store.getCheckpoint(), host.metadata.getHardState(group.id()));
+        }
       } else if (group.generation() > 0) {
         deleteData(group.id());
       }
@@ -53,14 +62,33 @@ final class LocalReplicas {
       Placement.Partition assignment = host.placement.getGroup(group.id());
       PartitionReplica replica = host.replicas.get(group.id());
       if (!assignment.replicas().contains(host.nodeId)) {
-        deleteReplica(group.id());
+        removeReplica(assignment);
       } else if (replica != null) {
         replica.setAssignment(assignment);
       }
     }
     for (Placement.Partition group : host.placement.listGroups(host.nodeId)) {
       if (!host.replicas.containsKey(group.id()) && !openings.containsKey(group.id())) {
+        if (host.retainedCopies.remove(group.id()) == null) {
+          host.metadata.setRecovering(group.id(), true);
+        } else if (group.joining().contains(host.nodeId)) {
+          deleteData(group.id()); // The controller moves only a group that has a leader.
+        }
         openNewReplica(group.id());
+      }
+    }
+  }
+
+  /** Deletes each {@link RetainedCopy} that is superseded, and lets the others poll. */
+  void pollRetainedCopies() {
+    for (int group : List.copyOf(host.retainedCopies.keySet())) {
+      RetainedCopy copy = requireNonNull(host.retainedCopies.get(group));
+      if (copy.isSuperseded()) {
+        LOGGER.info("Node {} deletes its superseded copy of partition {}", host.nodeId, group);
+        host.retainedCopies.remove(group);
+        deleteData(group);
+      } else {
+        copy.pollReplicas();
       }
     }
   }
@@ -75,7 +103,6 @@ final class LocalReplicas {
   }
 
   private void openNewReplica(int group) {
-    host.metadata.setRecovering(group, true);
     Object opening = new Object();
     openings.put(group, opening);
     getStoreExecutor(group)
@@ -106,19 +133,42 @@ final class LocalReplicas {
     replica.announceStore();
   }
 
-  private void deleteReplica(int group) {
-    LOGGER.info("Node {} deletes its replica of partition {}", host.nodeId, group);
-    openings.remove(group);
-    PartitionReplica replica = host.replicas.remove(group);
+  private void removeReplica(Placement.Partition group) {
+    openings.remove(group.id());
+    PartitionReplica replica = host.replicas.remove(group.id());
     if (replica != null) {
+      Checkpoint checkpoint = replica.findRestoredCheckpoint();
+      HardState state = host.metadata.getHardState(group.id());
       replica.close();
+      if (checkpoint != null && canRetainCopies()) {
+        retainCopy(group, checkpoint, state);
+        return;
+      }
     }
-    deleteData(group);
+    LOGGER.info("Node {} deletes its replica of partition {}", host.nodeId, group.id());
+    deleteData(group.id());
+  }
+
+  private boolean canRetainCopies() {
+    return host.placement.formatVersion() >= RetainedCopy.MIN_FORMAT_VERSION;
+  }
+
+  /** The copy may vote later only if an operator's command has given it a recovery id. */
+  private void retainCopy(Placement.Partition group, Checkpoint checkpoint, HardState state) {
+    host.metadata.putHardState(
+        group.id(), state.withRecovering(state.recovering() || state.restoreId() == 0));
+    host.retainedCopies.put(group.id(), new RetainedCopy(host, group, checkpoint));
   }
 
   private void deleteData(int group) {
     PartitionLog log = host.logStore.getLog(group);
-    host.metadata.setRecovering(group, true);
+    HardState state = host.metadata.getHardState(group);
+    if (Terms.getRecoveryId(state.term()) > 0 || !state.lostIds().isEmpty()) {
+      // The group may not know this recovery, and a later replica on this node would start it.
+      host.metadata.putHardState(group, HardState.LOST);
+    } else {
+      host.metadata.setRecovering(group, true);
+    }
     if (log.getLastIndex() > 0) {
       log.reset(0, 0);
     }

@@ -48,7 +48,7 @@ public final class LogTrust {
     if (placement == null) {
       throw new IllegalStateException("the log of node " + nodeId + " holds no placement");
     }
-    for (Placement.Partition group : placement.listGroups(nodeId)) {
+    for (Placement.Partition group : listStoredGroups(logStore, nodeId, placement)) {
       startRecoveryTerm(metadata, group.id(), /* checkpointTerm= */ 0, now);
     }
     // A boot number above those of all lost boots outdates the positions that peers remember.
@@ -80,8 +80,7 @@ public final class LogTrust {
       case CORRUPT -> host.metadata.putLossCause(DataLossCause.CORRUPT);
       case COPIED -> {
         host.metadata.putLossCause(DataLossCause.COPIED);
-        host.placement
-            .listGroups(host.nodeId)
+        listStoredGroups(host.logStore, host.nodeId, host.placement)
             .forEach(group -> host.metadata.setRecovering(group.id(), true));
         forgetPeerPositions(host.metadata, host.placement);
       }
@@ -90,6 +89,16 @@ public final class LogTrust {
       host.bootHistory.restartAfter(DiskPosition.UNKNOWN);
     }
     host.logStore.markIntact();
+  }
+
+  /** Returns the groups of which the node has a replica or a {@link RetainedCopy}. */
+  private static List<Placement.Partition> listStoredGroups(
+      LogStore logStore, int nodeId, Placement placement) {
+    return placement.listGroups().stream()
+        .filter(
+            group ->
+                group.replicas().contains(nodeId) || logStore.getLog(group.id()).getLastIndex() > 0)
+        .toList();
   }
 
   /** A backup's peer positions can predate a loss that the peer has since recovered from. */

@@ -250,7 +250,7 @@ final class OutboundLink implements PeerConnections.Handler {
       case Pong pong when now - pong.timestamp() >= 0 ->
           host.clockEstimator.addSample(peerId, pong.timestamp(), pong.wallClockNanos(), now);
       case PlacementUpdate _ when host.isRemoved(peerId) -> {}
-      case PlacementUpdate update -> host.handlePlacementUpdate(update);
+      case PlacementUpdate update -> host.handlePlacementUpdate(requireNonNull(connection), update);
       default -> throw message.createUnexpectedError();
     }
   }

@@ -301,6 +301,23 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     return raft.isAwaitingFirstElection();
   }
 
+  /**
+   * Returns the checkpoint of a restored replica that has followed no leader since it was opened,
+   * so that nothing writes to its rows. Returns null for any other replica.
+   */
+  @Nullable Checkpoint findRestoredCheckpoint() {
+    boolean isRestored =
+        isRecovering()
+            ? host.metadata.getLossCause() == DataLossCause.COPIED && raft.getLeaderId() == 0
+            : isAwaitingFirstElection();
+    return isRestored
+            && log.getLastIndex() > 0
+            && raft.getCommitIndex() == openedIndex
+            && !snapshots.isInstalling()
+        ? store.getCheckpoint()
+        : null;
+  }
+
   @Nullable BlockingVoters findBlockingVoters() {
     return raft.findBlockingVoters();
   }

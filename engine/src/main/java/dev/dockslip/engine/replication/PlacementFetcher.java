@@ -48,7 +48,7 @@ final class PlacementFetcher implements PeerConnections.Handler {
     }
     host.connections.close(connection);
     if (!host.isRemoved(connection.getCertifiedNodeId())) {
-      host.handlePlacementUpdate(update);
+      host.handlePlacementUpdate(connection, update);
     }
   }
 

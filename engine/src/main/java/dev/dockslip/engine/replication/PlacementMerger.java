@@ -50,9 +50,27 @@ final class PlacementMerger {
     if (offered.version() > current.version() && merged.equals(offered)) {
       return offered;
     }
-    // Nodes that merge at the same time get equal versions only for equal results.
-    int hash = Arrays.hashCode(PlacementFormat.encodePlacement(merged));
-    return merged.withVersion(offered.version() + VERSION_STEP + Math.floorMod(hash, VERSION_STEP));
+    return advanceVersion(merged);
+  }
+
+  /** Returns a successor of {@code current} that has {@code group}, and spreads like a merge. */
+  static Placement replaceGroup(Placement current, Placement.Partition group) {
+    UnaryOperator<Placement.Partition> chooser = other -> other.id() == group.id() ? group : other;
+    return advanceVersion(
+        new Placement(
+            current.clusterId(),
+            current.version(),
+            current.formatVersion(),
+            current.members(),
+            current.partitions().stream().map(chooser).toList(),
+            chooser.apply(current.controlGroup())));
+  }
+
+  /** Nodes that change the placement at the same time get equal versions only for equal results. */
+  private static Placement advanceVersion(Placement placement) {
+    int hash = Arrays.hashCode(PlacementFormat.encodePlacement(placement));
+    return placement.withVersion(
+        placement.version() + VERSION_STEP + Math.floorMod(hash, VERSION_STEP));
   }
 
   /** Returns whether {@code later} can follow {@code earlier} in one history. */

@@ -351,6 +351,9 @@ public final class ReplicationHost {
       // Any member may know of later replicas, or be about to recover from former ones.
       host.placement.members().forEach(member -> exchangePlacement(member.id()));
     }
+    if (tickCount % PLACEMENT_EXCHANGE_INTERVAL_TICKS == 0) {
+      localReplicas.pollRetainedCopies();
+    }
     if (tickCount % RECOVERY_WARNING_INTERVAL_TICKS == RECOVERY_WARNING_DELAY_TICKS) {
       warnIfWaiting();
     }

@@ -45,6 +45,9 @@ final class WaitReasons {
         groupsByReason.computeIfAbsent(reason, _ -> new ArrayList<>()).add(group.id());
       }
     }
+    host.retainedCopies.forEach(
+        (group, copy) ->
+            groupsByReason.computeIfAbsent(copy.describeWait(), _ -> new ArrayList<>()).add(group));
     groupsByReason.forEach((reason, groups) -> reasons.add(formatGroups(groups) + ": " + reason));
     return reasons;
   }
@@ -56,13 +59,19 @@ final class WaitReasons {
     }
     BlockingVoters voters = replica.findBlockingVoters();
     if (voters != null && (replica.isRecovering() || replica.getLeaderId() == 0)) {
-      return describeVoters(voters);
+      // An empty or restored replica polls voters that a move may have replaced.
+      if (group.replicas().containsAll(voters.nodeIds())) {
+        return describeVoters(voters);
+      }
     }
     if (replica.getLeaderId() == 0) {
       List<Integer> unreachableIds =
           group.replicas().stream().filter(id -> !host.isConnected(id)).sorted().toList();
       return "no leader; an election needs a majority of intact replicas"
-          + (unreachableIds.isEmpty() ? "" : ", and nodes " + unreachableIds + " are unreachable");
+          + (unreachableIds.isEmpty() ? "" : ", and nodes " + unreachableIds + " are unreachable")
+          + (voters == null
+              ? ""
+              : "; if a majority has lost its data, run 'dockslip trust-data-directory' on each copy, or else 'dockslip force-recover' on a survivor");
     }
     if (replica.isRecovering()) {
       return "copying from the leader";

@@ -3,7 +3,6 @@ package dev.dockslip.verification.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.protocol.Placement;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import java.time.Duration;
@@ -46,7 +45,6 @@ class FormerReplicaRestoreTest extends RecoveryScenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedFailure(bugs = "RECOVER-F5", message = "partitions without a leader")
   void newestCopyServesAfterTheLossOfAllNewReplicas(boolean startsNewestLast) {
     startEmptyNewNodes();
 
@@ -61,7 +59,6 @@ class FormerReplicaRestoreTest extends RecoveryScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "RECOVER-F5", message = "partitions without a leader")
   void copiesSurviveARestartWhileTheNewReplicasAreDown() {
     restoreNodes(copies, 4, 5, 6);
     List.of(4, 5, 6).forEach(id -> getNode(id).losePower());
@@ -73,7 +70,6 @@ class FormerReplicaRestoreTest extends RecoveryScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "RECOVER-F5", message = "partitions without a leader")
   void copiesThatStartUntrustedWaitForTheCommand() {
     startEmptyNewNodes();
     List.of(4, 5, 6).forEach(id -> getNode(id).replaceStorage(copies.get(id - 1)));

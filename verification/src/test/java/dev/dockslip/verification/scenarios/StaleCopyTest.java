@@ -129,7 +129,6 @@ class StaleCopyTest extends RecoveryScenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedFailure(bugs = "RECOVER-F1", message = "calls are suspended")
   void moveToANodeThatDeletedARecoveredReplicaStartsNoRecovery(boolean isForced) {
     List<NodeStorage> copies = copyAndReplaceNode3();
     getNode(3).replaceStorage(copies.get(2));
