@@ -119,7 +119,8 @@ public final class Node {
             environment.eventLoop(),
             environment.serviceTransport(),
             environment.random(),
-            metrics);
+            metrics,
+            settings.maxBufferBytes());
     shutdown = new GracefulShutdown(nodeId, replication, environment.eventLoop());
     previews = new Previews(environment.eventLoop());
     shortages = new ShortageReports(nodeId, environment, replication::sendToNode);
@@ -147,10 +148,13 @@ public final class Node {
   }
 
   /**
-   * Returns whether every local replica votes and has a leader that serves, unless it is moving.
+   * Returns whether every local replica votes and has a leader that serves, unless it is moving. A
+   * removed node is never ready.
    */
   public boolean isReady() {
-    return replication.isCaughtUp() && partitions.areReady();
+    return replication.isCaughtUp()
+        && partitions.areReady()
+        && !partitions.getPlacement().isRemoved(nodeId);
   }
 
   /** Returns the replication layer, for its status and for leadership transfers. */
