@@ -22,8 +22,9 @@ final class FailedInputScan {
 
   void start(String producer, long firstPosition, IntToLongFunction lastPositions) {
     var unused =
-        new ClusterAdmin(router)
-            .checkNodeSupport(Request.ListFailedInputs.MIN_FORMAT_VERSION)
+        router
+            .getFormatSupport()
+            .checkVersion(Request.ListFailedInputs.MIN_FORMAT_VERSION, router.getRequestTimeout())
             .whenComplete(
                 (isSupported, failure) -> {
                   if (failure != null) {
@@ -31,7 +32,7 @@ final class FailedInputScan {
                   } else if (isSupported.isEmpty()) {
                     result.completeExceptionally(
                         new DockslipException(
-                            DockslipException.Reason.TIMEOUT,
+                            DockslipException.Reason.ACCESS_DENIED,
                             "the earlier failures of producer '%s' are unknown: the cluster has format 2, and no node reported its release; finish the upgrade, or use a token with the role consume"
                                 .formatted(producer)));
                   } else if (isSupported.get()) {
