@@ -88,6 +88,15 @@ final class ClockEstimator {
   /** The bounds from before this time cannot be derived, or do not hold any longer. */
   private long evidenceStartTime;
 
+  void addPong(int nodeId, PeerMessage.Pong pong, long now) {
+    if (pong.monotonicNanos().isPresent()) {
+      addSample(
+          nodeId, pong.timestamp(), pong.wallClockNanos(), pong.monotonicNanos().getAsLong(), now);
+    } else {
+      addSample(nodeId, pong.timestamp(), pong.wallClockNanos(), now);
+    }
+  }
+
   /** Records that a node's clock showed {@code wallClockNanos} between two monotonic times. */
   void addSample(int nodeId, long startTime, long wallClockNanos, long endTime) {
     addIntervals(nodeId, Interval.fromSample(startTime, wallClockNanos, endTime), null);

@@ -14,6 +14,7 @@ import dev.dockslip.protocol.transport.Connection;
 import dev.dockslip.raft.Message;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -160,7 +161,13 @@ final class InboundLink implements PeerConnections.Handler {
   }
 
   private void sendPong(Ping ping) {
-    sendReply(new Pong(ping.timestamp(), host.environment.wallClockNanos().getAsLong()));
+    sendReply(
+        new Pong(
+            ping.timestamp(),
+            host.environment.wallClockNanos().getAsLong(),
+            host.placement.formatVersion() >= Pong.MIN_MONOTONIC_FORMAT_VERSION
+                ? OptionalLong.of(host.loop.getNanoTime())
+                : OptionalLong.empty()));
   }
 
   private void reportDelay() {
