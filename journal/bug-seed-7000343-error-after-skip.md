@@ -10,3 +10,6 @@ an invocation that had been skipped, as in UPGRADE-F8.
 **Test.** `PauseErrorTest.skipLeavesOnlyTheErrorOfTheUnresolvedCall`.
 
 **Cost and limits.** None known.
+
+The checker `FailuresHaveCause` did not know the wording for a key's next unresolved call, and failed 3 of 1,200 new seeds (5010, 5743
+and 6058). It now accepts it after a call of the same key has reached its deadline.

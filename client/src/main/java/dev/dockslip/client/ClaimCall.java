@@ -32,17 +32,14 @@ final class ClaimCall {
 
   void start(Duration timeout) {
     long startTimeNanos = router.getLoop().getNanoTime();
-    var check =
-        router
-            .getFormatSupport()
-            .checkVersion(Request.ConditionalClaim.MIN_FORMAT_VERSION, timeout);
+    var check = router.getFormatSupport().checkFormat3(timeout);
     formatCheck = check;
     var unused =
         check.whenComplete(
             (isSupported, failure) -> {
               if (failure == null) {
                 sendClaim(
-                    isSupported.orElse(false),
+                    isSupported,
                     timeout.minusNanos(router.getLoop().getNanoTime() - startTimeNanos));
               } else if (!check.isCancelled()) {
                 onFailure.accept((DockslipException) failure);

@@ -24,18 +24,12 @@ final class FailedInputScan {
     var unused =
         router
             .getFormatSupport()
-            .checkVersion(Request.ListFailedInputs.MIN_FORMAT_VERSION, router.getRequestTimeout())
+            .checkFormat3(router.getRequestTimeout())
             .whenComplete(
                 (isSupported, failure) -> {
                   if (failure != null) {
                     result.completeExceptionally(failure);
-                  } else if (isSupported.isEmpty()) {
-                    result.completeExceptionally(
-                        new DockslipException(
-                            DockslipException.Reason.ACCESS_DENIED,
-                            "the earlier failures of producer '%s' are unknown: the cluster has format 2, and no node reported its release; finish the upgrade, or use a token with the role consume"
-                                .formatted(producer)));
-                  } else if (isSupported.get()) {
+                  } else if (isSupported) {
                     requestFirstPages(producer, firstPosition, lastPositions);
                   } else {
                     result.complete(null);

@@ -6,7 +6,6 @@ import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * dead member, lags behind its nodes. Used on the event loop only.
  */
 final class FormatSupport {
+  private static final int FORMAT_VERSION = 3;
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(2);
 
   private final Router router;
@@ -27,20 +27,19 @@ final class FormatSupport {
   }
 
   /**
-   * Returns whether the nodes support format {@code minVersion}, or nothing if the token may not
-   * ask. Fails if no node answers within {@code timeout}. Cancelling the result ends the queries.
+   * Returns whether the nodes support format 3. Fails if no node answers within {@code timeout}.
+   * Cancelling the result ends the queries.
    */
-  CompletableFuture<Optional<Boolean>> checkVersion(int minVersion, Duration timeout) {
-    if (router.getPlacement().formatVersion() >= minVersion) {
-      return completedFuture(Optional.of(true));
+  CompletableFuture<Boolean> checkFormat3(Duration timeout) {
+    if (router.getPlacement().formatVersion() >= FORMAT_VERSION) {
+      return completedFuture(true);
     }
-    CompletableFuture<Optional<Boolean>> result = new CompletableFuture<>();
-    queryNodes(minVersion, timeout, result);
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    queryNodes(timeout, result);
     return result;
   }
 
-  private void queryNodes(
-      int minVersion, Duration timeout, CompletableFuture<Optional<Boolean>> result) {
+  private void queryNodes(Duration timeout, CompletableFuture<Boolean> result) {
     if (statusQuery == null || statusQuery.isDone()) {
       statusQuery =
           new ClusterAdmin(router)
@@ -56,7 +55,7 @@ final class FormatSupport {
               if (failure != null) {
                 result.completeExceptionally(failure);
               } else if (!responses.isEmpty()) {
-                completeCheck(minVersion, responses, result);
+                result.complete(responses.stream().allMatch(FormatSupport::showsFormat3));
               } else if (timeout.compareTo(QUERY_TIMEOUT) <= 0) {
                 result.completeExceptionally(
                     new DockslipException(
@@ -66,37 +65,15 @@ final class FormatSupport {
                                 .map(router::describeLink)
                                 .toList()));
               } else if (!result.isDone()) {
-                queryNodes(minVersion, timeout.minus(QUERY_TIMEOUT), result);
+                queryNodes(timeout.minus(QUERY_TIMEOUT), result);
               }
             });
   }
 
-  private void completeCheck(
-      int minVersion, List<Response> responses, CompletableFuture<Optional<Boolean>> result) {
-    Optional<Boolean> isSupported =
-        responses.stream()
-            .filter(Response.NodeStatus.class::isInstance)
-            .map(status -> ((Response.NodeStatus) status).maxFormatVersion() >= minVersion)
-            .reduce(Boolean::logicalAnd);
-    if (isSupported.isPresent()) {
-      result.complete(isSupported);
-      return;
-    }
-    // A new cluster raises its format within this time.
-    var unused =
-        router
-            .getLoop()
-            .startDelay(QUERY_TIMEOUT)
-            .whenComplete(
-                (done, failure) -> {
-                  if (failure != null) {
-                    result.completeExceptionally(failure);
-                  } else {
-                    result.complete(
-                        router.getPlacement().formatVersion() >= minVersion
-                            ? Optional.of(true)
-                            : Optional.empty());
-                  }
-                });
+  private static boolean showsFormat3(Response response) {
+    return response instanceof Response.NodeStatus status
+        ? status.maxFormatVersion() >= FORMAT_VERSION
+        : response instanceof Response.Failure refusal
+            && refusal.message().endsWith(Request.GetNodeStatus.FORMAT_3_SUFFIX);
   }
 }

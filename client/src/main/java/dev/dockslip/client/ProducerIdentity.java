@@ -37,6 +37,17 @@ record ProducerIdentity(
     return position;
   }
 
+  ProducerIdentity withInstanceIdInBatches() {
+    return new ProducerIdentity(
+        name,
+        anonymous,
+        epoch,
+        instanceId,
+        /* sendsInstanceId= */ true,
+        resumePosition,
+        partitionStates);
+  }
+
   /** Returns {@link Request.Produce#instanceId}. */
   long getBatchInstanceId() {
     return sendsInstanceId ? instanceId : 0;

@@ -42,13 +42,13 @@ final class ProducerOpening {
     var unused =
         router
             .getFormatSupport()
-            .checkVersion(Request.OpenNamedProducer.MIN_FORMAT_VERSION, router.getRequestTimeout())
+            .checkFormat3(router.getRequestTimeout())
             .whenComplete(
                 (isSupported, failure) -> {
                   if (failure != null) {
                     result.completeExceptionally(failure);
                   } else {
-                    opensConditionally = isSupported.orElse(false);
+                    opensConditionally = isSupported;
                     openPartition(firstPartition, name, ALLOCATE_EPOCH);
                   }
                 });

@@ -28,7 +28,7 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
 
   private final Router router;
   private final ProducerSettings settings;
-  private final ProducerIdentity identity;
+  private volatile ProducerIdentity identity;
   private final ProducerBuffer buffer;
   private final Map<Integer, PartitionSender> senders = new LinkedHashMap<>();
   private final ArrayDeque<Flush> flushes = new ArrayDeque<>();
@@ -207,6 +207,9 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
 
   @Override
   public void onTick(long nowNanos) {
+    if (!identity.anonymous() && !identity.sendsInstanceId() && hasEpochsOfPositions()) {
+      identity = identity.withInstanceIdInBatches();
+    }
     for (PartitionSender sender : senders.values()) {
       sender.checkDeadlines(nowNanos);
       if (failure != null) {

@@ -46,7 +46,9 @@ final class ScriptedCluster implements Network {
   private final List<Response.Leader> leaders =
       new ArrayList<>(List.of(new Response.Leader(0, 1, 1), new Response.Leader(1, 1, 2)));
   private final List<Exchange<?>> exchanges = new ArrayList<>();
-  boolean forbidsStatus;
+
+  /** The message with which the nodes refuse to report their status, or null. */
+  String statusRefusal;
 
   DockslipClient connectClient() {
     return getResult(
@@ -243,8 +245,8 @@ final class ScriptedCluster implements Network {
         responder.accept(node.getMetadata());
       } else if (frame.message() instanceof Request.GetNodeStatus) {
         responder.accept(
-            forbidsStatus
-                ? new Response.Failure(ErrorCode.FORBIDDEN, "missing role")
+            statusRefusal != null
+                ? new Response.Failure(ErrorCode.FORBIDDEN, statusRefusal)
                 : createNodeStatus(placement, node.id));
       } else {
         exchanges.add(

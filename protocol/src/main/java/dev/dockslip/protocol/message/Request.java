@@ -29,7 +29,12 @@ public sealed interface Request extends Message {
   record WatchPreviews(String output, String key, boolean enabled) implements Request {}
 
   /** Answered at once by {@link Response.NodeStatus}. */
-  record GetNodeStatus() implements Request {}
+  record GetNodeStatus() implements Request {
+    /**
+     * Ends the message of {@code FORBIDDEN}, since a client of any role needs to know the format.
+     */
+    public static final String FORMAT_3_SUFFIX = "; the node supports format 3";
+  }
 
   /**
    * Drains, reactivates or removes a node. The leader of the control group answers with {@link

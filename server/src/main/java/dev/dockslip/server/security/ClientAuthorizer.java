@@ -127,6 +127,9 @@ final class ClientAuthorizer implements ConnectionListener {
       node.onFrame(connection, frame);
     } else if (connection.isWritable()) {
       String message = token.describeMissingRole(header.type().getSimpleName(), role);
+      if (header.type() == Request.GetNodeStatus.class) {
+        message += Request.GetNodeStatus.FORMAT_3_SUFFIX;
+      }
       sendFailure(connection, header.requestId(), ErrorCode.FORBIDDEN, message);
     } else {
       connection.close();

@@ -65,6 +65,21 @@ class ResumePositionTest extends SimulatedScenario {
   @Test
   void instanceOfAnEarlierClusterCannotStoreItsPosition() {
     startSource();
+
+    assertSourceIsFencedByANewFounding();
+  }
+
+  @Test
+  void instanceFromBeforeTheUpgradeCannotStoreItsPositionInALaterCluster() {
+    maxFormatVersion = FormatVersions.MIN;
+    startSource();
+    cluster.getNodes().forEach(node -> node.setMaxFormatVersion(FormatVersions.MAX));
+    restartAllNodes(Duration.ofSeconds(1));
+
+    assertSourceIsFencedByANewFounding();
+  }
+
+  private void assertSourceIsFencedByANewFounding() {
     submitEvents(1, EVENT_COUNT);
     Producer oldInstance = source;
     runFor(Duration.ofSeconds(10));

@@ -90,6 +90,13 @@ final class FailuresHaveCause implements Checker {
           .anyMatch(
               stop -> pause.error().contains(stop.getKey()) && stop.getValue() < pause.timeNanos());
     }
+    // Resolving one call reveals the key's next one, whose cause is not stored.
+    if (pause.error().contains("has ended with an unknown outcome")) {
+      return run.getHistory().pauses.stream()
+          .filter(earlier -> earlier.key().equals(pause.key()))
+          .filter(earlier -> earlier.timeNanos() < pause.timeNanos())
+          .anyMatch(earlier -> earlier.error().contains("reached its deadline"));
+    }
     return EXTERNAL_CAUSE.matcher(pause.error()).find();
   }
 }
