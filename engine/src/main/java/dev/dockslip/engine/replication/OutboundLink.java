@@ -254,7 +254,7 @@ final class OutboundLink implements PeerConnections.Handler {
         host.getPeerDelay(peerId).addPong(pong.timestamp(), now);
       }
       case PlacementUpdate _ when host.isRemoved(peerId) -> {}
-      case PlacementUpdate update -> host.handlePlacementUpdate(update);
+      case PlacementUpdate update -> host.handlePlacementUpdate(requireNonNull(connection), update);
       default -> throw message.createUnexpectedError();
     }
   }
