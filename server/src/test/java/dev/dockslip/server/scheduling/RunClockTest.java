@@ -3,7 +3,14 @@ package dev.dockslip.server.scheduling;
 import static dev.dockslip.server.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandleProxies;
+import java.lang.invoke.MethodHandles;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.channels.Pipe;
@@ -12,6 +19,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 /** Samples a real thread at virtual times, in which it gets almost no CPU time. */
 class RunClockTest {
@@ -61,6 +70,24 @@ class RunClockTest {
 
       assertThat(takeSamples(/* isSuspended= */ false).getWaitNanos()).isZero();
     }
+  }
+
+  @Test
+  @EnabledOnOs({OS.LINUX, OS.MAC})
+  @ExpectedFailure(bugs = "OVERLOAD-F9", message = "timed out waiting until all time")
+  @SuppressWarnings("restricted")
+  void threadThatPollsInANativeLibraryIsChargedAllTime() {
+    Linker linker = Linker.nativeLinker();
+    MethodHandle sleep =
+        linker.downcallHandle(
+            linker.defaultLookup().findOrThrow("usleep"),
+            FunctionDescriptor.ofVoid(ValueLayout.JAVA_INT));
+    startLoop(
+        MethodHandleProxies.asInterfaceInstance(
+            Runnable.class, MethodHandles.insertArguments(sleep, 0, 100_000)));
+
+    waitUntil(
+        "all time is charged", () -> takeSamples(/* isSuspended= */ false).getWaitNanos() == 0);
   }
 
   private static void readByte(Pipe.SourceChannel source) {

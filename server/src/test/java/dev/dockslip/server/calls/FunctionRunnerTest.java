@@ -1,0 +1,193 @@
+package dev.dockslip.server.calls;
+
+import static dev.dockslip.server.Conditions.awaitResult;
+import static dev.dockslip.server.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.api.ServiceEndpoint;
+import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.server.application.ApplicationClassLoader;
+import dev.dockslip.testsupport.ExpectedFailure;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class FunctionRunnerTest {
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+  private static final Duration LONG_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration SHORT_TIMEOUT = Duration.ofMillis(500);
+
+  private final FunctionRunner runner = new FunctionRunner();
+  private final AtomicInteger computingCount = new AtomicInteger();
+  private volatile boolean isReleased;
+
+  /** Runs an action under a {@link Lock}, or under the monitor of another object. */
+  public static final class CriticalSection implements BiConsumer<Object, Runnable> {
+    @Override
+    public void accept(Object target, Runnable action) {
+      if (target instanceof Lock lock) {
+        lock.lock();
+        try {
+          action.run();
+        } finally {
+          lock.unlock();
+        }
+      } else {
+        synchronized (target) {
+          action.run();
+        }
+      }
+    }
+  }
+
+  private static final class SlowClient {
+    static final boolean IS_CONNECTED = openConnection();
+
+    private static boolean openConnection() {
+      try {
+        // On a loaded machine, the timeout may precede the initializer.
+        boolean wasInterrupted = Thread.interrupted();
+        Thread.sleep(SHORT_TIMEOUT.multipliedBy(2));
+        if (wasInterrupted) {
+          Thread.currentThread().interrupt();
+        }
+        return true;
+      } catch (InterruptedException _) {
+        return false;
+      }
+    }
+  }
+
+  @AfterEach
+  void endFunctions() {
+    isReleased = true;
+    runner.close();
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "OVERLOAD-F7", message = "computing functions")
+  void functionsWaitForCoresAfterAMonitor() throws Exception {
+    checkComputingCountAfterLock(new Object());
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "OVERLOAD-F7", message = "computing functions")
+  void functionsWaitForCoresAfterAReentrantLock() throws Exception {
+    checkComputingCountAfterLock(new ReentrantLock());
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "OVERLOAD-F4", message = "initializer was interrupted")
+  void timeoutInterruptsOnlyAfterAClassInitializer() {
+    var endpoint =
+        new ServiceEndpoint.Local(
+            (_, request) -> {
+              if (!SlowClient.IS_CONNECTED) {
+                throw new IOException("the initializer was interrupted");
+              }
+              new CountDownLatch(1).await();
+              return request;
+            });
+
+    assertThat(awaitResult(startUntilRun(endpoint, "id")).toString())
+        .contains("InterruptedException");
+  }
+
+  /** This class has no polls, like those of the JDK. */
+  @Test
+  @ExpectedFailure(bugs = "OVERLOAD-F10", message = "timed out waiting until a retry")
+  void callIsNotRepeatedWhileAnAttemptIgnoresItsStop() {
+    var _ = startUntilRun(createEndpoint(this::computeUntilReleased), "id");
+    waitUntil("the function computes", () -> computingCount.get() == 1);
+    ServiceEndpoint.Local endpoint = createEndpoint(() -> {});
+
+    waitUntil(
+        "a retry reports the violation",
+        () ->
+            awaitResult(startAttempt(endpoint, LONG_TIMEOUT, "id"))
+                instanceof AttemptResult.Violated);
+
+    assertThat(awaitResult(startAttempt(endpoint, LONG_TIMEOUT, "other-id")))
+        .isInstanceOf(AttemptResult.Definite.class);
+  }
+
+  private void checkComputingCountAfterLock(Object lock) throws Exception {
+    @SuppressWarnings("unchecked")
+    var section =
+        (BiConsumer<Object, Runnable>)
+            ApplicationClassLoader.createForClassPath()
+                .loadClass(CriticalSection.class.getName())
+                .getConstructor()
+                .newInstance();
+    int attemptCount = CORE_COUNT + 16;
+    AtomicInteger startCount = new AtomicInteger();
+    ServiceEndpoint.Local endpoint =
+        createEndpoint(
+            () -> {
+              Runnable noAction = () -> {};
+              startCount.incrementAndGet();
+              section.accept(lock, noAction);
+              computeUntilReleased();
+            });
+    CompletableFuture<List<CompletableFuture<AttemptResult>>> attempts = new CompletableFuture<>();
+
+    section.accept(
+        lock,
+        () -> {
+          attempts.complete(
+              IntStream.range(0, attemptCount)
+                  .mapToObj(index -> startAttempt(endpoint, LONG_TIMEOUT, "id-" + index))
+                  .toList());
+          waitUntil("all functions have started", () -> startCount.get() == attemptCount);
+        });
+    waitUntil("all cores are in use", () -> computingCount.get() > CORE_COUNT);
+    Thread.sleep(500);
+
+    assertThat(computingCount.get()).as("computing functions").isLessThanOrEqualTo(CORE_COUNT + 8);
+    isReleased = true;
+    assertThat(attempts.join())
+        .allMatch(attempt -> awaitResult(attempt) instanceof AttemptResult.Definite);
+  }
+
+  private void computeUntilReleased() {
+    computingCount.incrementAndGet();
+    while (!isReleased) {
+      Thread.onSpinWait();
+    }
+  }
+
+  private static ServiceEndpoint.Local createEndpoint(Runnable body) {
+    return new ServiceEndpoint.Local(
+        (_, request) -> {
+          body.run();
+          return request;
+        });
+  }
+
+  /** On a loaded machine, an attempt with a short timeout may not start. */
+  private CompletableFuture<AttemptResult> startUntilRun(
+      ServiceEndpoint.Local endpoint, String callId) {
+    return startAttempt(endpoint, SHORT_TIMEOUT, callId)
+        .thenCompose(
+            result ->
+                result instanceof AttemptResult.NotProcessed
+                    ? startUntilRun(endpoint, callId)
+                    : CompletableFuture.completedFuture(result));
+  }
+
+  private CompletableFuture<AttemptResult> startAttempt(
+      ServiceEndpoint.Local endpoint, Duration timeout, String callId) {
+    CompletableFuture<AttemptResult> result = new CompletableFuture<>();
+    runner.startAttempt(endpoint, timeout, callId, new byte[0], result::complete);
+    return result;
+  }
+}
