@@ -19,10 +19,22 @@ final class CpuLimiter {
   private static final int MAX_EXTRA_PERMIT_COUNT = 8;
   private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+  /** The {@link Activity#UNCONTROLLED} tasks per core that do not count. Further ones do. */
+  private static final int MAX_UNCONTROLLED_PER_CORE = 16;
+
+  /** What a task with a permit does. */
+  enum Activity {
+    COMPUTING,
+    BLOCKED,
+
+    /** It may compute without asking: it is blocked in native code, or has ignored its stop. */
+    UNCONTROLLED
+  }
+
   /** What holds a permit. */
   interface Task {
-    /** Returns whether the task has waited since the previous sample, and so needs no core. */
-    boolean sampleIsBlocked();
+    /** Returns what the task has done since the previous sample. */
+    Activity sampleActivity();
 
     /** Returns false while the task must not run. The tasks behind it wait too. */
     boolean isRunnable();
@@ -30,11 +42,15 @@ final class CpuLimiter {
 
   private static final class Permit {
     final long grantNanos = System.nanoTime();
-    boolean isBlocked;
+    Activity activity = Activity.COMPUTING;
+
+    /** Whether another task may have been granted the core of this permit. */
+    boolean wasBlocked;
   }
 
   private final int coreCount = Runtime.getRuntime().availableProcessors();
   private final IdentityHashMap<Task, Permit> permits = new IdentityHashMap<>();
+  private final SequencedSet<Thread> lockingThreads = new LinkedHashSet<>();
   private final SequencedSet<Thread> resumingThreads = new LinkedHashSet<>();
   private final SequencedSet<Thread> startingThreads = new LinkedHashSet<>();
   private long sampleNanos = System.nanoTime();
@@ -47,6 +63,21 @@ final class CpuLimiter {
   /** Waits for a further permit of {@code task}, ahead of the tasks that have not started. */
   void reacquirePermit(Task task) {
     awaitPermit(task, resumingThreads, Long.MAX_VALUE);
+  }
+
+  /** Returns whether the permit of {@code task} has ever stopped counting. */
+  synchronized boolean hasLostCore(Task task) {
+    Permit permit = permits.get(task);
+    return permit == null || permit.wasBlocked;
+  }
+
+  /** Replaces the permit of the next owner of a lock, ahead of all other tasks. */
+  void renewPermitForLock(Task task) {
+    synchronized (this) {
+      permits.remove(task);
+      lockingThreads.add(Thread.currentThread());
+    }
+    awaitPermit(task, lockingThreads, Long.MAX_VALUE);
   }
 
   /** Does nothing if {@code task} has no permit. */
@@ -87,6 +118,9 @@ final class CpuLimiter {
   }
 
   private @Nullable Thread findFirstThread() {
+    if (!lockingThreads.isEmpty()) {
+      return lockingThreads.getFirst();
+    }
     SequencedSet<Thread> queue = resumingThreads.isEmpty() ? startingThreads : resumingThreads;
     return queue.isEmpty() ? null : queue.getFirst();
   }
@@ -98,16 +132,24 @@ final class CpuLimiter {
     long nowNanos = System.nanoTime();
     if (nowNanos - sampleNanos >= SAMPLE_INTERVAL_NANOS) {
       sampleNanos = nowNanos;
-      permits.forEach((task, permit) -> permit.isBlocked = task.sampleIsBlocked());
+      permits.forEach(
+          (task, permit) -> {
+            permit.activity = task.sampleActivity();
+            permit.wasBlocked |= permit.activity != Activity.COMPUTING;
+          });
     }
     int extraCount = -coreCount;
+    int uncontrolledCount = 0;
     long minAgeNanos = Long.MAX_VALUE;
     for (Permit permit : permits.values()) {
-      if (!permit.isBlocked) {
+      if (permit.activity == Activity.UNCONTROLLED) {
+        uncontrolledCount++;
+      } else if (permit.activity == Activity.COMPUTING) {
         extraCount++;
         minAgeNanos = Math.min(minAgeNanos, nowNanos - permit.grantNanos);
       }
     }
+    extraCount += Math.max(0, uncontrolledCount - MAX_UNCONTROLLED_PER_CORE * coreCount);
     return extraCount < 0
         || (extraCount < MAX_EXTRA_PERMIT_COUNT
             && minAgeNanos >= FIRST_EXTRA_PERMIT_NANOS << (2 * extraCount));

@@ -4,9 +4,11 @@ import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.spi.ResponseReceiver;
 import dev.dockslip.engine.spi.Violation;
+import dev.dockslip.server.containment.ClassInitializers;
 import dev.dockslip.server.containment.GuardedThread;
 import dev.dockslip.server.containment.HeapShare;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +20,8 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs each attempt of a service function on a virtual thread with a {@link CarrierThread} of its
@@ -29,6 +33,9 @@ final class FunctionRunner {
   private static final AttemptResult NO_MEMORY =
       new AttemptResult.NotProcessed(
           "the running attempts have used up their share of the heap", 0);
+
+  /** How often a timeout checks whether the class initializer that delays it has ended. */
+  private static final long INTERRUPT_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final ExecutorService threads =
       Executors.newThreadPerTaskExecutor(
@@ -49,7 +56,7 @@ final class FunctionRunner {
   private final Set<CarrierThread> carriers = ConcurrentHashMap.newKeySet();
 
   /** By call id. A function that ignores its interruption overlaps the next attempts. */
-  private final Map<String, Integer> runningAttemptCounts = new ConcurrentHashMap<>();
+  private final Map<String, List<Attempt>> runningAttempts = new ConcurrentHashMap<>();
 
   FunctionRunner() {
     timeouts.setRemoveOnCancelPolicy(true);
@@ -81,6 +88,17 @@ final class FunctionRunner {
     carriers.forEach(CarrierThread::interruptTask);
   }
 
+  /** An interrupt inside a class initializer would fail all later attempts on this node. */
+  private void interruptFunction(Thread thread) {
+    if (ClassInitializers.isInitializingClass(thread)) {
+      var _ =
+          timeouts.schedule(
+              () -> interruptFunction(thread), INTERRUPT_RETRY_NANOS, TimeUnit.NANOSECONDS);
+    } else {
+      thread.interrupt();
+    }
+  }
+
   private static AttemptResult describeViolation(Violation violation) {
     return violation.isContention()
         ? new AttemptResult.Ambiguous(violation.error().toString(), 0)
@@ -102,6 +120,7 @@ final class FunctionRunner {
     private final long startDeadlineNanos;
 
     private final Resources shared;
+    private volatile @Nullable GuardedThread guardedThread;
 
     Attempt(
         ServiceEndpoint.Local endpoint,
@@ -122,8 +141,18 @@ final class FunctionRunner {
     }
 
     void runOnCarrier() {
+      // A retry would leave one more thread in a loop that has no poll.
+      for (Attempt earlier : runningAttempts.getOrDefault(callId, List.of())) {
+        Violation violation = earlier.findViolation();
+        if (violation != null) {
+          result.complete(new AttemptResult.Violated(violation));
+          return;
+        }
+      }
       long carrierId = Thread.currentThread().threadId();
-      CarrierThread carrier = new CarrierThread(() -> runGuarded(carrierId), this::isRunnable);
+      CarrierThread carrier =
+          new CarrierThread(
+              () -> runGuarded(carrierId), this::isRunnable, () -> findViolation() != null);
       carriers.add(carrier);
       try {
         // The engine must learn before its own timeout that the function has not run.
@@ -143,6 +172,13 @@ final class FunctionRunner {
       return receiver.hasMemory() || System.nanoTime() - deadlineNanos >= 0 || threads.isShutdown();
     }
 
+    /** Returns the violation for which the running function has been asked to stop, or null. */
+    private @Nullable Violation findViolation() {
+      GuardedThread thread = guardedThread;
+      Violation violation = thread == null ? null : thread.findCurrentViolation();
+      return violation == null || violation.isContention() ? null : violation;
+    }
+
     private void runGuarded(long carrierId) {
       HeapShare.Lease lease = shared.heapShare().tryAcquireLease();
       if (lease == null) {
@@ -155,6 +191,7 @@ final class FunctionRunner {
           GuardedThread thread =
               GuardedThread.guardCurrentThread(carrierId, timeout, violationListener)) {
         lease.attachThread(thread);
+        guardedThread = thread;
         thread.beginCallback();
         AttemptResult functionResult = runFunction();
         Violation violation = thread.endCallback();
@@ -167,15 +204,23 @@ final class FunctionRunner {
       if (remainingNanos <= 0) {
         return NOT_STARTED;
       }
+      Thread thread = Thread.currentThread();
       Future<?> interruption;
       try {
         interruption =
             timeouts.schedule(
-                Thread.currentThread()::interrupt, remainingNanos, TimeUnit.NANOSECONDS);
+                () -> interruptFunction(thread), remainingNanos, TimeUnit.NANOSECONDS);
       } catch (RejectedExecutionException _) {
         return new AttemptResult.NotProcessed("the node is stopping", 0);
       }
-      boolean isOverlapping = runningAttemptCounts.merge(callId, 1, Integer::sum) > 1;
+      boolean isOverlapping =
+          runningAttempts
+                  .merge(
+                      callId,
+                      List.of(this),
+                      (earlier, added) -> Stream.concat(earlier.stream(), added.stream()).toList())
+                  .size()
+              > 1;
       try {
         AttemptResult functionResult = AttemptResult.runFunction(endpoint, callId, request);
         boolean hasTimedOut = System.nanoTime() - deadlineNanos >= 0;
@@ -189,7 +234,12 @@ final class FunctionRunner {
         return new AttemptResult.Ambiguous(error.toString(), 0);
       } finally {
         interruption.cancel(false);
-        runningAttemptCounts.computeIfPresent(callId, (_, count) -> count == 1 ? null : count - 1);
+        runningAttempts.computeIfPresent(
+            callId,
+            (_, attempts) ->
+                attempts.size() == 1
+                    ? null
+                    : attempts.stream().filter(other -> !equals(other)).toList());
       }
     }
   }

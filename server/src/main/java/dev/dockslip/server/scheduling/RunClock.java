@@ -1,9 +1,6 @@
 package dev.dockslip.server.scheduling;
 
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 
 /**
  * Divides the duration of a slow run into the time that it computes or blocks, which counts towards
@@ -18,21 +15,18 @@ final class RunClock {
   /** A runnable thread that gets no CPU time for so long is blocked inside the JVM or a library. */
   private static final long MAX_STARVATION_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-
-  private final Thread thread;
+  private final KernelThread thread;
   private long lastSampleNanos;
   private long lastCpuNanos;
   private long lastProgressNanos;
-  private boolean isInNativeIo;
   private long sampledNanos;
   private long activeNanos;
 
-  RunClock(Thread thread, long nowNanos) {
+  RunClock(KernelThread thread, long nowNanos) {
     this.thread = thread;
     lastSampleNanos = nowNanos;
     lastProgressNanos = nowNanos;
-    lastCpuNanos = THREADS.getThreadCpuTime(thread.threadId());
+    lastCpuNanos = thread.getCpuNanos();
   }
 
   /** Returns false if the previous sample is too recent for another. */
@@ -41,15 +35,12 @@ final class RunClock {
       return false;
     }
     long intervalNanos = Math.min(nowNanos - lastSampleNanos, MAX_INTERVAL_NANOS);
-    long cpuNanos = Math.max(lastCpuNanos, THREADS.getThreadCpuTime(thread.threadId()));
-    boolean isRunnable = thread.getState() == Thread.State.RUNNABLE;
-    // The stack of a thread that has not run is unchanged.
+    long cpuNanos = Math.max(lastCpuNanos, thread.getCpuNanos());
     if (cpuNanos > lastCpuNanos || sampledNanos == 0) {
       lastProgressNanos = nowNanos;
-      isInNativeIo = isRunnable && isInNativeIo();
     }
     boolean isComputing =
-        isRunnable && !isInNativeIo && nowNanos - lastProgressNanos < MAX_STARVATION_NANOS;
+        nowNanos - lastProgressNanos < MAX_STARVATION_NANOS && !thread.isBlocked();
     // Over many samples, the share in which the thread is blocked is that of the time.
     activeNanos += cpuNanos - lastCpuNanos + (isComputing || isSuspended ? 0 : intervalNanos);
     sampledNanos += intervalNanos;
@@ -65,13 +56,5 @@ final class RunClock {
 
   long getWaitNanos() {
     return sampledNanos - getActiveNanos();
-  }
-
-  private boolean isInNativeIo() {
-    StackTraceElement[] frames = thread.getStackTrace();
-    return frames.length > 0
-        && frames[0].isNativeMethod()
-        && Stream.of("sun.nio.", "java.io.", "java.net.")
-            .anyMatch(frames[0].getClassName()::startsWith);
   }
 }

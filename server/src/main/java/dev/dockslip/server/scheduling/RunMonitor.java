@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 import dev.dockslip.engine.spi.HandlerRun;
 import dev.dockslip.engine.spi.PartitionWorker;
 import dev.dockslip.engine.spi.Violation;
+import dev.dockslip.server.containment.ClassInitializers;
 import dev.dockslip.server.containment.GuardedThread;
 import dev.dockslip.server.containment.HeapShare;
-import java.lang.constant.ConstantDescs;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.lang.management.ThreadMXBean;
@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +49,7 @@ final class RunMonitor implements AutoCloseable {
   private static final ThreadLocal<RunMonitor> OPEN_MONITOR = new ThreadLocal<>();
 
   private final Thread thread = Thread.currentThread();
+  private final KernelThread kernelThread = KernelThread.getCurrent();
   private final GuardedThread guardedThread;
   private final PartitionWorker worker;
   private final SlowRunPredictor predictor;
@@ -157,7 +157,7 @@ final class RunMonitor implements AutoCloseable {
     }
     if (!sampleClock(requireNonNull(currentRun))
         || requireNonNull(clock).getActiveNanos() < TimeUnit.NANOSECONDS.convert(handlerTimeout)
-        || isInitializingClass()) {
+        || ClassInitializers.isInitializingClass(thread)) {
       return false;
     }
     synchronized (this) {
@@ -226,7 +226,7 @@ final class RunMonitor implements AutoCloseable {
   /** Returns false if no sample is due. */
   private boolean sampleClock(HandlerRun run) {
     if (clock == null) {
-      clock = new RunClock(thread, System.nanoTime());
+      clock = new RunClock(kernelThread, System.nanoTime());
     }
     if (!clock.takeSample(System.nanoTime(), guardedThread.isSuspended())) {
       return false;
@@ -234,11 +234,6 @@ final class RunMonitor implements AutoCloseable {
     run.setTimeoutExtension(clock.getWaitNanos());
     guardedThread.setTimeoutExtension(clock.getWaitNanos());
     return true;
-  }
-
-  private boolean isInitializingClass() {
-    return Stream.of(thread.getStackTrace())
-        .anyMatch(frame -> frame.getMethodName().equals(ConstantDescs.CLASS_INIT_NAME));
   }
 
   private static void reportViolation(HandlerRun run, @Nullable Violation violation) {

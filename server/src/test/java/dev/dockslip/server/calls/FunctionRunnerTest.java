@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.server.application.ApplicationClassLoader;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -74,19 +73,16 @@ class FunctionRunnerTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "OVERLOAD-F7", message = "computing functions")
   void functionsWaitForCoresAfterAMonitor() throws Exception {
     checkComputingCountAfterLock(new Object());
   }
 
   @Test
-  @ExpectedFailure(bugs = "OVERLOAD-F7", message = "computing functions")
   void functionsWaitForCoresAfterAReentrantLock() throws Exception {
     checkComputingCountAfterLock(new ReentrantLock());
   }
 
   @Test
-  @ExpectedFailure(bugs = "OVERLOAD-F4", message = "initializer was interrupted")
   void timeoutInterruptsOnlyAfterAClassInitializer() {
     var endpoint =
         new ServiceEndpoint.Local(
@@ -104,7 +100,6 @@ class FunctionRunnerTest {
 
   /** This class has no polls, like those of the JDK. */
   @Test
-  @ExpectedFailure(bugs = "OVERLOAD-F10", message = "timed out waiting until a retry")
   void callIsNotRepeatedWhileAnAttemptIgnoresItsStop() {
     var _ = startUntilRun(createEndpoint(this::computeUntilReleased), "id");
     waitUntil("the function computes", () -> computingCount.get() == 1);

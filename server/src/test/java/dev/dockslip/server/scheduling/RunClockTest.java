@@ -3,7 +3,6 @@ package dev.dockslip.server.scheduling;
 import static dev.dockslip.server.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -14,9 +13,13 @@ import java.lang.invoke.MethodHandles;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.channels.Pipe;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import java.util.zip.Deflater;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -27,6 +30,7 @@ class RunClockTest {
   private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int SAMPLE_COUNT = 4;
 
+  private final CompletableFuture<KernelThread> kernelThread = new CompletableFuture<>();
   private Thread thread;
 
   @AfterEach
@@ -67,6 +71,7 @@ class RunClockTest {
           () ->
               Stream.of(thread.getStackTrace())
                   .anyMatch(frame -> frame.getMethodName().equals("read0")));
+      waitUntil("the read blocks in the kernel", kernelThread.join()::isBlocked);
 
       assertThat(takeSamples(/* isSuspended= */ false).getWaitNanos()).isZero();
     }
@@ -74,7 +79,6 @@ class RunClockTest {
 
   @Test
   @EnabledOnOs({OS.LINUX, OS.MAC})
-  @ExpectedFailure(bugs = "OVERLOAD-F9", message = "timed out waiting until all time")
   @SuppressWarnings("restricted")
   void threadThatPollsInANativeLibraryIsChargedAllTime() {
     Linker linker = Linker.nativeLinker();
@@ -90,6 +94,32 @@ class RunClockTest {
         "all time is charged", () -> takeSamples(/* isSuspended= */ false).getWaitNanos() == 0);
   }
 
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void threadThatComputesInANativeLibraryIsNotBlocked() {
+    byte[] input = new byte[4 << 20];
+    new Random(1).nextBytes(input);
+    byte[] output = new byte[input.length];
+    startLoop(
+        () -> {
+          try (Deflater deflater = new Deflater()) {
+            deflater.setInput(input);
+            deflater.deflate(output);
+          }
+        });
+    BooleanSupplier isDeflating =
+        () ->
+            Stream.of(thread.getStackTrace())
+                .anyMatch(frame -> frame.getMethodName().equals("deflateBytesBytes"));
+
+    waitUntil(
+        "the thread is runnable in native code",
+        () ->
+            isDeflating.getAsBoolean()
+                && !kernelThread.join().isBlocked()
+                && isDeflating.getAsBoolean());
+  }
+
   private static void readByte(Pipe.SourceChannel source) {
     try {
       source.read(ByteBuffer.allocate(1));
@@ -103,6 +133,7 @@ class RunClockTest {
         Thread.ofPlatform()
             .start(
                 () -> {
+                  kernelThread.complete(KernelThread.getCurrent());
                   while (!Thread.currentThread().isInterrupted()) {
                     step.run();
                   }
@@ -110,7 +141,7 @@ class RunClockTest {
   }
 
   private RunClock takeSamples(boolean isSuspended) {
-    RunClock clock = new RunClock(thread, 0);
+    RunClock clock = new RunClock(kernelThread.join(), 0);
     for (int count = 1; count <= SAMPLE_COUNT; count++) {
       assertThat(clock.takeSample(count * SECOND_NANOS, isSuspended)).isTrue();
     }
