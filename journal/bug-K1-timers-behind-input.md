@@ -28,6 +28,34 @@ The simulator draws entries of 256 bytes again.
 select a step and again to take it, and other partitions changed the memory budget in between. That race existed before,
 between the ordinary shares and housekeeping. `memoryThatRunsOutDuringTheChoiceOfAStepDoesNotChangeIt` shows it.
 
+**At saturation.** Three further changes followed.
+
+- Spilling doubles the work if handlers are fast. `RunCostMeter` now allows it only if they take 16 times as long as recording their results.
+  A first threshold of 4 was too low: on starved cores, the fleet's ratio of about 2 was measured as up to 9.6.
+- A call's result waited behind the spilled inputs, for 8.7 s after 30 s of overload, and for 31 s with handlers of 20 ms. Such keys now pass the others
+  in `RunQueue` and `WaitingRuns`.
+- Late timers get their share [in time](bug-REVIEW-F1-timers-starve-input.md), and not in steps.
+
+Three nodes with three partitions shared three cores with the client. One producer offered twice the measured capacity for 120 s. Each column
+has 585 probes, on the machine's clock. Pings were submitted 2 s before the due time. Each row is one run, with the threshold of 4.
+
+| handler | latest timer: idle key; key with earlier input | cancelled timers that fired: other producer; same producer | a timer's rate-limited call: until its attempt; from there to its result |
+| --- | --- | --- | --- |
+| Trivial; `submit` blocked above 188,000 events/s | 2.0; 3.0 s | 0; 29 | 0.4; 0.1 s |
+| Computes for 2 ms (before `RunCostMeter`) | 1.0; 2.2 s | 0; 0 | 0.1; 0.5 s |
+| Computes for 20 ms | 0.6; 1.1 s | 0; 0 | 0.1; 0.1 s |
+| Blocks for 2 s | 0.7; 1.1 s | 0; 0 | 0.2; 0.1 s |
+
+**Still open.** The [fleet benchmark](cost-of-fixes.md) at saturation, alternately, on a host that withheld CPU time:
+
+| commit | seconds that the virtual CPUs waited | events/s | latest timer, s |
+| --- | --- | --- | --- |
+| `2098ff0` | 288; 24; 34 | 121,152; 296,216; 243,478 | 7.5; 0.7; 1.0 |
+| `10e663c`, with the threshold of 4 | 79; 81; 151 | 290,432; 174,051; 100,485 | 0.9; 5.6; 4.5 |
+
+The waits differ too much to tell whether the changes cost throughput. Three cold nodes on two cores had a timer 9.6 s late. A queue that cannot be
+spilled has the same effect, which an expected failure in `BufferedInputTest` shows.
+
 **Rejected.** Refusing input once the queue is 2 s long also bounds the delay, but it refuses exactly the pings that would
 cancel timers, and does nothing about a first burst.
 

@@ -1,11 +1,14 @@
 package dev.dockslip.verification.scenarios;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.client.Outcome;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.engine.limit.EngineLimits;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
 import dev.dockslip.verification.simulation.kernel.SimulatedWorkerScheduler;
 import java.time.Duration;
@@ -119,6 +122,30 @@ class BufferedInputTest extends SimulatedScenario {
     waitUntil("the timer fires", () -> !latenessByKey.isEmpty());
 
     assertTimelyFirings("busy");
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "K8", message = "timers that fired")
+  void bufferedInputCancelsItsTimerIfTheBufferDoesNotFitIntoTheBacklog() {
+    limitBacklog(1 << 20);
+    armTimersAndSubmitBacklog("timely");
+
+    processEvent("timely", "cancel");
+
+    assertThat(latenessByKey).as("timers that fired").isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "K1", message = "lateness of the timer")
+  void timerBehindAQueuedInputIsTimelyIfTheQueueDoesNotFitIntoTheBacklog() {
+    limitBacklog(1 << 18);
+    armTimersAndSubmitBacklog("busy");
+    runFor(Duration.ofMillis(100));
+
+    connectToLeader().sendRequest(new Request.SubmitEvent(0, "item", "busy", "id", "work".getBytes(UTF_8), 0));
+    waitUntil("the timer fires", () -> !latenessByKey.isEmpty());
+
+    assertThat(latenessByKey.get("busy")).as("lateness of the timer").isLessThan(MAX_LATENESS);
   }
 
   @Test

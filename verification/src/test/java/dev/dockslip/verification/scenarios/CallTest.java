@@ -336,8 +336,11 @@ class CallTest extends SimulatedScenario {
   private void submitCallWithWrongClockAndReplicaDown(int clockOffsetSeconds) {
     startClusterWithShortWindow();
     SimulatedNode follower = findFollowers().getFirst();
-    follower.losePower();
-    findLeader().setClockOffset(TimeUnit.SECONDS.toNanos(clockOffsetSeconds));
+    SimulatedNode leader = findLeader();
+    // Without a restart, the follower's last sample would outvote the wrong clock.
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    leader.setClockOffset(TimeUnit.SECONDS.toNanos(clockOffsetSeconds));
+    cluster.getNodes().stream().filter(node -> !node.equals(follower)).forEach(SimulatedNode::start);
     runFor(SHORT_WINDOW.multipliedBy(2));
     var _ = submitEvent("key", "hold");
     runFor(SHORT_WINDOW);
