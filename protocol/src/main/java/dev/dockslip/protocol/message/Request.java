@@ -344,10 +344,7 @@ public sealed interface Request extends Message {
    */
   record ListFailedInputs(
       int partition, String producer, long firstPosition, long lastPosition, byte[] pageToken)
-      implements ToPartition {
-    /** The first cluster format whose nodes decode this request. */
-    public static final int MIN_FORMAT_VERSION = 3;
-  }
+      implements ToPartition {}
 
   /** What {@link ListFailures} lists. */
   enum FailureKind {
@@ -392,10 +389,7 @@ public sealed interface Request extends Message {
    *     {@link #UNKNOWN_VERSION}
    */
   record ConditionalClaim(int partition, String output, String subscription, long expectedEpoch)
-      implements ToSubscription {
-    /** The first cluster format whose nodes decode this request. */
-    public static final int MIN_FORMAT_VERSION = 3;
-  }
+      implements ToSubscription {}
 
   /**
    * Reads about {@code maxBytes} of committed emits after {@code afterSequence}, waiting up to

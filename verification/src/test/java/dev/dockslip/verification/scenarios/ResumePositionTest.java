@@ -8,7 +8,6 @@ import dev.dockslip.client.Outcome;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
-import dev.dockslip.engine.control.ClusterSettings;
 import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Input;
@@ -308,11 +307,7 @@ class ResumePositionTest extends SimulatedScenario {
     return new ClusterConfiguration(
         defaults.nodeCount(),
         defaults.joiningNodeCount(),
-        new ClusterSettings(
-            defaults.clusterSettings().seeds(),
-            defaults.clusterSettings().deadNodeTimeout(),
-            defaults.clusterSettings().rebalanceDelay(),
-            maxFormatVersion),
+        defaults.clusterSettings(),
         replicaCount,
         defaults.partitionIds(),
         defaults.nodeSettings(),
@@ -321,6 +316,13 @@ class ResumePositionTest extends SimulatedScenario {
         defaults.workerSettings(),
         defaults.maxDiskLatencyMillis(),
         defaults.snapshotChunkBytes());
+  }
+
+  @Override
+  void configureNodes() {
+    if (maxFormatVersion != FormatVersions.MAX) {
+      restartWithFormat(maxFormatVersion, cluster.getNodes());
+    }
   }
 
   private void waitUntilFormatIsRaised() {

@@ -122,7 +122,7 @@ abstract class SimulatedScenario {
     assertThat(cluster.findNewestPlacement().formatVersion()).isEqualTo(FormatVersions.MIN);
   }
 
-  private void restartWithFormat(int maxFormatVersion, List<SimulatedNode> startedNodes) {
+  void restartWithFormat(int maxFormatVersion, List<SimulatedNode> startedNodes) {
     cluster.getNodes().forEach(SimulatedNode::kill);
     startedNodes.forEach(node -> node.setMaxFormatVersion(maxFormatVersion));
     startedNodes.forEach(SimulatedNode::start);
