@@ -7,6 +7,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Member;
 import java.lang.reflect.Method;
+import java.net.http.HttpResponse.BodyHandler;
 import java.nio.ByteBuffer;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
@@ -50,6 +51,11 @@ public final class ApplicationHooks {
   /** Replaces {@link Arena#ofAuto}. */
   public static Arena createAutoArena() {
     return DirectMemoryLimit.createAutoArena();
+  }
+
+  /** Replaces the body handler of a request of the JDK's HTTP client. */
+  public static <T> BodyHandler<T> guardBodyHandler(BodyHandler<T> handler) {
+    return GuardedBodySubscriber.wrapHandler(handler);
   }
 
   /** Precedes {@link Method#invoke}. */

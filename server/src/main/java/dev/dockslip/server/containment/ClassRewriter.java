@@ -45,6 +45,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClassRewriter {
   private static final ClassDesc HOOKS = ClassDesc.of(ApplicationHooks.class.getName());
+  private static final ClassDesc BODY_HANDLER =
+      ClassDesc.of("java.net.http.HttpResponse$BodyHandler");
 
   /**
    * No inserted instruction changes a frame, so the stack maps are copied. Computing them would
@@ -143,6 +145,11 @@ public final class ClassRewriter {
                     HOOKS,
                     "checkReflectiveCall",
                     MethodTypeDesc.of(CD_void, call.owner().asSymbol()))
+                .with(call);
+        case InvokeInstruction call when canInsertCode() && isHttpRequest(call) ->
+            builder
+                .invokestatic(
+                    HOOKS, "guardBodyHandler", MethodTypeDesc.of(BODY_HANDLER, BODY_HANDLER))
                 .with(call);
         case InvokeInstruction call when isLookup(call, Set.of("bind")) ->
             builder.invokestatic(
@@ -247,6 +254,13 @@ public final class ClassRewriter {
       return "createAutoArena";
     }
     return ApplicationHooks.isExitMethod(descriptor, methodName) ? "refuseExit" : null;
+  }
+
+  /** Matches the forms of {@code send} and {@code sendAsync} that end with the body handler. */
+  private static boolean isHttpRequest(InvokeInstruction call) {
+    return call.owner().name().equalsString("java/net/http/HttpClient")
+        && call.typeSymbol().parameterCount() == 2
+        && call.typeSymbol().parameterType(1).equals(BODY_HANDLER);
   }
 
   private static boolean isLookup(InvokeInstruction call, Set<String> methodNames) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A thread that runs an application's callbacks, one at a time, where {@link ResourceGuard} sees
- * them. A callback costs two ordered stores and two loads.
+ * them. A callback costs two ordered stores and three loads.
  */
 public final class GuardedThread implements AutoCloseable {
   static final long NO_CALLBACK = 0;
@@ -38,6 +38,11 @@ public final class GuardedThread implements AutoCloseable {
   private final long startAllocatedBytes;
   private long callbackCount;
   private volatile @Nullable Report report;
+  private volatile @Nullable ResponseReservation responseReservation;
+
+  /** What the latest callback with a reservation has needed. */
+  private volatile long responseBytes;
+
   private volatile long timeoutExtensionNanos;
 
   private GuardedThread(
@@ -85,6 +90,7 @@ public final class GuardedThread implements AutoCloseable {
   /** Returns the callback's violation, which stands whatever the callback has caught, or null. */
   public @Nullable Violation endCallback() {
     callbackId.setRelease(NO_CALLBACK);
+    releaseResponseReservation();
     return findViolation(callbackCount);
   }
 
@@ -96,7 +102,35 @@ public final class GuardedThread implements AutoCloseable {
   @Override
   public void close() {
     callbackId.setRelease(NO_CALLBACK);
+    releaseResponseReservation();
     THREADS_BY_ID.remove(thread.threadId());
+  }
+
+  /** Returns the reservation of the callback in progress, which ends with it. */
+  ResponseReservation openResponseReservation() {
+    ResponseReservation reservation = responseReservation;
+    if (reservation == null) {
+      reservation = new ResponseReservation();
+      responseReservation = reservation;
+    }
+    return reservation;
+  }
+
+  @Nullable ResponseReservation findResponseReservation() {
+    return responseReservation;
+  }
+
+  long getResponseBytes() {
+    return responseBytes;
+  }
+
+  private void releaseResponseReservation() {
+    ResponseReservation reservation = responseReservation;
+    if (reservation != null) {
+      responseReservation = null;
+      responseBytes = reservation.getNeededBytes();
+      reservation.releaseBytes();
+    }
   }
 
   /** Returns whether the thread has to wait for a garbage collection. Thread-safe. */

@@ -218,7 +218,10 @@ public final class HeapShare {
     public void close() {
       synchronized (ACTIVE_SHARES) {
         if (thread != null) {
-          addFinishedCallback(thread.estimateRetainedBytes(thread.getAllocatedBytes()));
+          // The margin keeps the admitted callbacks within the smaller budget for responses.
+          addFinishedCallback(
+              thread.estimateRetainedBytes(thread.getAllocatedBytes())
+                  + thread.getResponseBytes() * 3 / 2);
         }
         setCharge(0);
         leases.remove(this);

@@ -130,6 +130,11 @@ final class ObservedCallback extends AllocationWindow {
     long cpuNanos = THREADS.getThreadCpuTime(guarded.meteredThreadId);
     if (cpuNanosAtTimeout == null) {
       cpuNanosAtTimeout = cpuNanos;
+      // The callback may block forever, and must not refuse the responses of others for as long.
+      ResponseReservation reservation = guarded.findResponseReservation();
+      if (reservation != null && isRunning()) {
+        reservation.releaseBytes();
+      }
     } else if (cpuNanos - cpuNanosAtTimeout >= OVERTIME_CPU_NANOS) {
       nextCpuCheckAgeNanos = Long.MAX_VALUE;
       Error error =
