@@ -17,6 +17,9 @@ The original `ContainmentTest` started the native crash while that loop still ra
 repeated on a second node in one of ten pairs, on three cores. Such a test would fail only now and then, so the order is
 not restored. `QuarantineTest.inputThatCrashesADeposedLeaderIsNotRunAgain` scripts the presumed cause as an expected failure.
 
+The restored test failed once: the loop's node was still exiting when the next case began, which therefore did not restart it.
+The case now waits until that node is ready or has exited, so a late exit counts against the fault that caused it.
+
 ## Regression seeds
 
 Each test was run with and without its fix.

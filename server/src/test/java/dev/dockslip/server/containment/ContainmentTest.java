@@ -13,6 +13,7 @@ import dev.dockslip.client.Outcome;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.server.DockslipServer;
 import dev.dockslip.server.cluster.LocalCluster;
 import dev.dockslip.server.cluster.LocalNode;
 import dev.dockslip.server.containment.FaultyApplication.Action;
@@ -40,6 +41,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs {@link FaultyApplication} on three processes with small heaps. */
 class ContainmentTest {
+  private static final String FATAL_ERROR_FIELDS =
+      "\"level\":\"ERROR\",\"logger\":\"" + DockslipServer.class.getName() + "\"";
+
   private static LocalCluster cluster;
   private static DockslipClient client;
   private static Producer producer;
@@ -132,6 +136,7 @@ class ContainmentTest {
       waitUntil(
           "the run has ended",
           () -> cluster.getNodes().stream().anyMatch(ContainmentTest::hasJdkLoopEnded));
+      awaitRecoveryOrExit();
       assertThat(awaitCount(submitEvent(key + "-later", EntryPoint.HANDLER, Action.RETURN)))
           .isOne();
       assertThat(countLostNodes()).isLessThanOrEqualTo(maxLostNodeCount);
@@ -204,11 +209,29 @@ class ContainmentTest {
     return awaitResult(client.getStateReader().readKey(KEYS.name(), key));
   }
 
-  private static boolean hasJdkLoopEnded(LocalNode node) {
+  /** A node whose own thread has run out of memory stays alive while it flushes its log. */
+  private static void awaitRecoveryOrExit() {
     try {
-      return !node.isAlive()
-          || Files.readString(node.getLogFile(), StandardCharsets.ISO_8859_1)
-              .contains(FaultyApplication.JDK_LOOP_END);
+      cluster.awaitReady(TIMEOUT);
+    } catch (IllegalStateException exception) {
+      if (countLostNodes() == 0) {
+        throw exception;
+      }
+    }
+    waitUntil(
+        "each node with a fatal error has exited",
+        () ->
+            cluster.getNodes().stream()
+                .noneMatch(node -> node.isAlive() && hasLogged(node, FATAL_ERROR_FIELDS)));
+  }
+
+  private static boolean hasJdkLoopEnded(LocalNode node) {
+    return !node.isAlive() || hasLogged(node, FaultyApplication.JDK_LOOP_END);
+  }
+
+  private static boolean hasLogged(LocalNode node, String text) {
+    try {
+      return Files.readString(node.getLogFile(), StandardCharsets.ISO_8859_1).contains(text);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
