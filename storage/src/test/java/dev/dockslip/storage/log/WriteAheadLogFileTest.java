@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.dockslip.raft.Entry;
 import dev.dockslip.storage.disk.FileDisk;
 import dev.dockslip.storage.log.LogStore.Condition;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -96,14 +97,47 @@ final class WriteAheadLogFileTest implements LogStore.Listener {
   })
   void detectsABackupOfAnOpenLogThatIsRestoredAfterACrash(String command, Condition expected)
       throws Exception {
-    runShell("mkdir backup; cp -p data/log/manifest-? data/log/segment-* backup");
+    backUpAndCrash();
+    runShell(command);
+
+    assertThat(openLog()).isEqualTo(expected);
+  }
+
+  /** The commands do what {@code rsync -a --inplace} does. */
+  @Test
+  @ExpectedFailure(bugs = "RECOVER-F2", message = "COPIED")
+  void detectsARestoreInPlaceThatAlsoResetsTheLinkTime() throws Exception {
+    backUpAndCrash();
+    runShell("sleep 1.1; cp -p backup/manifest-? backup/segment-* data/log");
+    runShell("touch -h -r backup/generation-1 data/log/generation-1");
+
+    assertThat(openLog()).isEqualTo(Condition.COPIED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "chmod -R go-rwx data",
+        "chmod go-rwx data/log/manifest-?",
+        "chown -hR $(id -u):$(id -g) data",
+        "touch -h -d 2001-01-01 data/log/*",
+        "cp -al data links"
+      })
+  void doesNotReportAttributesThatChangeAfterACrash(String command) throws Exception {
+    backUpAndCrash();
+    runShell("sleep 1.1; " + command);
+
+    assertThat(openLog()).isEqualTo(Condition.INTACT);
+    checkEntries(0, 1, 2, 100);
+  }
+
+  private void backUpAndCrash() throws Exception {
+    runShell("mkdir backup; cd data/log; cp -Pp manifest-? segment-* generation-1 ../../backup");
     store.getLog(0).append(createEntry(2, 100));
     flushAndWait();
     store.close();
     // A crash does not rename the link.
-    runShell("mv data/log/generation-* data/log/generation-1; " + command);
-
-    assertThat(openLog()).isEqualTo(expected);
+    runShell("mv data/log/generation-* data/log/generation-1");
   }
 
   private int readManifestVersion() throws IOException {

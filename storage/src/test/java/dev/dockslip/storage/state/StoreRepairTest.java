@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,6 +63,24 @@ final class StoreRepairTest {
     try (RocksDbStateStore store = openStore()) {
       assertThat(store.openPartition(0).getCheckpoint()).isEqualTo(Checkpoint.EMPTY);
       assertRows(store.openPartition(1));
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CORE-F1", message = "checkpoint of the undamaged partition")
+  void damagedManifestCostsNoPartitionWithIntactFiles() throws IOException {
+    Path database = directory.resolve("rocksdb");
+    Path manifest = database.resolve(Files.readString(database.resolve("CURRENT")).strip());
+    byte[] bytes = Files.readAllBytes(manifest);
+    bytes[0] ^= (byte) 0xFF;
+    Files.write(manifest, bytes);
+
+    try (RocksDbStateStore store = openStore()) {
+      PartitionStore partition = store.openPartition(1);
+      assertThat(partition.getCheckpoint())
+          .as("checkpoint of the undamaged partition")
+          .isNotEqualTo(Checkpoint.EMPTY);
+      assertRows(partition);
     }
   }
 

@@ -18,6 +18,7 @@ import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.transport.Connection;
 import dev.dockslip.protocol.transport.ConnectionListener;
 import dev.dockslip.storage.log.WriteAheadLog;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
@@ -120,6 +121,37 @@ class ClusterOperationsTest extends SimulatedScenario {
 
     assertThat(copy.isRunning()).as("the copy runs").isFalse();
     assertThat(original.isRunning()).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CLUSTER-F12", message = "the copy runs|the node at moved")
+  void copyOfARunningNodeStopsAtAFormerAddress() {
+    joiningNodeCount = 1;
+    partitionCount = 4;
+    startCluster();
+    runFor(CONVERGENCE_TIME);
+    SimulatedNode former = cluster.getNodes().getLast();
+    former.kill();
+    SimulatedNode moved = cluster.startReplacement(4, "moved");
+    moved.replaceStorage(former.getStorage().copyFiles());
+    moved.start();
+    runFor(CONVERGENCE_TIME);
+
+    for (int count = 0; count < 2; count++) {
+      former.replaceStorage(moved.getStorage().copyFiles());
+      former.expectFailure(error -> error.toString().contains("belongs to the member at"));
+      former.start();
+      runFor(CONVERGENCE_TIME);
+
+      assertThat(former.isRunning()).as("the copy runs").isFalse();
+      assertThat(moved.isReady()).isTrue();
+    }
+
+    moved.kill();
+    former.replaceStorage(moved.getStorage().copyFiles());
+    former.start();
+    runFor(CONVERGENCE_TIME);
+    assertThat(former.isReady()).as("the node is ready after it has moved back").isTrue();
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.dockslip.verification.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.protocol.Placement.MemberState;
 import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
@@ -227,6 +228,76 @@ class StaleCopyTest extends RecoveryScenario {
 
   @Test
   void timersFireAfterAForcedRecoveryOnANodeWithAFastClock() {
+    assertTimerFiresAfterRecoveryWithFastClock(/* startsAlone= */ false);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "RECOVER-F8", message = "fired timers")
+  void timersFireAfterASurvivorWithAFastClockHasRunAlone() {
+    assertTimerFiresAfterRecoveryWithFastClock(/* startsAlone= */ true);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "RECOVER-F7", message = "term after the restore")
+  void secondRestoreOfACopysetExceedsTheIdsOfOneWithAFastClock() {
+    foundingNodeCount = 6;
+    partitionCount = 6;
+    startCluster();
+    runFor(Duration.ofSeconds(5));
+    List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
+    long previousTerm = 0;
+
+    for (Duration clockOffset : List.of(Duration.ofDays(1), Duration.ZERO, Duration.ZERO)) {
+      for (SimulatedNode node : cluster.getNodes().subList(3, 6)) {
+        node.replaceStorage(copies.get(node.getId() - 1).copyFiles());
+        node.setClockOffset(clockOffset.toNanos());
+        node.trustStorage();
+        node.setClockOffset(0);
+      }
+      startNodes(4, 5, 6);
+
+      long term = cluster.findLeader(3).orElseThrow().getLeadingTerm(3);
+      assertThat(term).as("term after the restore").isGreaterThan(previousTerm);
+      previousTerm = term;
+      for (String name : createNames("producer", 6)) {
+        producer = openProducer(ProducerSettings.named(name));
+        processEvents(createNames("key", 20), "event");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3})
+  @ExpectedFailure(bugs = "CLUSTER-F11", message = "ready nodes")
+  void restoreFindsSeveralControlReplicasAtNewAddresses(int movedCount) {
+    joiningNodeCount = 3;
+    startCluster();
+    processAndWait("event");
+    drainNodes(1, 2, 3);
+    runFor(Duration.ofSeconds(5));
+    List<NodeStorage> copies = new ArrayList<>(copyStorages(NodeStorage::copyFiles));
+    // Only node 6, which moves, can win the control group's election.
+    awaitResult(client.getClusterAdmin().setMemberState(6, MemberState.ACTIVE));
+    runFor(Duration.ofSeconds(1));
+    copies.set(5, getNode(6).getStorage().copyFiles());
+    List.of(4, 5, 6).forEach(id -> getNode(id).losePower());
+    List<SimulatedNode> restoredNodes = new ArrayList<>();
+
+    for (int id = 4; id <= 6; id++) {
+      SimulatedNode node =
+          id > 6 - movedCount ? cluster.startReplacement(id, "new-host-" + id) : getNode(id);
+      node.replaceStorage(copies.get(id - 1));
+      node.trustStorage();
+      node.start();
+      restoredNodes.add(node);
+    }
+    runFor(Duration.ofSeconds(30));
+
+    assertThat(restoredNodes).as("ready nodes").allMatch(SimulatedNode::isReady);
+    assertThat(readCountWithNewClient()).isOne();
+  }
+
+  private void assertTimerFiresAfterRecoveryWithFastClock(boolean startsAlone) {
     List<String> firedTimers = new ArrayList<>();
     eventHandler = (context, event) -> context.timers().set(event, Duration.ofSeconds(1));
     timerHandler = (_, timer) -> firedTimers.add(timer.name());
@@ -236,6 +307,9 @@ class StaleCopyTest extends RecoveryScenario {
     List.of(1, 2).forEach(id -> getNode(id).replaceStorage(NodeStorage.createEmpty(simulator)));
     getNode(3).setClockOffset(Duration.ofHours(3).toNanos());
     getNode(3).forceRecover(Set.of(1, 2));
+    if (startsAlone) {
+      startNodes(3);
+    }
     startNodes(1, 2, 3);
     waitUntilReady();
     runFor(Duration.ofSeconds(30));
