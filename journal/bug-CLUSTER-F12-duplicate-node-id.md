@@ -17,5 +17,10 @@ releases ignore. Stopping every empty founder at a new address would block a res
 `copyOfARunningNodeDoesNotTakeItsId`.
 
 **Cost and limits.** A change of address waits up to three report intervals. A node that returns to a former
-address with older data, or none, exits until the member is dead. A current copy that starts at a former
-address, beside the running node, is ignored by the controller but does not exit.
+address with older data, or none, exits until the member is dead.
+
+**A current copy at a former address** at first did not exit, because its placement already listed that address.
+In the test, it displaced the running node's reports after 15 s, took the id, and stopped that node. The controller
+now records the address once more, and the fence compares the counts
+(`ClusterOperationsTest.copyOfARunningNodeStopsAtAFormerAddress`). That takes a few reports. If the running node
+loses three in a row meanwhile, it is the one that exits, with its data intact.

@@ -124,15 +124,20 @@ public record Placement(
               state,
               false,
               List.copyOf(addresses));
-      return peerAddress.equals(reported.peerAddress)
+      return peerAddress.equals(reported.peerAddress) || updated.hasFormerAddress(peerAddress)
           ? updated
           : updated.withFormerAddress(peerAddress);
     }
 
     /** Returns whether another process with this id has run at {@code address}. */
     public boolean hasFormerAddress(String address) {
-      return replacedAddresses.contains(address)
-          || replacedAddresses.contains(FORMER_PREFIX + address);
+      return countFormerProcesses(address) > 0;
+    }
+
+    /** Returns how often another process with this id was recorded at {@code address}. */
+    public int countFormerProcesses(String address) {
+      return Collections.frequency(replacedAddresses, address)
+          + Collections.frequency(replacedAddresses, FORMER_PREFIX + address);
     }
 
     /**
@@ -140,9 +145,6 @@ public record Placement(
      * node's, that address still applies where a file lists it, since all nodes may move back.
      */
     public Member withFormerAddress(String address) {
-      if (hasFormerAddress(address)) {
-        return this;
-      }
       List<String> addresses = new ArrayList<>(replacedAddresses);
       List<String> former =
           addresses.stream().filter(other -> other.startsWith(FORMER_PREFIX)).toList();
@@ -242,9 +244,14 @@ public record Placement(
           id, firstHash, reordered, joining, leaving, generation, founders, recoveries);
     }
 
+    /** Returns the highest id in {@link #recoveries}, or 0 if there is none. */
+    public int getLastRecoveryId() {
+      return recoveries.isEmpty() ? 0 : recoveries.get(recoveries.size() - 1).id();
+    }
+
     /** Returns this group with {@code recoveryId}, unless that is 0 or not above all listed ids. */
     public Partition withRecovery(int recoveryId) {
-      return recoveryId <= (recoveries.isEmpty() ? 0 : recoveries.get(recoveries.size() - 1).id())
+      return recoveryId <= getLastRecoveryId()
           ? this
           : withRecoveries(
               Stream.concat(recoveries.stream(), Stream.of(new Recovery(recoveryId, generation)))

@@ -26,6 +26,7 @@ final class RaftContext {
   long preferredLeaderDelay = Timeouts.PREFERRED_LEADER_DELAY;
   List<Integer> replicaIds = List.of();
   int replicaGeneration;
+  int lastRecoveryId;
   private HardState hardState;
   private long hardStatePosition;
   private long recoveryEndPosition;
@@ -212,6 +213,13 @@ final class RaftContext {
   }
 
   void becomeCandidate(VoteKind kind) {
+    int recoveryId = Terms.getRecoveryId(getTerm());
+    if (isFirstElection() && recoveryId < lastRecoveryId) {
+      // Every replica has lost that recovery, but other groups hold ids from its ranges.
+      long nextId = Terms.advanceRecoveryId(recoveryId, Terms.getFirstTerm(lastRecoveryId));
+      becomeFollower(Terms.getFirstTerm(Math.toIntExact(nextId)));
+      return;
+    }
     if (kind != VoteKind.PRE_VOTE) {
       saveHardState(hardState.withVote(getTerm() + 1, nodeId).withRestoreId(0));
     }

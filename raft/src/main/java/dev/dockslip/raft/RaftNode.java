@@ -201,6 +201,11 @@ public final class RaftNode {
     context.replicaGeneration = generation;
   }
 
+  /** Sets the id of the group's last known recovery, which that of a new one must exceed. */
+  public void setLastRecoveryId(int recoveryId) {
+    context.lastRecoveryId = recoveryId;
+  }
+
   /** Returns whether a recovery has begun, and this replica knows no leader of it. */
   public boolean isAwaitingFirstElection() {
     return context.isFirstElection() && getLeaderId() == 0;

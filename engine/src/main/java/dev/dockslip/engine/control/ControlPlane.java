@@ -178,6 +178,18 @@ public final class ControlPlane {
     // The whole control group may have moved while this node was away.
     if (unansweredReportCount++ > 1) {
       replication.fetchPlacement();
+      announceAddressIfIsolated(placement, report);
+    }
+  }
+
+  /** Control replicas that all have new addresses find each other only through other members. */
+  private void announceAddressIfIsolated(Placement placement, byte[] report) {
+    List<Integer> replicaIds = placement.controlGroup().replicas();
+    if (replicaIds.stream().filter(replication::isConnected).toList().equals(List.of(self.id()))) {
+      placement.members().stream()
+          .map(Placement.Member::id)
+          .filter(nodeId -> nodeId != self.id() && replication.isConnected(nodeId))
+          .forEach(nodeId -> replication.sendToNode(nodeId, report));
     }
   }
 

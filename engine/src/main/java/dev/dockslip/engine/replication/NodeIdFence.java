@@ -28,8 +28,8 @@ final class NodeIdFence {
     // Unless one of these holds, the member is this node before a change of its address.
     Placement.Member previous = current.findMember(nodeId);
     boolean isReplaced =
-        member.hasFormerAddress(self.peerAddress())
-            && (previous == null || !previous.hasFormerAddress(self.peerAddress()));
+        member.countFormerProcesses(self.peerAddress())
+            > (previous == null ? 0 : previous.countFormerProcesses(self.peerAddress()));
     boolean isJoiningWithUsedId =
         configured.version() == 0 && (previous == null || previous.dead());
     if (isReplaced || isJoiningWithUsedId) {

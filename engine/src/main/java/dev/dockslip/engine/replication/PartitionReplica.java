@@ -83,6 +83,7 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     RaftTransport transport = new ReplicaTransport(host, partition.id(), this);
     this.raft = new RaftNode(options, storage, transport, checkpoint, host.loop.getNanoTime());
     raft.setReplicas(partition.replicas(), partition.generation());
+    raft.setLastRecoveryId(partition.getLastRecoveryId());
     if (host.extendedLeaseMarker.isSet()) {
       raft.assumeExtendedLease();
     }
@@ -142,6 +143,7 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     partition = assignment;
     target = assignment.getTarget();
     raft.setReplicas(assignment.replicas(), assignment.generation());
+    raft.setLastRecoveryId(assignment.getLastRecoveryId());
     leaderChoice.setAssignment(assignment);
     snapshots.retainSenders(assignment.replicas());
   }

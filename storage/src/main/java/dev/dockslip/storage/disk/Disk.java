@@ -41,7 +41,10 @@ public interface Disk extends Closeable {
   /** Sets the modification time of the link {@code name} itself, if the disk supports that. */
   default void setLinkTime(String name, Instant time) {}
 
-  /** Returns the modification time of the link {@code name} itself, or the epoch if it has none. */
+  /**
+   * Returns the modification time of the link or file {@code name} itself, or the epoch if it has
+   * none.
+   */
   default Instant getLinkTime(String name) throws IOException {
     return Instant.EPOCH;
   }

@@ -4,10 +4,12 @@ import dev.dockslip.storage.disk.Disk;
 import dev.dockslip.storage.disk.DiskFile;
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Tells a log directory from a copy of it, without depending on owners, modes or labels.
@@ -32,6 +34,9 @@ final class DirectoryIdentity {
 
   private static final int MICROS_PER_SECOND = 1_000_000;
 
+  /** Bounds the distance between the file times that one batch sets. */
+  private static final long WRITE_TOLERANCE_NANOS = 1_000_000_000;
+
   private final Disk disk;
 
   DirectoryIdentity(Disk disk) {
@@ -55,7 +60,8 @@ final class DirectoryIdentity {
   boolean matchesManifest(Manifest manifest) throws IOException {
     for (String link : listLinks()) {
       if (parseGeneration(link) > manifest.generation()
-          || encodesLaterGeneration(disk.getLinkTime(link), manifest.generation())) {
+          || encodesLaterGeneration(disk.getLinkTime(link), manifest.generation())
+          || (parseGeneration(link) < manifest.generation() && hasRestoredTimes(link))) {
         return false;
       }
     }
@@ -127,6 +133,28 @@ final class DirectoryIdentity {
     return fingerprint;
   }
 
+  /**
+   * Returns whether the manifests and {@code link} were changed after their last recorded write,
+   * while the identity file was not. {@code rsync -a --inplace} does that, since it skips equal
+   * files. A recursive change of owners, modes or labels includes the identity file.
+   */
+  private boolean hasRestoredTimes(String link) throws IOException {
+    if (!encodesGeneration(disk.getLinkTime(link))) {
+      return false;
+    }
+    for (String name : ManifestStore.FILE_NAMES) {
+      long writeNanos = FileTime.from(disk.getLinkTime(name)).to(TimeUnit.NANOSECONDS);
+      long changeNanos =
+          Math.min(
+              disk.getIdentity(name).changeTimeNanos(), disk.getIdentity(link).changeTimeNanos());
+      if (changeNanos - WRITE_TOLERANCE_NANOS <= writeNanos
+          || disk.getIdentity(FILE_NAME).changeTimeNanos() > writeNanos) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private List<String> listLinks() throws IOException {
     return disk.listFiles().stream()
         .filter(name -> name.matches(LINK_PREFIX + "[0-9]{1,18}"))
@@ -140,11 +168,13 @@ final class DirectoryIdentity {
     return Instant.ofEpochSecond(seconds).plus(micros, ChronoUnit.MICROS);
   }
 
+  private static boolean encodesGeneration(Instant time) {
+    return time.equals(encodeGeneration(time.getEpochSecond()));
+  }
+
   private static boolean encodesLaterGeneration(Instant time, long generation) {
     long distance = Math.floorMod(time.getEpochSecond() - generation, GENERATION_MODULUS);
-    return time.equals(encodeGeneration(time.getEpochSecond()))
-        && distance > 0
-        && distance < GENERATION_MODULUS / 2;
+    return encodesGeneration(time) && distance > 0 && distance < GENERATION_MODULUS / 2;
   }
 
   private static long parseGeneration(String link) {

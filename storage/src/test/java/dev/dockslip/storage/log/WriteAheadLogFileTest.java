@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.dockslip.raft.Entry;
 import dev.dockslip.storage.disk.FileDisk;
 import dev.dockslip.storage.log.LogStore.Condition;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -105,7 +104,6 @@ final class WriteAheadLogFileTest implements LogStore.Listener {
 
   /** The commands do what {@code rsync -a --inplace} does. */
   @Test
-  @ExpectedFailure(bugs = "RECOVER-F2", message = "COPIED")
   void detectsARestoreInPlaceThatAlsoResetsTheLinkTime() throws Exception {
     backUpAndCrash();
     runShell("sleep 1.1; cp -p backup/manifest-? backup/segment-* data/log");

@@ -18,7 +18,6 @@ import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.transport.Connection;
 import dev.dockslip.protocol.transport.ConnectionListener;
 import dev.dockslip.storage.log.WriteAheadLog;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
@@ -124,7 +123,6 @@ class ClusterOperationsTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CLUSTER-F12", message = "the copy runs|the node at moved")
   void copyOfARunningNodeStopsAtAFormerAddress() {
     joiningNodeCount = 1;
     partitionCount = 4;

@@ -8,6 +8,7 @@ import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -94,6 +95,22 @@ class FormerReplicaRestoreTest extends RecoveryScenario {
     assertMinEventCount(3);
     assertThat(cluster.findNewestPlacement().listGroups())
         .allMatch(group -> group.recoveries().isEmpty());
+  }
+
+  @Test
+  void soleIntactNewReplicaIsToldToForceARecovery() {
+    List.of(7, 8).forEach(id -> getNode(id).replaceStorage(NodeStorage.createEmpty(simulator)));
+    startNodes(7, 8, 9);
+    restoreNodes(copies, 4, 5, 6);
+    assertThat(readStatus().nodes().get(6).waitReasons().toString())
+        .contains("force-recover")
+        .doesNotContain("do not respond");
+
+    getNode(9).losePower();
+    getNode(9).forceRecover(Set.of(7, 8));
+    startNodes(9);
+
+    assertMinEventCount(3);
   }
 
   private void startEmptyNewNodes() {

@@ -238,7 +238,6 @@ class StaleCopyTest extends RecoveryScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "RECOVER-F7", message = "term after the restore")
   void secondRestoreOfACopysetExceedsTheIdsOfOneWithAFastClock() {
     foundingNodeCount = 6;
     partitionCount = 6;
@@ -267,8 +266,7 @@ class StaleCopyTest extends RecoveryScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {3})
-  @ExpectedFailure(bugs = "CLUSTER-F11", message = "ready nodes")
+  @ValueSource(ints = {2, 3})
   void restoreFindsSeveralControlReplicasAtNewAddresses(int movedCount) {
     joiningNodeCount = 3;
     startCluster();
