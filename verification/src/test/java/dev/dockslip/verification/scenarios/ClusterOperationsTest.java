@@ -123,6 +123,36 @@ class ClusterOperationsTest extends SimulatedScenario {
   }
 
   @Test
+  void copyOfARunningNodeStopsAtAFormerAddress() {
+    joiningNodeCount = 1;
+    partitionCount = 4;
+    startCluster();
+    runFor(CONVERGENCE_TIME);
+    SimulatedNode former = cluster.getNodes().getLast();
+    former.kill();
+    SimulatedNode moved = cluster.startReplacement(4, "moved");
+    moved.replaceStorage(former.getStorage().copyFiles());
+    moved.start();
+    runFor(CONVERGENCE_TIME);
+
+    for (int count = 0; count < 2; count++) {
+      former.replaceStorage(moved.getStorage().copyFiles());
+      former.expectFailure(error -> error.toString().contains("belongs to the member at"));
+      former.start();
+      runFor(CONVERGENCE_TIME);
+
+      assertThat(former.isRunning()).as("the copy runs").isFalse();
+      assertThat(moved.isReady()).isTrue();
+    }
+
+    moved.kill();
+    former.replaceStorage(moved.getStorage().copyFiles());
+    former.start();
+    runFor(CONVERGENCE_TIME);
+    assertThat(former.isReady()).as("the node is ready after it has moved back").isTrue();
+  }
+
+  @Test
   void formerProcessOfAMovedNodeDoesNotShareItsId() {
     joiningNodeCount = 1;
     partitionCount = 4;
