@@ -2,6 +2,7 @@ package dev.dockslip.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -83,6 +84,39 @@ final class ReconfigurationTest extends GroupScenario {
 
     assertThat(leader.raft.getMembership().voters()).containsExactlyInAnyOrderElementsOf(target);
     commitCommand(leader);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "SCALE-F4", message = "voters in sync")
+  void replicasWithSlowWritesStayInSyncAndMoveUnderLoad() {
+    SimulatedNode leader = startGroup(4, 3);
+    List<Integer> target = List.of(leader.id, getFollowers().getFirst().id, 4);
+    // A write of the log takes three fsyncs.
+    group.nodes.forEach(node -> node.fsyncMillis = 3 * 200);
+
+    for (int tick = 0; tick < 160; tick++) {
+      leader.propose(COMMAND);
+      runMove(target, 1);
+      assertThat(leader.raft.listInSyncVoters()).as("voters in sync").hasSizeGreaterThan(2);
+    }
+
+    assertThat(leader.raft.getMembership().voters()).containsExactlyInAnyOrderElementsOf(target);
+  }
+
+  @Test
+  void learnerWhoseWritesHangIsNotPromoted() {
+    SimulatedNode leader = startGroup(4, 3);
+    List<Integer> target = List.of(1, 2, 3, 4);
+    runMove(target, 4);
+    group.getNode(4).isDiskStalled = true;
+    group.getNode(4).health = Health.LAGGING;
+    leader.propose(COMMAND);
+    runMove(target, 4);
+    group.getNode(4).health = Health.HEALTHY;
+
+    runMove(target, 60);
+
+    assertThat(leader.raft.getMembership().learners()).containsExactly(4);
   }
 
   private SimulatedNode startGroupWithBacklog() {

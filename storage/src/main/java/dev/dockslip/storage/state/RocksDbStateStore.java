@@ -50,7 +50,9 @@ public final class RocksDbStateStore implements StateStore {
         new RocksDbStateStore(Database.open(new StoreDirectory(directory), settings, hashSeed));
     try {
       new CompactionGuard(
-              store.database, store.currentGenerations.values(), directory.toFile()::getUsableSpace)
+              store.database,
+              store.currentGenerations.values(),
+              store.database.directory.freeDiskBytes)
           .startPolling();
       store.recoverGenerations();
       new TombstoneCompactor(store.database, store.currentGenerations.values()).startPolling();

@@ -9,6 +9,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -34,12 +35,18 @@ public final class StoreDirectory {
   final Path database;
   final Path segments;
   final Path scratch;
+  final LongSupplier freeDiskBytes;
   private final Path formatFile;
   private final Path corruptionFile;
   private final Path failedIngestionFile;
   private final AtomicLong scratchFileCount = new AtomicLong();
 
   StoreDirectory(Path root) {
+    this(root, root.toFile()::getUsableSpace);
+  }
+
+  StoreDirectory(Path root, LongSupplier freeDiskBytes) {
+    this.freeDiskBytes = freeDiskBytes;
     this.root = root.toAbsolutePath();
     database = this.root.resolve("rocksdb");
     segments = this.root.resolve("segments");

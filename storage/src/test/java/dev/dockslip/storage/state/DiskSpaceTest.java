@@ -7,6 +7,8 @@ import static dev.dockslip.storage.state.TestRows.writeRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.dockslip.testsupport.ExpectedFailure;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,11 +35,14 @@ final class DiskSpaceTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   private final SplittableRandom random = new SplittableRandom(1);
+  private final Map<String, Long> sampledSegmentBytes = new HashMap<>();
 
   @TempDir Path directory;
   private Database database;
   private Generation generation;
   private PartitionStore store;
+  private long capacityBytes = Long.MAX_VALUE;
+  private long peakUsedBytes;
 
   @BeforeEach
   void createPartition() {
@@ -131,16 +136,93 @@ final class DiskSpaceTest {
     assertThat(readAllRows(store)).isEqualTo(Map.of(POINT + "old", "value"));
   }
 
+  @Test
+  @ExpectedFailure(bugs = "SCALE-F1", message = "peak size of the segments")
+  void collectionLargerThanTheFreeSpaceProceedsInSteps() {
+    Map<String, String> rows = fillSegments();
+    long initialFreeBytes = sampleFreeBytes();
+
+    deleteMostRows(rows);
+
+    assertThat(sampleFreeBytes()).isGreaterThan(3 * initialFreeBytes);
+    assertThat(peakUsedBytes).as("peak size of the segments").isLessThan(capacityBytes);
+    reopenPartition();
+    assertThat(readAllRows(store)).isEqualTo(rows);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "SCALE-F1", message = "free space")
+  void segmentsOfAnOpenSnapshotAreNotCopiedOnALowDisk() {
+    Map<String, String> rows = fillSegments();
+    long initialFreeBytes = sampleFreeBytes();
+
+    try (var _ = store.openSnapshot()) {
+      deleteMostRows(rows);
+      assertThat(sampleFreeBytes()).as("free space").isEqualTo(initialFreeBytes);
+    }
+    store.reclaimSpace();
+
+    assertThat(sampleFreeBytes()).isGreaterThan(3 * initialFreeBytes);
+    reopenPartition();
+    assertThat(readAllRows(store)).isEqualTo(rows);
+  }
+
+  /** Writes 8 segments of 10 rows, and leaves the size of one segment free. */
+  private Map<String, String> fillSegments() {
+    Map<String, String> rows = new HashMap<>();
+    for (int index = 1; index <= 8; index++) {
+      Map<String, String> changes = createRandomRows(POINT + index + "-", 10);
+      writeRows(store, index, changes);
+      rows.putAll(changes);
+    }
+    capacityBytes = (capacityBytes - sampleFreeBytes()) / 8 * 9;
+    return rows;
+  }
+
+  /** Deletes 7 of each segment's rows in one checkpoint, and removes them from {@code rows}. */
+  private void deleteMostRows(Map<String, String> rows) {
+    RowCache cache = new RowCache(store);
+    for (String key : List.copyOf(rows.keySet())) {
+      if (key.charAt(key.length() - 1) < '7') {
+        cache.delete(TestRows.toBytes(key));
+        rows.remove(key);
+      }
+    }
+    store.writeCheckpoint(
+        new Checkpoint(store.getCheckpoint().index() + 1, 1), cache.freezeChanges());
+  }
+
+  /**
+   * Models a disk that holds only the segments. The peak assumes that no file was deleted before
+   * all new ones since the previous sample were written.
+   */
+  private long sampleFreeBytes() {
+    Map<String, Long> segmentBytes = new HashMap<>();
+    for (File file : directory.resolve("segments").toFile().listFiles()) {
+      segmentBytes.put(file.getName(), file.length());
+    }
+    sampledSegmentBytes.putAll(segmentBytes);
+    peakUsedBytes =
+        Math.max(peakUsedBytes, sampledSegmentBytes.values().stream().reduce(0L, Long::sum));
+    sampledSegmentBytes.keySet().retainAll(segmentBytes.keySet());
+    return capacityBytes - segmentBytes.values().stream().reduce(0L, Long::sum);
+  }
+
   /** Checkpoints new values of the first {@code rowCount} keys, and adds them to {@code rows}. */
   private void writeRandomRows(Map<String, String> rows, int rowCount) {
+    Map<String, String> changes = createRandomRows("k", rowCount);
+    writeRows(store, store.getCheckpoint().index() + 1, changes);
+    rows.putAll(changes);
+  }
+
+  private Map<String, String> createRandomRows(String keyPrefix, int rowCount) {
     Map<String, String> changes = new HashMap<>();
     for (int key = 0; key < rowCount; key++) {
       byte[] value = new byte[10_000];
       random.nextBytes(value);
-      changes.put("k" + key, toText(value));
+      changes.put(keyPrefix + key, toText(value));
     }
-    writeRows(store, store.getCheckpoint().index() + 1, changes);
-    rows.putAll(changes);
+    return changes;
   }
 
   private long countRunningCompactions() {
@@ -176,6 +258,8 @@ final class DiskSpaceTest {
 
   private Database openDatabase() {
     return Database.open(
-        new StoreDirectory(directory), new StateStoreSettings(1 << 20), /* hashSeed= */ 0);
+        new StoreDirectory(directory, this::sampleFreeBytes),
+        new StateStoreSettings(1 << 20),
+        /* hashSeed= */ 0);
   }
 }

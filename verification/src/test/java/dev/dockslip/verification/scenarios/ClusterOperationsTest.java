@@ -18,6 +18,7 @@ import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.transport.Connection;
 import dev.dockslip.protocol.transport.ConnectionListener;
 import dev.dockslip.storage.log.WriteAheadLog;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
@@ -168,6 +169,31 @@ class ClusterOperationsTest extends SimulatedScenario {
     cluster.getNodes().get(receiverId - 1).setDiskSpaceLow(true);
 
     removeNode(3);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "SCALE-F2", message = "node 4 has no partition")
+  void movesThatWaitForALowDiskDoNotBlockAnotherRebuild() {
+    foundingNodeCount = 6;
+    partitionCount = 24;
+    startCluster();
+    cluster.getNodes().get(2).setDiskSpaceLow(true);
+    cluster.startReplacement(7, "node7");
+    runFor(Duration.ofSeconds(2));
+    setMemberState(2, MemberState.DRAINING);
+    runFor(CONVERGENCE_TIME);
+
+    cluster.getNodes().get(3).kill();
+    setMemberState(4, MemberState.DRAINING);
+
+    waitUntil(
+        "node 4 has no partition without the low disk",
+        () ->
+            cluster.findNewestPlacement().listGroups(4).stream()
+                .allMatch(group -> group.replicas().contains(3)));
+    cluster.getNodes().get(2).setDiskSpaceLow(false);
+    removeNode(4);
+    removeNode(2);
   }
 
   @Test

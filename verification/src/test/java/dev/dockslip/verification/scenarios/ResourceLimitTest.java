@@ -112,6 +112,32 @@ class ResourceLimitTest extends SimulatedScenario {
   }
 
   @Test
+  @ExpectedFailure(bugs = "SCALE-F3", message = "until the operation completes")
+  void learnersWithLowDisksDoNotBlockInput() {
+    startCluster();
+    List<SimulatedNode> learners = startMoveToNewNodes(cluster.getNodes());
+    learners.forEach(node -> node.setDiskSpaceLow(true));
+    runFor(Duration.ofSeconds(5));
+    assertThat(cluster.findNewestPlacement().getGroup(0).joining()).hasSize(3);
+
+    processEvent("key", "event");
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "SCALE-F3", message = "status=PROCESSED")
+  void learnersDoNotOutvoteVotersWithLowDisks() {
+    startCluster();
+    List<SimulatedNode> followers = findFollowers();
+    followers.forEach(node -> node.setDiskSpaceLow(true));
+    startMoveToNewNodes(followers).forEach(node -> node.stallDisk(TimeUnit.SECONDS.toNanos(10)));
+    runFor(Duration.ofSeconds(5));
+
+    connectToLeader().assertRefused(NEW_KEY_EVENT, ErrorCode.OVERLOADED, "low on disk space");
+    // Input resumes once the learners have replaced those voters.
+    processEvent("key", "event");
+  }
+
+  @Test
   void lowerMemoryForRowsCheckpointsIdleReplicas() {
     hasLongLog = true;
     eventHandler = (context, event) -> context.state(TEXT).set(event);
@@ -223,6 +249,26 @@ class ResourceLimitTest extends SimulatedScenario {
     runFor(Duration.ofSeconds(10));
 
     assertThat(outcome.isDone()).as("the input of another key is processed").isTrue();
+  }
+
+  /** Drains {@code sources} to as many new nodes, and returns those once all are learners. */
+  private List<SimulatedNode> startMoveToNewNodes(List<SimulatedNode> sources) {
+    List<SimulatedNode> receivers =
+        sources.stream()
+            .map(source -> source.getId() + foundingNodeCount)
+            .map(id -> cluster.startReplacement(id, "node" + id))
+            .toList();
+    // A node without space receives no replica, so one move later replaces all sources.
+    receivers.forEach(node -> node.setDiskSpaceLow(true));
+    runFor(Duration.ofSeconds(5));
+    for (SimulatedNode source : sources) {
+      awaitResult(client.getClusterAdmin().setMemberState(source.getId(), MemberState.DRAINING));
+    }
+    receivers.forEach(node -> node.setDiskSpaceLow(false));
+    waitUntil(
+        "the move starts",
+        () -> cluster.findNewestPlacement().getGroup(0).joining().size() == sources.size());
+    return receivers;
   }
 
   private void writeValues(int count) {
