@@ -46,14 +46,9 @@ final class Replicator {
   private long contactTime;
 
   // The follower is ready while it is healthy and keeps reaching the leader's recent last index.
-  private long catchUpIndex;
-  private long catchUpTime;
+  private final LagTracker receiveLag;
+  private final LagTracker durableLag;
   private long notReadyTime;
-
-  /**
-   * Whether the follower has reached {@link #catchUpIndex} late, so that the log has grown since.
-   */
-  private boolean hasBacklog;
 
   Replicator(RaftContext context, Leader leader, int followerId, long nextIndex) {
     this.context = context;
@@ -62,7 +57,8 @@ final class Replicator {
     this.nextIndex = nextIndex;
     this.leaseEnd = context.timer.getNow();
     this.contactTime = context.timer.getRunningTime();
-    this.catchUpTime = contactTime;
+    this.receiveLag = new LagTracker(context, Timeouts.MAX_FOLLOWER_LAG);
+    this.durableLag = new LagTracker(context, Timeouts.MAX_DURABLE_LAG);
     this.notReadyTime = contactTime;
   }
 
@@ -111,14 +107,8 @@ final class Replicator {
         && inFlightAppends.getFirst().lastIndex() <= response.durableIndex()) {
       inFlightBytes -= inFlightAppends.removeFirst().byteCount();
     }
-    if (durableIndex >= catchUpIndex) {
-      hasBacklog =
-          durableIndex < context.log.getLastIndex()
-              && (catchUpIndex == 0
-                  || context.timer.getRunningTime() - catchUpTime > Timeouts.MAX_FOLLOWER_LAG);
-      catchUpIndex = context.log.getLastIndex();
-      catchUpTime = context.timer.getRunningTime();
-    }
+    receiveLag.recordIndex(response.matchIndex());
+    durableLag.recordIndex(durableIndex);
   }
 
   void handleRejected(AppendRejected response) {
@@ -172,7 +162,9 @@ final class Replicator {
 
   /** Returns whether the follower has been in sync for so long that it has no backlog. */
   boolean isCaughtUp() {
-    return isInSync() && getReadyDuration() > Timeouts.MAX_FOLLOWER_LAG;
+    return isInSync()
+        && getReadyDuration() > Timeouts.MAX_FOLLOWER_LAG
+        && durableLag.hasReachedLogAt(notReadyTime);
   }
 
   /** Returns whether the follower responds, can campaign and has been sent the whole log. */
@@ -186,8 +178,8 @@ final class Replicator {
   private boolean isReady() {
     return health == Health.HEALTHY
         && !isProbing
-        && !hasBacklog
-        && context.timer.getRunningTime() - catchUpTime <= Timeouts.MAX_FOLLOWER_LAG;
+        && receiveLag.isKeepingUp()
+        && durableLag.isKeepingUp();
   }
 
   private boolean canSendEntries() {

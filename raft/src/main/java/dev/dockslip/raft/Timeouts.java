@@ -34,8 +34,11 @@ public final class Timeouts {
   /** A longer gap between calls is a pause of this process, which timeouts do not count. */
   static final long MAX_CALL_GAP = 2 * TICK;
 
-  /** A follower that trails the leader's log by more than this is not caught up. */
+  /** A follower that receives the leader's entries later than this is not caught up. */
   static final long MAX_FOLLOWER_LAG = 500 * MILLISECOND;
+
+  /** The same limit until the entries are durable. A write of the log takes three fsyncs. */
+  static final long MAX_DURABLE_LAG = 3 * MAX_FOLLOWER_LAG;
 
   /** The preferred leader must be healthy and caught up for this long before it takes over. */
   static final long PREFERRED_LEADER_DELAY = 3_000 * MILLISECOND;

@@ -2,7 +2,6 @@ package dev.dockslip.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -87,7 +86,6 @@ final class ReconfigurationTest extends GroupScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "SCALE-F4", message = "voters in sync")
   void replicasWithSlowWritesStayInSyncAndMoveUnderLoad() {
     SimulatedNode leader = startGroup(4, 3);
     List<Integer> target = List.of(leader.id, getFollowers().getFirst().id, 4);
