@@ -181,11 +181,15 @@ final class ReplicatedRows {
       expediteAction.run();
       expediteAction = null;
     }
+    boolean resumesCollection = isReclamationRequested && store.hasPendingCollection();
     boolean isRequested =
-        requestedCheckpointIndex > store.getCheckpoint().index()
-            && applied.index() >= requestedCheckpointIndex;
+        resumesCollection
+            || (requestedCheckpointIndex > store.getCheckpoint().index()
+                && applied.index() >= requestedCheckpointIndex);
     boolean hasProgress =
-        applied.index() > store.getCheckpoint().index() || speculativeEntryCount > 0;
+        applied.index() > store.getCheckpoint().index()
+            || speculativeEntryCount > 0
+            || resumesCollection;
     if (!isWritingCheckpoint
         && frozenChanges == null
         && hasProgress

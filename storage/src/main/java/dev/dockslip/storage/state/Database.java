@@ -41,6 +41,7 @@ final class Database implements AutoCloseable {
   final StoreDirectory directory;
   final RocksDbOptions options;
   final SegmentDirectory segments;
+  final CollectionBudget collectionBudget;
   final KeyHasher keyHasher;
 
   /** The seed of {@link #keyHasher}, in hexadecimal. */
@@ -67,6 +68,7 @@ final class Database implements AutoCloseable {
     this.hashSeed = Long.toHexString(hashSeed);
     keyHasher = new KeyHasher(hashSeed);
     segments = new SegmentDirectory(directory.segments);
+    collectionBudget = new CollectionBudget(directory.freeDiskBytes);
     String path = directory.database.toString();
     List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
     descriptors.add(describeColumnFamily(RocksDB.DEFAULT_COLUMN_FAMILY));

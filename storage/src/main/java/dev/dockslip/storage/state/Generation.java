@@ -2,6 +2,7 @@ package dev.dockslip.storage.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.dockslip.storage.state.PointRowStore.CollectionState;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -61,6 +62,7 @@ final class Generation {
   private final @Nullable String hashSeed;
 
   private final AtomicInteger referenceCount = new AtomicInteger(1);
+  private final AtomicInteger openSnapshotCount = new AtomicInteger();
   private volatile Checkpoint checkpoint = Checkpoint.EMPTY;
   private volatile boolean isCompactionSuspended;
 
@@ -83,7 +85,7 @@ final class Generation {
     number = parseNumber(name);
     String[] nameFields = name.split("-", -1);
     hashSeed = nameFields.length > 2 ? nameFields[2] : null;
-    pointRows = new PointRowStore(database.segments, database.keyHasher);
+    pointRows = new PointRowStore(database.segments, database.keyHasher, database.collectionBudget);
   }
 
   /** Creates an empty generation with one reference. */
@@ -190,7 +192,10 @@ final class Generation {
         });
   }
 
-  /** Writes the point rows to segments, and then commits them and all else with one table file. */
+  /**
+   * Writes the point rows to segments, and then commits them and all else with one table file. A
+   * collection that exceeds the disk space continues in further commits of the same checkpoint.
+   */
   synchronized void writeCheckpoint(Checkpoint newCheckpoint, RowChanges changes) {
     newCheckpoint.checkNotBefore(checkpoint);
     changes.checkNotReleased();
@@ -198,13 +203,17 @@ final class Generation {
     database.run(
         "write a checkpoint",
         db -> {
-          waitForCompaction(db);
-          hasUnfinishedCheckpoint = true;
-          storeChanges(db, newCheckpoint, changes);
-          hasUnfinishedCheckpoint = false;
-          pointRows.removeEmptySegments();
-          deleteObsoleteFiles(db);
+          commitChanges(db, newCheckpoint, changes);
+          while (pointRows.getCollectionState() == CollectionState.RESUMABLE
+              && !database.isClosing()) {
+            commitChanges(db, newCheckpoint, new RowChanges(new PointRowTable()));
+          }
         });
+  }
+
+  boolean hasPendingCollection() {
+    return pointRows.getCollectionState() == CollectionState.BLOCKED_BY_SNAPSHOT
+        && openSnapshotCount.get() == 0;
   }
 
   void reclaimSpace() {
@@ -297,6 +306,16 @@ final class Generation {
     }
   }
 
+  private void commitChanges(RocksDB db, Checkpoint newCheckpoint, RowChanges changes)
+      throws RocksDBException, IOException {
+    waitForCompaction(db);
+    hasUnfinishedCheckpoint = true;
+    storeChanges(db, newCheckpoint, changes);
+    hasUnfinishedCheckpoint = false;
+    pointRows.removeEmptySegments();
+    deleteObsoleteFiles(db);
+  }
+
   private void storeChanges(RocksDB db, Checkpoint newCheckpoint, RowChanges changes)
       throws RocksDBException, IOException {
     hasStartedCommit = false;
@@ -376,12 +395,16 @@ final class Generation {
         "open a snapshot",
         db -> {
           referenceCount.incrementAndGet();
+          openSnapshotCount.incrementAndGet();
           return new GenerationSnapshotReader(
               database,
               checkpoint,
               pointRows.openCursors(),
               options -> openRowIterator(db, options),
-              this::release);
+              () -> {
+                openSnapshotCount.decrementAndGet();
+                release();
+              });
         });
   }
 

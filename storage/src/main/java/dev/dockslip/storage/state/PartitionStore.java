@@ -33,6 +33,11 @@ public interface PartitionStore extends RowReader, AutoCloseable {
   /** Frees the disk space of deleted rows now, which otherwise takes further checkpoints. */
   void reclaimSpace();
 
+  /** Returns whether a checkpoint without changes would free space that a snapshot has retained. */
+  default boolean hasPendingCollection() {
+    return false;
+  }
+
   /** Opens a consistent view of all rows at the last checkpoint. */
   SnapshotReader openSnapshot();
 

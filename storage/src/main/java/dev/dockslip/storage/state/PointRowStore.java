@@ -29,8 +29,19 @@ import org.jspecify.annotations.Nullable;
 final class PointRowStore {
   private static final int MAX_SEGMENT_COUNT = 1 << (Integer.SIZE - RowSegment.ORDINAL_BITS);
 
+  /** What a {@link #writeChanges} has left to collect, for lack of disk space. */
+  enum CollectionState {
+    /** Nothing, or only what needs more space. */
+    IDLE,
+    /** Segments that may fit once the collected ones are removed. */
+    RESUMABLE,
+    /** Segments that an open snapshot retains. */
+    BLOCKED_BY_SNAPSHOT
+  }
+
   private final SegmentDirectory directory;
   private final KeyHasher hasher;
+  private final CollectionBudget collectionBudget;
   private final HashSlots index = new HashSlots();
 
   /** Null where a segment has been removed. */
@@ -39,12 +50,14 @@ final class PointRowStore {
   /** Excludes reads while {@link #segments} changes, or the index loses a slot. */
   private final StampedLock lock = new StampedLock();
 
+  private volatile CollectionState collectionState = CollectionState.IDLE;
   private SegmentManifest manifestChanges = new SegmentManifest();
 
   /** The numbers of the files that the latest {@link #writeChanges} has created. */
   private final List<Long> newSegmentNumbers = new ArrayList<>();
 
-  PointRowStore(SegmentDirectory directory, KeyHasher hasher) {
+  PointRowStore(SegmentDirectory directory, KeyHasher hasher, CollectionBudget collectionBudget) {
+    this.collectionBudget = collectionBudget;
     this.directory = directory;
     this.hasher = hasher;
   }
@@ -113,10 +126,7 @@ final class PointRowStore {
         });
     // Rows that have survived their segment tend to live on, so they are kept apart from new ones.
     appender.finishSegment();
-    for (SegmentUsage usage : SegmentUsage.selectForCollection(listSegments())) {
-      copyLiveRows(usage, appender);
-    }
-    appender.finishSegment();
+    collectSegments(appender);
     directory.sync();
     return manifestChanges;
   }
@@ -129,6 +139,10 @@ final class PointRowStore {
     for (long number : newSegmentNumbers) {
       Files.deleteIfExists(directory.getPath(number));
     }
+  }
+
+  CollectionState getCollectionState() {
+    return collectionState;
   }
 
   void removeEmptySegments() {
@@ -158,6 +172,32 @@ final class PointRowStore {
     return index.find(
         row.hash(),
         location -> readRow(location).hasKey(row.buffer(), row.keyOffset(), row.keyLength()));
+  }
+
+  private void collectSegments(Appender appender) {
+    List<SegmentUsage> candidates = SegmentUsage.selectForCollection(listSegments());
+    List<SegmentUsage> nonEmpty = listNonEmptySegments(candidates);
+    boolean freesSpace = nonEmpty.size() < candidates.size();
+    boolean hasRetainedSegment = nonEmpty.stream().anyMatch(usage -> usage.segment.isRetained());
+    try (var reservation = collectionBudget.reserveSpace(nonEmpty)) {
+      for (SegmentUsage usage : reservation.segments) {
+        freesSpace |= usage.getDeadBytes() > 0;
+        copyLiveRows(usage, appender);
+      }
+      appender.finishSegment();
+    }
+    if (listNonEmptySegments(candidates).isEmpty()) {
+      collectionState = CollectionState.IDLE;
+    } else if (freesSpace) {
+      collectionState = CollectionState.RESUMABLE;
+    } else {
+      collectionState =
+          hasRetainedSegment ? CollectionState.BLOCKED_BY_SNAPSHOT : CollectionState.IDLE;
+    }
+  }
+
+  private static List<SegmentUsage> listNonEmptySegments(List<SegmentUsage> usages) {
+    return usages.stream().filter(usage -> !usage.liveRows.isEmpty()).toList();
   }
 
   private void copyLiveRows(SegmentUsage usage, Appender appender) {

@@ -65,6 +65,11 @@ final class RocksDbPartitionStore implements PartitionStore {
   }
 
   @Override
+  public boolean hasPendingCollection() {
+    return generation.hasPendingCollection();
+  }
+
+  @Override
   public void reclaimSpace() {
     retainGeneration();
     try {

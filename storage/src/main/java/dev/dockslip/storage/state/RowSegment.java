@@ -100,6 +100,11 @@ final class RowSegment {
     referenceCount.incrementAndGet();
   }
 
+  /** Returns whether a snapshot holds a reference, besides that of the store. */
+  boolean isRetained() {
+    return referenceCount.get() > 1;
+  }
+
   void release() {
     try {
       if (referenceCount.decrementAndGet() == 0) {

@@ -27,11 +27,11 @@ final class SegmentUsage {
 
   /**
    * Returns the segments whose live rows should be copied, so that their files can be deleted. The
-   * bound on dead bytes held after the previous checkpoint, so this work is proportional to the
-   * changes since then.
+   * bound on dead bytes held after the previous checkpoint, given disk space, so this work is
+   * proportional to the changes since then.
    */
   static List<SegmentUsage> selectForCollection(List<SegmentUsage> segments) {
-    long totalLiveBytes = segments.stream().mapToLong(usage -> usage.liveBytes).sum();
+    long totalLiveBytes = sumLiveBytes(segments);
     long deadBytes = segments.stream().mapToLong(SegmentUsage::getDeadBytes).sum();
     List<SegmentUsage> selected = new ArrayList<>();
     List<SegmentUsage> small = new ArrayList<>();
@@ -51,6 +51,10 @@ final class SegmentUsage {
     return selected;
   }
 
+  static long sumLiveBytes(List<SegmentUsage> segments) {
+    return segments.stream().mapToLong(SegmentUsage::getLiveBytes).sum();
+  }
+
   void markLive(int ordinal) {
     liveRows.set(ordinal);
     liveBytes += segment.getRowBytes(ordinal);
@@ -61,7 +65,11 @@ final class SegmentUsage {
     liveBytes -= segment.getRowBytes(ordinal);
   }
 
-  private long getDeadBytes() {
+  long getLiveBytes() {
+    return liveBytes;
+  }
+
+  long getDeadBytes() {
     return segment.getTotalRowBytes() - liveBytes;
   }
 

@@ -7,7 +7,6 @@ import static dev.dockslip.storage.state.TestRows.writeRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -137,7 +136,6 @@ final class DiskSpaceTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "SCALE-F1", message = "peak size of the segments")
   void collectionLargerThanTheFreeSpaceProceedsInSteps() {
     Map<String, String> rows = fillSegments();
     long initialFreeBytes = sampleFreeBytes();
@@ -151,7 +149,6 @@ final class DiskSpaceTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "SCALE-F1", message = "free space")
   void segmentsOfAnOpenSnapshotAreNotCopiedOnALowDisk() {
     Map<String, String> rows = fillSegments();
     long initialFreeBytes = sampleFreeBytes();
@@ -159,9 +156,12 @@ final class DiskSpaceTest {
     try (var _ = store.openSnapshot()) {
       deleteMostRows(rows);
       assertThat(sampleFreeBytes()).as("free space").isEqualTo(initialFreeBytes);
+      assertThat(store.hasPendingCollection()).isFalse();
     }
-    store.reclaimSpace();
+    assertThat(store.hasPendingCollection()).isTrue();
+    writeRows(store, store.getCheckpoint().index(), Map.of());
 
+    assertThat(store.hasPendingCollection()).isFalse();
     assertThat(sampleFreeBytes()).isGreaterThan(3 * initialFreeBytes);
     reopenPartition();
     assertThat(readAllRows(store)).isEqualTo(rows);
