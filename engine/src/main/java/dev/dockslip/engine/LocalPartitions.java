@@ -73,7 +73,7 @@ final class LocalPartitions {
     partitions.forEach(
         (id, partition) -> {
           partition.setMaxDirtyBytes(shareBytes);
-          partition.tick(nowNanos, shortages.findShortage(placement, id));
+          partition.tick(nowNanos, shortages.findShortage(placement, id, partition.listVoters()));
         });
     // Deletions end a shortage only once they are checkpointed.
     if (shortages.hasLocalShortage()) {

@@ -89,11 +89,12 @@ final class ShortageReports {
   /**
    * Returns what restricts {@code partition} while this node leads it, or null.
    *
-   * <p>A minority of followers may fill their disks: they then stop, like any failed node, instead
-   * of making their partitions unavailable. One full row index suffices, because a node whose index
-   * outgrows its heap cannot open its rows again.
+   * <p>Learners, and followers that are a minority of {@code voters}, may fill their disks: they
+   * then stop, like any failed node, instead of making their partitions unavailable. One full row
+   * index suffices, because a node whose index outgrows its heap cannot open its rows again.
    */
-  @Nullable PartitionShortage findShortage(Placement placement, int partition) {
+  @Nullable PartitionShortage findShortage(
+      Placement placement, int partition, List<Integer> voters) {
     if (localShortages.isEmpty() && expiryNanosByReport.isEmpty()) {
       return null;
     }
@@ -103,7 +104,7 @@ final class ShortageReports {
       boolean isTolerated =
           (shortage == Shortage.DISK_SPACE || shortage == Shortage.DISK_RESERVE)
               && !localShortages.contains(shortage)
-              && 2 * nodeIds.size() < replicas.size();
+              && 2 * nodeIds.stream().filter(voters::contains).count() < voters.size();
       if (!nodeIds.isEmpty() && !isTolerated) {
         return describeShortage(shortage, nodeIds);
       }

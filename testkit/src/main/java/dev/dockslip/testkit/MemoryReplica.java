@@ -64,6 +64,11 @@ final class MemoryReplica implements Replica {
   }
 
   @Override
+  public List<Integer> listVoters() {
+    return List.of(VirtualNode.NODE_ID);
+  }
+
+  @Override
   public int getLeaderId() {
     return VirtualNode.NODE_ID;
   }

@@ -79,12 +79,13 @@ final class MoveScheduler {
         LOGGER.info("Partition {} has moved to nodes {}", group.id(), group.getTarget());
         draft.putGroup(group.finishMove());
         deletionVersions.put(group.id(), placement.version() + 1);
-      } else if (group.getTarget().stream()
-          .allMatch(
-              nodeId ->
-                  (reports.findNodeReport(nodeId, minTimeNanos) != null
-                          && !lowDiskIds.contains(nodeId))
-                      || !group.joining().contains(nodeId))) {
+      } else if (!isWaitingForStayingReplica(group, report)
+          && group.getTarget().stream()
+              .allMatch(
+                  nodeId ->
+                      (reports.findNodeReport(nodeId, minTimeNanos) != null
+                              && !lowDiskIds.contains(nodeId))
+                          || !group.joining().contains(nodeId))) {
         senderIds.add(report.leaderId());
         receiverIds.addAll(group.joining());
       }
@@ -173,6 +174,18 @@ final class MoveScheduler {
     ReportTable.NodeReport report = reports.findNodeReport(nodeId, minTimeNanos);
     return report != null
         && report.placementVersion() >= deletionVersions.getOrDefault(group, initialVersion);
+  }
+
+  /**
+   * Returns whether a move has promoted a new replica, and cannot remove an old one because a
+   * replica that stays is not in sync. That can last indefinitely, as with a low disk.
+   */
+  private static boolean isWaitingForStayingReplica(
+      Placement.Partition group, ReportTable.GroupReport report) {
+    List<Integer> inSyncIds = report.status().inSyncReplicas();
+    return group.joining().stream().anyMatch(inSyncIds::contains)
+        && group.getTarget().stream()
+            .anyMatch(nodeId -> !group.joining().contains(nodeId) && !inSyncIds.contains(nodeId));
   }
 
   private boolean isRampPaused(int nodeId, long nowNanos) {

@@ -189,6 +189,10 @@ public final class Partition implements ReplicaListener {
     return isElected ? isServing : replica.getLeaderId() != 0;
   }
 
+  public List<Integer> listVoters() {
+    return replica.listVoters();
+  }
+
   /** Returns the term in which this replica holds the lease, or 0 if it does not. */
   public long getLeaseTerm() {
     return replica.hasLease(replica.getTerm()) ? replica.getTerm() : 0;

@@ -386,6 +386,11 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
   }
 
   @Override
+  public List<Integer> listVoters() {
+    return raft.getMembership().voters();
+  }
+
+  @Override
   public int getLeaderId() {
     return leaderChoice.hasResigned() ? 0 : raft.getLeaderId();
   }

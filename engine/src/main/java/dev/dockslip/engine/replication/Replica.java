@@ -2,6 +2,7 @@ package dev.dockslip.engine.replication;
 
 import dev.dockslip.storage.log.LogWindow;
 import dev.dockslip.storage.state.PartitionStore;
+import java.util.List;
 
 /** One partition's Raft group, as its state machine sees it. Called on the event loop. */
 public interface Replica {
@@ -31,6 +32,9 @@ public interface Replica {
 
   /** Returns the node id of the known leader, or 0. */
   int getLeaderId();
+
+  /** Returns the voters of the latest membership in the log. */
+  List<Integer> listVoters();
 
   /** Returns the current term. */
   long getTerm();

@@ -18,7 +18,6 @@ import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.transport.Connection;
 import dev.dockslip.protocol.transport.ConnectionListener;
 import dev.dockslip.storage.log.WriteAheadLog;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
@@ -172,7 +171,6 @@ class ClusterOperationsTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "SCALE-F2", message = "node 4 has no partition")
   void movesThatWaitForALowDiskDoNotBlockAnotherRebuild() {
     foundingNodeCount = 6;
     partitionCount = 24;

@@ -112,7 +112,6 @@ class ResourceLimitTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "SCALE-F3", message = "until the operation completes")
   void learnersWithLowDisksDoNotBlockInput() {
     startCluster();
     List<SimulatedNode> learners = startMoveToNewNodes(cluster.getNodes());
@@ -124,7 +123,6 @@ class ResourceLimitTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "SCALE-F3", message = "status=PROCESSED")
   void learnersDoNotOutvoteVotersWithLowDisks() {
     startCluster();
     List<SimulatedNode> followers = findFollowers();
