@@ -12,6 +12,8 @@ import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.DayOfWeek;
 import java.time.Month;
 import java.util.AbstractList;
+import java.util.AbstractMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -20,7 +22,10 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -112,7 +117,6 @@ class SilentChangeTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CLIENT-F6", message = "Expecting code to raise a throwable")
   void subListOfAnotherFieldIsRefused() {
     Pair pair = new Pair();
     pair.otherNames = pair.names.subList(0, 1);
@@ -120,11 +124,55 @@ class SilentChangeTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CLIENT-F6", message = "Expecting code to raise a throwable")
   void keySetOfAnotherFieldIsRefused() {
     Pair pair = new Pair();
     pair.keys = pair.counts.keySet();
     assertRefused(pair, "Pair.keys");
+  }
+
+  @Test
+  void viewOfAContainerOutsideTheValueIsStoredAsItsContents() {
+    Pair pair = new Pair();
+    pair.otherNames = new ArrayList<>(pair.names).subList(1, 2);
+    pair.keys = new HashMap<>(pair.counts).keySet();
+
+    for (String name : pair.names) {
+      assertThat(copyState(Pair.class, pair)).as(name).usingRecursiveComparison().isEqualTo(pair);
+    }
+    assertThat(pair.names).containsExactly("a", "b");
+
+    pair.names = pair.names.subList(1, 2);
+    assertThat(copyState(Pair.class, pair).names).containsExactly("b");
+  }
+
+  @Test
+  void wrappedViewIsRefusedOutsideARecord() {
+    for (Map<String, String> map :
+        List.<Map<String, String>>of(
+            new TreeMap<>(), new LinkedHashMap<>(), new ConcurrentHashMap<>())) {
+      Index index = new Index();
+      index.map = map;
+      index.view = Collections.unmodifiableSet(map.keySet());
+      assertRefused(index, "Index.view");
+
+      Names names = new Names(index.view, map, null);
+      assertThat(copyState(Names.class, names)).isEqualTo(names);
+    }
+  }
+
+  static final class Index {
+    Set<String> view;
+    Map<String, String> map;
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CLIENT-F6", message = "Expecting code to raise a throwable")
+  void rangeOfAnotherFieldIsRefused() {
+    TreeMap<String, String> map = new TreeMap<>(Map.of("a", "b"));
+    Index index = new Index();
+    index.map = map;
+    index.view = map.headMap("c").keySet();
+    assertRefused(index, "Index.view");
   }
 
   record Scans(AtomicInteger count) {}
@@ -175,9 +223,52 @@ class SilentChangeTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "K11", message = "Expecting code to raise a throwable")
   void collectionOfALibraryIsRefused() {
     assertRefused(new Names(null, null, new BoundedList()), "Names.list");
+  }
+
+  static class ImmutableList extends AbstractList<String> {
+    final List<String> elements = new ArrayList<>();
+
+    @Override
+    public String get(int index) {
+      return elements.get(index);
+    }
+
+    @Override
+    public int size() {
+      return elements.size();
+    }
+  }
+
+  static final class OrdinaryList extends ImmutableList {
+    @Override
+    public boolean add(String element) {
+      return elements.add(element);
+    }
+  }
+
+  static final class SortedList extends ImmutableList {
+    @Override
+    public boolean add(String element) {
+      elements.add(element);
+      Collections.sort(elements);
+      return true;
+    }
+  }
+
+  @Test
+  void immutableOrOrdinaryCollectionOfALibraryIsStoredAsItsContents() {
+    for (ImmutableList list : List.of(new ImmutableList(), new OrdinaryList())) {
+      list.elements.add("a");
+      assertThat(copyState(Names.class, new Names(null, null, list)).list()).containsExactly("a");
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "K11", message = "Expecting code to raise a throwable")
+  void collectionOfALibraryThatSortsItselfIsRefused() {
+    assertRefused(new Names(null, null, new SortedList()), "Names.list");
   }
 
   record Reversed(List<String> stops) {
@@ -197,6 +288,81 @@ class SilentChangeTest {
   void constructorThatChangesItsArgumentIsRefused() {
     assertRefused(new Reversed(new ArrayList<>(List.of("a", "b"))), "Reversed.stops");
     assertRefused(new Scaled(new long[] {1}), "Scaled.cents");
+  }
+
+  static final class Account {
+    long balance = 100;
+  }
+
+  record Charged(Account account) {
+    Charged {
+      account.balance -= 5;
+    }
+  }
+
+  record Tagged(Map<String, Optional<List<String>>> tags) {
+    Tagged {
+      tags.values().forEach(list -> list.orElseThrow().add("seen"));
+    }
+  }
+
+  record Stamped(JsonNode tree) {
+    Stamped {
+      tree.withArrayProperty("stamps").add(1);
+    }
+  }
+
+  record Counted(AtomicInteger count) {
+    Counted {
+      count.incrementAndGet();
+    }
+  }
+
+  @Test
+  void constructorThatChangesANestedObjectIsRefused() {
+    assertRefused(new Charged(new Account()), "Charged.account.balance");
+    assertRefused(new Tagged(Map.of("a", Optional.of(new ArrayList<>()))), "Tagged.tags[a]");
+    assertRefused(new Stamped(JsonNodeFactory.instance.objectNode()), "Stamped.tree.stamps");
+    assertRefused(new Counted(new AtomicInteger()), "Counted.count");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Codec.json(Charged.class).encode(new Charged(new Account())));
+  }
+
+  record Pending(Queue<String> names) {}
+
+  @Test
+  void lifoQueueIsRefused() {
+    assertRefused(new Pending(Collections.asLifoQueue(new ArrayDeque<>())), "Pending.names");
+  }
+
+  static final class ReadOnlyMap extends AbstractMap<String, String> {
+    private final Map<String, String> delegate;
+
+    ReadOnlyMap(Map<String, String> delegate) {
+      this.delegate = delegate;
+      delegate.put("Toll", "paid");
+    }
+
+    @Override
+    public boolean containsKey(Object key) {
+      return delegate.containsKey(key);
+    }
+
+    @Override
+    public Set<Map.Entry<String, String>> entrySet() {
+      return Map.copyOf(delegate).entrySet();
+    }
+  }
+
+  @Test
+  @SuppressWarnings("IdentityHashMapUsage")
+  void lookupOfAnImmutableMapOfALibraryIsNotDropped() {
+    Map<String, String> ignoringCase = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    Names plain = new Names(null, new ReadOnlyMap(new HashMap<>()), null);
+
+    assertRefused(new Names(null, new ReadOnlyMap(ignoringCase), null), "Names.map");
+    assertRefused(new Names(null, new ReadOnlyMap(new IdentityHashMap<>()), null), "Names.map");
+    assertThat(copyState(Names.class, plain)).isEqualTo(plain);
   }
 
   record ConcurrentCounts(ConcurrentMap<Month, Integer> byMonth) {}
