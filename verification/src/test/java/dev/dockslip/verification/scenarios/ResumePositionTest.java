@@ -14,6 +14,7 @@ import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Input;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
@@ -47,6 +48,18 @@ class ResumePositionTest extends SimulatedScenario {
     assertThat(source.getResumePosition()).as("resume position").isLessThanOrEqualTo(KEPT_COUNT);
     assertThat(advance.exceptionNow()).hasMessageContaining("was recovered");
     assertResendCompletes();
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "LEDGER-F5", message = "the closing has failed")
+  void idleInstanceFromBeforeARestoreFailsToClose() {
+    startSource();
+    restoreNodes(submitAroundBackup());
+
+    var closing = source.closeAsync();
+    waitUntil("the producer is closed", closing::isDone);
+
+    assertThat(closing.isCompletedExceptionally()).as("the closing has failed").isTrue();
   }
 
   @Test
@@ -218,12 +231,7 @@ class ResumePositionTest extends SimulatedScenario {
   @Test
   void refusedPositionIsNotAcceptedBeforeTheFormatIsRaised() {
     limitBacklog(400_000);
-    maxFormatVersion = FormatVersions.MIN;
-    startCluster();
-    cluster.getNodes().forEach(node -> node.setMaxFormatVersion(FormatVersions.MAX));
-    cluster.getNodes().forEach(SimulatedNode::kill);
-    cluster.getNodes().subList(0, 2).forEach(SimulatedNode::start);
-    runFor(Duration.ofSeconds(10));
+    startClusterWithUnfinishedUpgrade();
 
     assertRefusedPositionIsNotAccepted();
     assertThat(cluster.findNewestPlacement().formatVersion()).isEqualTo(2);
