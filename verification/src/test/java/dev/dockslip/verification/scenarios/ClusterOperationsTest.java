@@ -201,6 +201,30 @@ class ClusterOperationsTest extends SimulatedScenario {
   }
 
   @Test
+  void movesThatWaitForALowDiskDoNotBlockAnotherRebuild() {
+    foundingNodeCount = 6;
+    partitionCount = 24;
+    startCluster();
+    cluster.getNodes().get(2).setDiskSpaceLow(true);
+    cluster.startReplacement(7, "node7");
+    runFor(Duration.ofSeconds(2));
+    setMemberState(2, MemberState.DRAINING);
+    runFor(CONVERGENCE_TIME);
+
+    cluster.getNodes().get(3).kill();
+    setMemberState(4, MemberState.DRAINING);
+
+    waitUntil(
+        "node 4 has no partition without the low disk",
+        () ->
+            cluster.findNewestPlacement().listGroups(4).stream()
+                .allMatch(group -> group.replicas().contains(3)));
+    cluster.getNodes().get(2).setDiskSpaceLow(false);
+    removeNode(4);
+    removeNode(2);
+  }
+
+  @Test
   void deadNodeIsReplacedWithFourReplicas() {
     foundingNodeCount = 5;
     replicaCount = 4;
