@@ -20,5 +20,8 @@ public final class FormatVersions {
   /** The first version at which a request holds the subtype of every sealed type's value. */
   public static final int REQUEST_SUBTYPES = 3;
 
+  /** The first version at which a partition stores which keys own its backlog. */
+  public static final int BACKLOG_SAMPLES = 3;
+
   private FormatVersions() {}
 }

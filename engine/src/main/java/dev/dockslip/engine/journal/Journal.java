@@ -36,6 +36,7 @@ public final class Journal implements RowReader, RowWriter {
   private final EngineLimits limits;
   private final MemoryAccount uncommittedMemory;
   private final PartitionHeader header;
+  private final BacklogSamples backlogSamples;
   private final DeltaEncoder deltaEncoder = new DeltaEncoder();
   private final ByteWriter patch = new ByteWriter();
   private final List<Runnable> sealActions = new ArrayList<>();
@@ -57,6 +58,11 @@ public final class Journal implements RowReader, RowWriter {
     this.uncommittedMemory = uncommittedMemory;
     header = PartitionHeader.load(rows);
     committedIndex = appliedIndex;
+    backlogSamples = new BacklogSamples(this, /* seed= */ appliedIndex);
+  }
+
+  public BacklogSamples getBacklogSamples() {
+    return backlogSamples;
   }
 
   public PartitionHeader getHeader() {
@@ -166,11 +172,18 @@ public final class Journal implements RowReader, RowWriter {
     insert(key, value.toByteArray());
   }
 
+  /** Adds a new row that counts toward the backlog quota, as a part of {@code owner}. */
+  public void putBacklog(byte[] key, ByteWriter value, KeyId owner) {
+    putBacklog(key, value);
+    backlogSamples.attributeBytes(owner, key.length + value.getSize(), () -> key);
+  }
+
   /** Deletes a row that {@link #putBacklog} added, and returns its value. */
   public byte[] removeBacklog(byte[] key) {
     byte[] value = getExisting(key);
     countBacklog(key, -(key.length + value.length));
     delete(key);
+    backlogSamples.removeSamples(key);
     return value;
   }
 

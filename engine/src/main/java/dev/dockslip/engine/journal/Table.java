@@ -50,7 +50,9 @@ public enum Table {
   /** No field: the last call that may have had an attempt, from a handover to the next commit. */
   CALL_HANDOVER(19),
   /** Key: the long runs of its open invocation that have started and not ended. */
-  UNFINISHED_RUN_COUNT(21);
+  UNFINISHED_RUN_COUNT(21),
+  /** The key of a backlog row, index: a key that owns part of that row. */
+  BACKLOG_SAMPLE(24);
 
   private final int tag;
 

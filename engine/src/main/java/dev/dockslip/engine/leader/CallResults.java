@@ -144,7 +144,7 @@ final class CallResults {
     String error = describeUnresolvedCall(call, cause, lastError);
     KeyId keyId = call.keyId();
     journal.putBacklog(
-        createExpiredKey(keyId, call.request().callId()), call.writeTo(new ByteWriter()));
+        createExpiredKey(keyId, call.request().callId()), call.writeTo(new ByteWriter()), keyId);
     journal.afterCommit(
         () -> KeyLogging.addKey(LOGGER.atWarn(), keyId).log("Paused key {}: {}", keyId, error));
 

@@ -87,7 +87,7 @@ final class CallTable {
   }
 
   private void putRow(byte[] rowKey, StoredCall call) {
-    journal.putBacklog(rowKey, call.writeTo(new ByteWriter(256)));
+    journal.putBacklog(rowKey, call.writeTo(new ByteWriter(256)), call.keyId());
     timeouts.add(call.getTimeoutTime(), rowKey);
   }
 

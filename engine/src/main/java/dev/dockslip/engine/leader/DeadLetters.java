@@ -33,7 +33,8 @@ final class DeadLetters {
     int version = (int) output.getLastSequence() & Integer.MAX_VALUE;
     journal.putBacklog(
         createKey(keyId, invocation.id()),
-        invocation.withFailureCount(version).writeRowTo(new ByteWriter().writeString(error)));
+        invocation.withFailureCount(version).writeRowTo(new ByteWriter().writeString(error)),
+        keyId);
     Trigger trigger = invocation.trigger();
     List<String> callIds =
         invocation.calls().stream().map(call -> call.request().callId()).toList();
@@ -47,6 +48,7 @@ final class DeadLetters {
             error,
             callIds);
     output.append(
+        keyId,
         new Emit(
             keyId.getKeyType(),
             keyId.getKey(),

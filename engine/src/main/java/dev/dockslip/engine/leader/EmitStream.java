@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.engine.journal.Journal;
+import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.limit.EngineLimits;
 import dev.dockslip.protocol.ByteReader;
@@ -43,6 +44,7 @@ final class EmitStream {
   }
 
   private final String name;
+  private final int blockOverheadBytes;
   private final Journal journal;
   private final EngineLimits limits;
   private final Listener listener;
@@ -81,6 +83,7 @@ final class EmitStream {
       EngineLimits limits,
       Listener listener) {
     this.name = name;
+    blockOverheadBytes = createBlockKey(0).length + Integer.BYTES;
     this.ownHistoryId = ownHistoryId;
     this.journal = journal;
     this.limits = limits;
@@ -160,8 +163,8 @@ final class EmitStream {
     return Collections.unmodifiableMap(cursors);
   }
 
-  /** Appends {@code emit}, and returns its stored size. */
-  int append(Emit emit) {
+  /** Appends {@code emit} of {@code sender}, and returns its stored size. */
+  int append(KeyId sender, Emit emit) {
     if (openBlock == null) {
       openBlock = new ByteWriter();
       history.assignId(lastSequence + 1, ownHistoryId);
@@ -171,6 +174,13 @@ final class EmitStream {
     emit.writeTo(openBlock);
     int byteCount = openBlock.getSize() - previousBytes;
     journal.reserveBytes(byteCount);
+    long blockStart = lastSequence - openEmitCount + 1;
+    journal
+        .getBacklogSamples()
+        .attributeBytes(
+            sender,
+            byteCount + (openEmitCount == 0 ? blockOverheadBytes : 0),
+            () -> createBlockKey(blockStart));
     lastSequence++;
     if (++openEmitCount == MAX_BLOCK_EMIT_COUNT || openBlock.getSize() >= limits.maxBlockBytes()) {
       closeBlock(openBlock);

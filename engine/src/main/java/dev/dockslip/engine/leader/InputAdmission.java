@@ -219,7 +219,8 @@ final class InputAdmission {
             Limits.checkPayload("event", submission.payload());
           });
       row = keys.load(request.keyIds().getFirst());
-      partitionQuota.checkCapacity(() -> idempotencyKeys.isRepeat(row, submission), row::isEmpty);
+      partitionQuota.checkCapacity(
+          () -> idempotencyKeys.isRepeat(row, submission), row::isEmpty, request.keyIds());
       event = idempotencyKeys.admitEvent(request.caller(), row, submission);
     } catch (RequestException exception) {
       context.respondAfterCommit(request.caller(), exception.toFailure());
@@ -257,7 +258,8 @@ final class InputAdmission {
           RequestException.validate(() -> checkInputs(batch));
           partitionQuota.checkCapacity(
               () -> isRepeat(batch, head.caller().session()),
-              () -> loadKeysOfNewInputs(batch, head.caller().session()).anyMatch(KeyRow::isEmpty));
+              () -> loadKeysOfNewInputs(batch, head.caller().session()).anyMatch(KeyRow::isEmpty),
+              head.keyIds());
           checkInboxes(batch, head.caller().session());
         }
         producer = producers.beginBatch(batch, head.caller().session());

@@ -210,6 +210,7 @@ final class InvocationRecorder {
       streams
           .getOutput(emit.output())
           .append(
+              row.id,
               new Emit(
                   run.getKeyType(), run.getKey(), invocation.id(), emit.payload(), traceContext));
     }

@@ -91,7 +91,7 @@ final class Outbox {
    * which is not the sender's doing.
    */
   long appendMessage(KeyId sender, Emit message) {
-    int byteCount = stream.append(message);
+    int byteCount = stream.append(sender, message);
     senders.addMessage(stream.getLastSequence(), sender, byteCount + MESSAGE_OVERHEAD_BYTES);
     return unansweredCount > 1 || isBlockedByRecovery()
         ? 0

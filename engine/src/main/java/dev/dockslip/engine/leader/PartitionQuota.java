@@ -1,9 +1,12 @@
 package dev.dockslip.engine.leader;
 
 import dev.dockslip.engine.journal.BacklogParts;
+import dev.dockslip.engine.journal.BacklogSamples;
+import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.limit.PartitionShortage;
 import dev.dockslip.engine.limit.PartitionShortage.Restriction;
+import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.message.ErrorCode;
 import java.util.Collections;
 import java.util.Comparator;
@@ -15,7 +18,17 @@ import java.util.function.BooleanSupplier;
  * refuses messages, so partitions that message each other cannot deadlock.
  */
 final class PartitionQuota {
+  /**
+   * One key's emits, messages, calls and dead letters take this fraction of the others' quota at
+   * most.
+   */
+  private static final int KEY_SHARE_DIVISOR = 4;
+
+  private static final int SAMPLES_PER_QUOTA = 256;
+  private static final int MIN_SAMPLE_INTERVAL_BYTES = 4 << 10;
+
   private final LeaderContext context;
+  private final BacklogSamples samples;
   private final InboxQuota inboxQuota;
   private final Streams streams;
 
@@ -23,17 +36,28 @@ final class PartitionQuota {
     this.context = context;
     this.inboxQuota = inboxQuota;
     this.streams = streams;
+    samples = context.journal().getBacklogSamples();
+    long intervalBytes =
+        Math.max(
+            MIN_SAMPLE_INTERVAL_BYTES, context.settings().maxBacklogBytes() / SAMPLES_PER_QUOTA);
+    samples.startSampling(
+        () ->
+            context.host().getPlacement().formatVersion() >= FormatVersions.BACKLOG_SAMPLES
+                ? intervalBytes
+                : 0);
   }
 
   void checkCapacity() {
-    checkCapacity(/* isRepeat= */ () -> false, /* addsKey= */ () -> true);
+    checkCapacity(/* isRepeat= */ () -> false, /* addsKey= */ () -> true, List.of());
   }
 
   /** A repeated input adds nothing to the backlog, but still needs memory and disk space. */
-  void checkCapacity(BooleanSupplier isRepeat, BooleanSupplier addsKey) {
+  void checkCapacity(BooleanSupplier isRepeat, BooleanSupplier addsKey, List<KeyId> keyIds) {
     context.checkUnsentResponses(/* isRead= */ false);
     long backlogBytes = context.journal().getHeader().backlogBytes;
-    if (backlogBytes >= context.settings().maxBacklogBytes() && !isRepeat.getAsBoolean()) {
+    if (backlogBytes >= context.settings().maxBacklogBytes()
+        && !isRepeat.getAsBoolean()
+        && !isFilledByOtherKeys(keyIds)) {
       throw createRefusal(
           "holds a backlog of %d bytes, and its quota is %d"
               .formatted(backlogBytes, context.settings().maxBacklogBytes()));
@@ -56,6 +80,19 @@ final class PartitionQuota {
   boolean areHandlersStopped() {
     PartitionShortage shortage = context.host().getShortage();
     return shortage != null && shortage.stopsHandlers();
+  }
+
+  /** Returns whether the quota is reached only by what other keys hold beyond their shares. */
+  private boolean isFilledByOtherKeys(List<KeyId> keyIds) {
+    long maxBytes = context.settings().maxBacklogBytes();
+    long shareBytes = Math.max(MIN_SAMPLE_INTERVAL_BYTES, maxBytes / KEY_SHARE_DIVISOR);
+    long excessBytes =
+        samples.listEstimates().stream()
+            .mapToLong(byteCount -> Math.max(0, byteCount - shareBytes))
+            .sum();
+    return !keyIds.isEmpty()
+        && context.journal().getHeader().backlogBytes - excessBytes < maxBytes
+        && keyIds.stream().allMatch(keyId -> samples.estimateBytes(keyId) < shareBytes);
   }
 
   private RequestException createRefusal(String condition) {

@@ -3,6 +3,7 @@ package dev.dockslip.engine.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.engine.journal.Journal;
+import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.limit.EngineLimits;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.message.Emit;
@@ -131,7 +132,8 @@ class EmitStreamTest implements EmitStream.Listener {
   private void appendEmits(EmitStream stream, int count, int payloadBytes) {
     for (int number = 0; number < count; number++) {
       expectedHistoryIds.add(historyId);
-      stream.append(new Emit("item", "key", ++emitCount, new byte[payloadBytes]));
+      stream.append(
+          new KeyId("item", "key"), new Emit("item", "key", ++emitCount, new byte[payloadBytes]));
     }
   }
 

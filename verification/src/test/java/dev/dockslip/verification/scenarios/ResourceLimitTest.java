@@ -3,11 +3,14 @@ package dev.dockslip.verification.scenarios;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.api.TerminalException;
 import dev.dockslip.api.ValueState;
+import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
 import dev.dockslip.engine.NodeSettings;
 import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.Placement.MemberState;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Request;
@@ -22,6 +25,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A node at a disk or memory limit stops growing, and still accepts the remedy. */
@@ -201,28 +205,77 @@ class ResourceLimitTest extends SimulatedScenario {
     assertThat(countStoredValues(follower)).isPositive();
   }
 
-  @Test
-  @ExpectedFailure(bugs = "K7", message = "the input of another key is processed")
-  void emitsOfOneKeyDoNotBlockAnother() {
-    limitBacklog(64 << 10);
-    startsConsumer = false;
-    eventHandler =
-        (context, event) -> {
-          if (context.key().equals("noisy")) {
-            context.emit(LOG, event);
-          }
-        };
-    startCluster();
-    var noisyProducer = openProducer(ProducerSettings.anonymous());
-    for (int count = 0; count < 100; count++) {
-      var _ = noisyProducer.trySubmit(Submission.of(ITEMS, "noisy", createRandomText(1_000)));
-      runFor(Duration.ofMillis(50));
+  @ParameterizedTest
+  @CsvSource({"emit, false", "emit, true", "call, true", "reject, true"})
+  void backlogOfOneKeyDoesNotBlockAnother(String effect, boolean failsOver) {
+    var _ = fillBacklogWithOneKey(effect);
+    if (failsOver) {
+      failOver();
     }
 
     var outcome = submitEvent("quiet", "event");
     runFor(Duration.ofSeconds(10));
 
     assertThat(outcome.isDone()).as("the input of another key is processed").isTrue();
+    connectToLeader()
+        .assertRefused(
+            new Request.SubmitEvent(0, ITEMS.name(), "noisy", "id", new byte[1], 0),
+            ErrorCode.OVERLOADED,
+            "its quota is");
+  }
+
+  @Test
+  void keysThatFillTheBacklogInTurnStayBelowTwiceTheQuota() {
+    var _ = fillBacklogWithOneKey("emit");
+    for (String key : createNames("noisy", 10)) {
+      var _ = submitLargeEvents(key);
+    }
+
+    assertThat(readPartitionStatus().backlogBytes()).isBetween(96L << 10, 128L << 10);
+    startConsumer();
+    pollUntil("the backlog has drained", () -> readPartitionStatus().backlogBytes() == 0);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "K7", message = "the input of another key is processed")
+  void backlogOfOneKeyDoesNotBlockAnotherKeyOfItsProducer() {
+    var outcome =
+        fillBacklogWithOneKey("emit")
+            .trySubmit(Submission.of(ITEMS, "quiet", "event"))
+            .orElseThrow();
+    runFor(Duration.ofSeconds(10));
+
+    assertThat(outcome.isDone()).as("the input of another key is processed").isTrue();
+  }
+
+  private Producer fillBacklogWithOneKey(String effect) {
+    limitBacklog(64 << 10);
+    startsConsumer = false;
+    services.responder = _ -> RecordingServices.UNAVAILABLE;
+    eventHandler =
+        (context, event) -> {
+          switch (context.key().startsWith("noisy") ? effect : "") {
+            case "emit" -> context.emit(LOG, event);
+            case "call" -> context.callAsync("hold", PAYMENTS, event);
+            case "reject" -> throw new TerminalException("rejected");
+            default -> {}
+          }
+        };
+    startCluster();
+    waitUntil(
+        "the format is raised", () -> client.getPlacement().formatVersion() == FormatVersions.MAX);
+    Producer noisyProducer = submitLargeEvents("noisy");
+    assertThat(readPartitionStatus().backlogBytes()).isGreaterThanOrEqualTo(64 << 10);
+    return noisyProducer;
+  }
+
+  private Producer submitLargeEvents(String key) {
+    Producer keyProducer = openProducer(ProducerSettings.anonymous());
+    for (int count = 0; count < 100; count++) {
+      var _ = keyProducer.trySubmit(Submission.of(ITEMS, key, createRandomText(1_000)));
+      runFor(Duration.ofMillis(50));
+    }
+    return keyProducer;
   }
 
   private void writeValues(int count) {
