@@ -31,13 +31,16 @@ public final class PendingCall {
   Duration maxProcessingTime;
 
   /** Whether an attempt has had an inconclusive violation. */
-  boolean isSuspect;
+  volatile boolean isSuspect;
 
   /** The time by which all attempts with an unknown outcome are abandoned, if there was one. */
   volatile @Nullable Long lastAmbiguityNanos;
 
   /** Whether the last attempt has failed after more than half of its timeout. */
-  boolean hasFailedSlowly;
+  volatile boolean hasFailedSlowly;
+
+  /** The attempts before the call was evicted from memory. */
+  private long earlierAttemptCount;
 
   /** The epoch milliseconds until which the service has asked to wait, or 0. */
   volatile long retryTime;
@@ -45,8 +48,10 @@ public final class PendingCall {
   /** Runs when {@link #retryTime} was set to a time that a change of leader would not outlast. */
   Runnable retryTimeCallback = () -> {};
 
+  Runnable firstFailureCallback = () -> {};
+
   /** The time of the first refusal that an earlier attempt kept from being final, if any. */
-  @Nullable Long firstRefusalNanos;
+  volatile @Nullable Long firstRefusalNanos;
 
   /** The new calls that this one reports: itself or, if it is resumed, those that spilled. */
   int newCallCount = 1;
@@ -128,6 +133,30 @@ public final class PendingCall {
     this.maxProcessingTime = maxProcessingTime;
   }
 
+  /**
+   * Returns whether the call has failed, and awaits neither a refusal nor a quarantine.
+   * Thread-safe.
+   */
+  public boolean isEvictable() {
+    return !lastFailure.isEmpty() && !isSuspect && firstRefusalNanos == null;
+  }
+
+  public boolean hasFailedSlowly() {
+    return hasFailedSlowly;
+  }
+
+  public @Nullable Long getLastAmbiguityNanos() {
+    return lastAmbiguityNanos;
+  }
+
+  /**
+   * Restores the priority of a call that was evicted after {@code earlierAttemptCount} attempts.
+   */
+  public void markReloaded(long earlierAttemptCount, boolean hasFailedSlowly) {
+    this.earlierAttemptCount = earlierAttemptCount;
+    this.hasFailedSlowly = hasFailedSlowly;
+  }
+
   /** Delays the first attempt until {@code time}, in epoch milliseconds. */
   public void postponeUntil(long time) {
     retryTime = Math.max(retryTime, time);
@@ -143,6 +172,11 @@ public final class PendingCall {
   /** Sets the action that stores a distant {@link #getRetryTime}. It runs on the event loop. */
   public void setRetryTimeCallback(Runnable callback) {
     retryTimeCallback = callback;
+  }
+
+  /** Sets the action that follows a first attempt that is retried. It runs on the event loop. */
+  public void setFirstFailureCallback(Runnable callback) {
+    firstFailureCallback = callback;
   }
 
   /** Requires that no attempt is in flight or can start. Thread-safe. */
@@ -180,7 +214,7 @@ public final class PendingCall {
   }
 
   Priority getPriority() {
-    if (getAttemptCount() >= FAILING_ATTEMPT_COUNT) {
+    if (earlierAttemptCount + getAttemptCount() >= FAILING_ATTEMPT_COUNT) {
       return hasFailedSlowly ? Priority.HANGING : Priority.FAILING;
     } else if (hasFailedSlowly) {
       return Priority.TIMED_OUT;

@@ -473,6 +473,9 @@ final class ServiceQueue {
         call.lastFailure = reason;
         warnOfRetry(call);
         retryCall(call, delayMillis);
+        if (call.getAttemptCount() == 1) {
+          call.firstFailureCallback.run();
+        }
         if (isRequested) {
           call.retryTime = call.owner.getClockBounds().getEarliestMillis(nowNanos) + delayMillis;
           if (delayMillis >= MIN_STORED_DELAY_MILLIS) {

@@ -71,13 +71,16 @@ final class CallAttemptRows {
     }
   }
 
-  /** Records the attempts of {@code calls}, by sequence. This leader will make no other. */
-  void recordHandover(Map<Long, PendingCall> calls) {
+  /**
+   * Records the attempts of {@code calls}, by sequence, and of the evicted calls up to {@code
+   * lastEvictedSequence}. This leader will make no other.
+   */
+  void recordHandover(Map<Long, PendingCall> calls, long lastEvictedSequence) {
     long lastSequence =
         calls.entrySet().stream()
             .filter(entry -> entry.getValue().getAttemptCount() > 0)
             .mapToLong(Map.Entry::getKey)
-            .reduce(lastAttemptedSequence, Math::max);
+            .reduce(Math.max(lastAttemptedSequence, lastEvictedSequence), Math::max);
     ByteWriter row = new ByteWriter().writeVarint(lastSequence);
     long nowNanos = context.host().getNanoTime();
     calls.entrySet().stream()

@@ -36,6 +36,9 @@ import org.slf4j.LoggerFactory;
 final class CallQueues {
   private static final Logger LOGGER = LoggerFactory.getLogger(CallQueues.class);
 
+  /** How long a failing call stays in memory while evicted ones wait for its budget. */
+  private static final long MIN_RESIDENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private record QueueId(String service, boolean isBacklog) {
     byte[] createPrefix() {
       return Table.CALL.startKey().writeString(service).writeBoolean(isBacklog).toByteArray();
@@ -145,7 +148,14 @@ final class CallQueues {
   void recordHandover() {
     Map<Long, PendingCall> calls = new TreeMap<>();
     activeCalls.forEach((sequence, call) -> calls.put(sequence, call.pendingCall));
-    table.getAttemptRows().recordHandover(calls);
+    table
+        .getAttemptRows()
+        .recordHandover(
+            calls,
+            queues.values().stream()
+                .mapToLong(queue -> queue.evictedCalls.getLastSequence())
+                .max()
+                .orElse(0));
   }
 
   boolean isCommitted(byte[] rowKey) {
@@ -210,6 +220,7 @@ final class CallQueues {
       call.completeRow();
       call.saveAttempts();
     }
+    queues.values().forEach(queue -> queue.evictedCalls.startScanIfNeeded());
     queues.values().forEach(CallQueue::refillIfDue);
   }
 
@@ -241,6 +252,7 @@ final class CallQueues {
     private final boolean isBacklog;
     private final byte[] prefix;
     private final CallWindow window = new CallWindow(context);
+    private final EvictedCalls evictedCalls = new EvictedCalls();
     private long submittedSequence;
 
     /** Whether committed calls wait beyond the window. */
@@ -297,6 +309,43 @@ final class CallQueues {
       if (hasSpilledCalls && window.isRefillDue()) {
         fillWindow();
       }
+      if (evictedCalls.isScanning() && window.canAddFailingCall()) {
+        reloadEvictedCalls();
+      }
+    }
+
+    /** Scans up to a page of rows. {@link #fillWindow} finds those after the submitted sequence. */
+    private void reloadEvictedCalls() {
+      byte[] startKey = createKey(evictedCalls.getScanSequence());
+      long lastSequence = Math.min(submittedSequence, evictedCalls.getLastSequence());
+      int[] remainingCount = {context.limits().pageRowCount()};
+      evictedCalls.endScan();
+      journal.scan(
+          prefix,
+          startKey,
+          (key, value) -> {
+            long sequence = CallTable.getSequence(key);
+            if (sequence > lastSequence || activeCalls.containsKey(sequence)) {
+              return sequence <= lastSequence;
+            }
+            if (remainingCount[0]-- == 0 || !window.canAddFailingCall()) {
+              evictedCalls.continueScanAt(sequence);
+              return false;
+            }
+            reloadCall(sequence, StoredCall.readFrom(new ByteReader(value)));
+            return true;
+          });
+    }
+
+    private void reloadCall(long sequence, StoredCall call) {
+      if (Math.min(call.attempts().retryTime(), call.deadline()) > context.clock().getTime()) {
+        evictedCalls.requestAnotherScan();
+      } else if (!call.isStopped()) {
+        PendingCall pendingCall = addToWindow(sequence, results.addMissingVersion(call));
+        window.markFailing(sequence, call.request().body().length);
+        pendingCall.markResumed(/* spilledCount= */ 0);
+        context.host().submitCall(pendingCall);
+      }
     }
 
     private void resumeCall(long sequence, StoredCall call) {
@@ -323,11 +372,13 @@ final class CallQueues {
     private final long sequence;
     private final Application.ServiceBinding service;
     private final long startTime;
+    private final long loadNanos = context.clock().getNanoTime();
     private final int requestBytes;
     private final StoredCall.Attempts inheritedAttempts;
 
     private PendingCall pendingCall;
     private boolean isRowComplete;
+    private boolean isEvicting;
     private long storedAttemptCount;
     private boolean hasUnstoredRetryTime;
     private @Nullable Runnable stopCallback;
@@ -367,10 +418,32 @@ final class CallQueues {
       if (pendingCall.getLastFailure().isEmpty()) {
         return;
       }
-      queue.window.markFailing(sequence, requestBytes);
+      if (queue.window.canAddFailingCall() && !queue.window.isFailing(sequence)) {
+        queue.window.markFailing(sequence, requestBytes);
+        queue.window.addProbeSlot();
+      }
+      evictIfNeeded();
       if (hasUnstoredRetryTime
           || getAttempts().count() > storedAttemptCount + storedAttemptCount / 4) {
         storeAttempts();
+      }
+    }
+
+    /** Moves a failed call to disk, if the budget of failing calls is full and other calls wait. */
+    private void evictIfNeeded() {
+      CallWindow window = queue.window;
+      if (window.canAddFailingCall() || !equals(activeCalls.get(sequence))) {
+        return;
+      }
+      boolean isFailing = window.isFailing(sequence);
+      boolean isMemoryNeeded =
+          isFailing
+              ? queue.evictedCalls.isScanning()
+                  && context.clock().getNanoTime() - loadNanos >= MIN_RESIDENCE_NANOS
+              : queue.hasSpilledCalls || window.isFull();
+      if (isMemoryNeeded && stopCallback == null && pendingCall.isEvictable()) {
+        stopAttempts(isFailing ? () -> {} : window::addProbeSlot);
+        isEvicting = true;
       }
     }
 
@@ -407,8 +480,14 @@ final class CallQueues {
               queue.isBacklog,
               result -> host.post(() -> finishCall(result)));
       table.getAttemptRows().configureCall(sequence, call, newCall);
+      newCall.setFirstFailureCallback(() -> host.post(this::evictIfNeeded));
       newCall.setRetryTimeCallback(() -> host.post(this::saveRetryTime));
-      if (sequence > lastInheritedSequence) {
+      if (sequence <= queue.evictedCalls.getLastSequence() && call.attempts().count() > 0) {
+        queue.evictedCalls.restoreCall(
+            newCall,
+            call.attempts().count(),
+            context.services().getMaxProcessingTime(call.request().service(), call.origin()));
+      } else if (sequence > lastInheritedSequence) {
         newCall.setRenewalCallback(() -> host.post(this::renewDeadline));
       }
       return newCall;
@@ -439,6 +518,9 @@ final class CallQueues {
 
     private void finishStop() {
       updateRow(call -> call.withAttempts(getAttempts()));
+      if (isEvicting) {
+        queue.evictedCalls.addCall(sequence, pendingCall);
+      }
       queue.removeFromWindow(this);
       requireNonNull(stopCallback).run();
     }

@@ -62,13 +62,23 @@ final class CallWindow {
     }
   }
 
-  /** Moves a call to the budget of failing calls, unless it is there or that budget is full. */
+  boolean isFailing(long sequence) {
+    return failingSequences.contains(sequence);
+  }
+
+  boolean canAddFailingCall() {
+    return !failingCallMemory.isExhausted();
+  }
+
+  /** Notes that a call leaves its slot because it has failed. */
+  void addProbeSlot() {
+    hasProbeSlot = true;
+  }
+
+  /** Moves a call to the budget of failing calls. */
   void markFailing(long sequence, int byteCount) {
-    if (!failingCallMemory.isExhausted() && !failingSequences.contains(sequence)) {
-      removeCall(sequence, byteCount);
-      failingSequences.add(sequence);
-      hasProbeSlot = true;
-      failingCallMemory.addBytes(byteCount + CALL_OVERHEAD_BYTES);
-    }
+    removeCall(sequence, byteCount);
+    failingSequences.add(sequence);
+    failingCallMemory.addBytes(byteCount + CALL_OVERHEAD_BYTES);
   }
 }

@@ -7,7 +7,12 @@ import dev.dockslip.engine.spi.AttemptResult;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,6 +94,115 @@ class FailingCallsTest extends SimulatedScenario {
     runFor(Duration.ofSeconds(5));
 
     assertThat(keys).flatMap(key -> readKey(key).openCalls()).as("open calls").isEmpty();
+  }
+
+  @Test
+  void failingCallsBeyondTheMemoryBudgetBlockNoOthersAndGetAttemptsInTurn() {
+    nodeSettings = nodeSettings.withMaxBufferBytes(1 << 20);
+    List<String> keys = createNames("failing", 1_000);
+    Set<String> failingKeys = new HashSet<>(keys);
+    services.latency = LATENCY;
+    services.responder =
+        attempt ->
+            failingKeys.contains(attempt.request())
+                ? RecordingServices.UNAVAILABLE
+                : RecordingServices.answerWithIndex(attempt);
+    eventHandler = (context, event) -> context.call("hold", PAYMENTS, event);
+    startCluster();
+    keys.forEach(
+        key -> {
+          var _ = submitEvent(key, key);
+        });
+
+    var _ = measureHealthyCalls("first", Duration.ofMillis(300));
+    assertThat(measureHealthyCalls("second", Duration.ofMillis(50)).getLast())
+        .isLessThan(LATENCY.multipliedBy(2));
+
+    failingKeys.remove("failing900");
+    var _ = measureHealthyCalls("third", Duration.ofSeconds(2));
+    assertThat(readKey("failing900").openCalls()).isEmpty();
+    failingKeys.clear();
+    pollUntil("all calls have ended", () -> readPartitionStatus().backlogBytes() == 0);
+  }
+
+  @Test
+  void evictedCallsWaitForTheirRetryAfter() {
+    Duration retryAfter = Duration.ofSeconds(100);
+    nodeSettings = nodeSettings.withMaxBufferBytes(1 << 20);
+    Map<String, Long> firstAttemptNanos = new HashMap<>();
+    List<Duration> retryDelays = new ArrayList<>();
+    services.responder =
+        attempt -> {
+          Long firstNanos = firstAttemptNanos.putIfAbsent(attempt.callId(), attempt.nanos());
+          if (firstNanos == null) {
+            return AttemptResult.classifyHttpResponse(429, new byte[0], retryAfter.toMillis());
+          }
+          retryDelays.add(Duration.ofNanos(attempt.nanos() - firstNanos));
+          return RecordingServices.answerWithIndex(attempt);
+        };
+    eventHandler = (context, event) -> context.call("hold", PAYMENTS, event);
+    startCluster();
+    List<String> keys = createNames("throttled", 600);
+
+    for (String key : keys) {
+      var _ = submitEvent(key, key);
+    }
+    simulator.runUntil(() -> retryDelays.size() == keys.size(), retryAfter.multipliedBy(6));
+
+    assertThat(retryDelays).hasSameSizeAs(keys);
+    assertThat(Collections.min(retryDelays)).isGreaterThanOrEqualTo(retryAfter);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void evictedCallIsNotRefusedWhileItsEarlierAttemptMayRun(boolean handsOver) {
+    paymentPolicy = ServicePolicy.DEFAULT.withMaxProcessingTime(Duration.ofSeconds(100));
+    List<String> keys =
+        startCallsThatFailOnce(/* status= */ 503, new AttemptResult.Refused(400, new byte[0]));
+    runFor(Duration.ofSeconds(25));
+    assertThat(services.getAttempts()).hasSameSizeAs(keys);
+    if (handsOver) {
+      findLeader().startHandover();
+    }
+
+    runFor(Duration.ofSeconds(60));
+
+    assertThat(keys).flatMap(key -> readKey(key).openCalls()).hasSameSizeAs(keys);
+    runFor(Duration.ofSeconds(400));
+    assertThat(keys).flatMap(key -> readKey(key).openCalls()).isEmpty();
+  }
+
+  @Test
+  void evictedAtMostOnceCallIsSentAgainIfItHadNoEffect() {
+    paymentPolicy = ServicePolicy.DEFAULT.withAtMostOnceDelivery();
+
+    List<String> keys =
+        startCallsThatFailOnce(/* status= */ 429, new AttemptResult.Definite(0, new byte[0]));
+
+    assertEmitsOfEach(keys, "answered");
+    assertThat(services.getAttempts()).hasSize(2 * keys.size());
+  }
+
+  /** Starts more calls than fit in memory. Each first fails with a Retry-After of 40 s. */
+  private List<String> startCallsThatFailOnce(int status, AttemptResult laterResult) {
+    nodeSettings = nodeSettings.withMaxBufferBytes(1 << 20);
+    Set<String> callIds = new HashSet<>();
+    services.responder =
+        attempt ->
+            callIds.add(attempt.callId())
+                ? AttemptResult.classifyHttpResponse(status, new byte[0], 40_000)
+                : laterResult;
+    eventHandler =
+        (context, event) -> {
+          context.call("hold", PAYMENTS, event);
+          context.emit(LOG, "answered");
+        };
+    startCluster();
+    List<String> keys = createNames("failing", 400);
+    for (String key : keys) {
+      var _ = submitEvent(key, key);
+    }
+    return keys;
   }
 
   /** A null {@code failure} is a timeout. */

@@ -1,0 +1,20 @@
+# ARCHIVE-F4: failing calls beyond their budget blocked healthy ones
+
+**Found by** the independent review of the previous round's unlanded work. After 400 calls of 50 KB that got status 500, a
+healthy call was not sent in 90 s.
+
+**Cause.** Once the budget of failing calls was full, further ones stayed in the window and filled it.
+
+**Fix.** `CallQueues` evicts such a call, and cyclic scans reload the evicted ones into that budget in turn. A reloaded call
+keeps its `Retry-After` and deadline. It waits for a refusal from the latest unknown outcome of any evicted call, and a
+handover counts it as attempted.
+
+**Rejected.** State in memory for each evicted call would only move the bound. Evicting a call that waits for a refusal would
+restart that wait forever.
+
+**Failed attempt.** Evicting once per second was too slow for a small window. A first failure now triggers it.
+
+**Tests.** `FailingCallsTest.failingCallsBeyondTheMemoryBudgetBlockNoOthersAndGetAttemptsInTurn`, and its `evictedCall` tests.
+
+**Cost.** Each eviction rewrites the call's row. Retries of evicted calls can be more than 5 s apart. Calls that wait for a
+refusal can still fill the window, for `maxProcessingTime`.
