@@ -19,7 +19,9 @@ command that removes a dead letter, and would miss older failures. The cost is a
 each resumed run and each batch with duplicates. Nothing is found while a node of the previous release runs. Requiring cluster format 3 failed the
 tester's script, because a new cluster takes seconds to reach it; the client now asks the nodes.
 
-**Still open.** A retried batch has outcome `accepted`, and lacks the replies of its duplicates
-(`HttpApiTest.retriedBatchReturnsItsReply`). Keeping them needs a position apart from the resume position, up
-to which outcomes are released. The next batch cannot supply it, since a pipelining client sends that before it
-has the response, and a name's last replies would stay for good. They are in each key's journal.
+**Replies.** A retried batch also lacked the replies of its duplicates. The producer of a batch now asks its partitions
+to delete settled outcomes 10 to 22 minutes later, and `ListFailedInputs` lists the replies among them
+(`HttpApiTest.retriedBatchReturnsItsReply`, `RepeatedInputTest.retainedRepliesOutlastAFailoverAndThenExpire`).
+Releasing them with the next batch was rejected: a pipelining client sends that before it has the response, and a name's
+last replies would stay for good. The cost is their disk space, outside `limits.backlog`, and one more request per partition
+for a batch with duplicates. The retry's own outcome remains `accepted`.

@@ -6,16 +6,24 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntToLongFunction;
 import java.util.function.ObjLongConsumer;
 
-/** Finds a producer's inputs among the dead letters, with one request per partition in flight. */
+/**
+ * Finds a producer's inputs among the dead letters, or its retained replies, with one request per
+ * partition in flight.
+ */
 final class FailedInputScan {
   private final Router router;
+  private final boolean listsReplies;
   private final ObjLongConsumer<Outcome> listener;
   private final CompletableFuture<Void> result;
   private int remainingPartitionCount;
 
   FailedInputScan(
-      Router router, ObjLongConsumer<Outcome> listener, CompletableFuture<Void> result) {
+      Router router,
+      boolean listsReplies,
+      ObjLongConsumer<Outcome> listener,
+      CompletableFuture<Void> result) {
     this.router = router;
+    this.listsReplies = listsReplies;
     this.listener = listener;
     this.result = result;
   }
@@ -52,6 +60,7 @@ final class FailedInputScan {
               producer,
               firstPosition,
               lastPositions.applyAsLong(route.getPartition()),
+              listsReplies,
               new byte[0]));
     }
   }
@@ -83,6 +92,7 @@ final class FailedInputScan {
               request.producer(),
               request.firstPosition(),
               request.lastPosition(),
+              listsReplies,
               page.nextPageToken()));
     } else if (--remainingPartitionCount == 0) {
       result.complete(null);

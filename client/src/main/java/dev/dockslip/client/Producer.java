@@ -81,6 +81,24 @@ public final class Producer implements AutoCloseable {
    */
   public CompletableFuture<Void> readEarlierFailures(
       long firstPosition, ObjLongConsumer<Outcome> listener) {
+    return readEarlierOutcomes(/* listsReplies= */ false, firstPosition, Long.MAX_VALUE, listener);
+  }
+
+  /**
+   * Like {@link #readEarlierFailures}, for the inputs up to {@code lastPosition} whose replies are
+   * still {@linkplain ProducerSettings#withRetainedReplies retained}.
+   */
+  public CompletableFuture<Void> readEarlierReplies(
+      long firstPosition, long lastPosition, ObjLongConsumer<Outcome> listener) {
+    Ranges.checkRange("lastPosition", lastPosition, firstPosition, Long.MAX_VALUE);
+    return readEarlierOutcomes(/* listsReplies= */ true, firstPosition, lastPosition, listener);
+  }
+
+  private CompletableFuture<Void> readEarlierOutcomes(
+      boolean listsReplies,
+      long firstPosition,
+      long lastPosition,
+      ObjLongConsumer<Outcome> listener) {
     Ranges.checkRange("firstPosition", firstPosition, 1L, Long.MAX_VALUE);
     ProducerIdentity identity = session.getIdentity();
     if (firstPosition > identity.getHighestSettledPosition()) {
@@ -90,8 +108,12 @@ public final class Producer implements AutoCloseable {
         .getLoop()
         .startOperation(
             result ->
-                new FailedInputScan(router, listener, result)
-                    .start(identity.name(), firstPosition, identity::getSettledPosition));
+                new FailedInputScan(router, listsReplies, listener, result)
+                    .start(
+                        identity.name(),
+                        firstPosition,
+                        partition ->
+                            Math.min(lastPosition, identity.getSettledPosition(partition))));
   }
 
   /**

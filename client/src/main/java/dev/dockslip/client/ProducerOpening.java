@@ -85,7 +85,8 @@ final class ProducerOpening {
 
   private void openConditionally(int partition, String name, long epoch) {
     openConditionally(
-        new Request.OpenNamedProducer(partition, name, epoch, /* previousEpoch= */ 0, instanceId),
+        new Request.OpenNamedProducer(
+            partition, name, epoch, /* previousEpoch= */ 0, instanceId, settings.retainsReplies()),
         router.getRequestTimeout());
   }
 
@@ -108,7 +109,8 @@ final class ProducerOpening {
                     request.producer(),
                     request.epoch(),
                     /* previousEpoch= */ state.epoch(),
-                    instanceId),
+                    instanceId,
+                    settings.retainsReplies()),
                 timeout.minusNanos(router.getLoop().getNanoTime() - startTimeNanos));
           }
         },

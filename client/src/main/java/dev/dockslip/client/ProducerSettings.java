@@ -13,12 +13,14 @@ import org.jspecify.annotations.Nullable;
  * @param acknowledgement what an input's future waits for
  * @param deliveryTimeout how long an input may take from submission to its outcome
  * @param maxBufferedBytes the memory for inputs that have no outcome yet
+ * @param retainsReplies see {@link #withRetainedReplies}
  */
 public record ProducerSettings(
     @Nullable String name,
     Acknowledgement acknowledgement,
     Duration deliveryTimeout,
-    long maxBufferedBytes) {
+    long maxBufferedBytes,
+    boolean retainsReplies) {
   /** Well below the day after which a partition forgets an anonymous producer. */
   private static final Duration MAX_DELIVERY_TIMEOUT = Duration.ofHours(12);
 
@@ -44,6 +46,15 @@ public record ProducerSettings(
     Ranges.checkRange("maxBufferedBytes", maxBufferedBytes, MIN_BUFFERED_BYTES, Long.MAX_VALUE);
   }
 
+  /** Creates the settings of a producer whose replies are not retained. */
+  public ProducerSettings(
+      @Nullable String name,
+      Acknowledgement acknowledgement,
+      Duration deliveryTimeout,
+      long maxBufferedBytes) {
+    this(name, acknowledgement, deliveryTimeout, maxBufferedBytes, /* retainsReplies= */ false);
+  }
+
   /** Returns the defaults for a producer that can resume after its own restart. */
   public static ProducerSettings named(String name) {
     return createDefaults(requireNonNull(name, "name"));
@@ -55,15 +66,23 @@ public record ProducerSettings(
   }
 
   public ProducerSettings withAcknowledgement(Acknowledgement level) {
-    return new ProducerSettings(name, level, deliveryTimeout, maxBufferedBytes);
+    return new ProducerSettings(name, level, deliveryTimeout, maxBufferedBytes, retainsReplies);
   }
 
   public ProducerSettings withDeliveryTimeout(Duration timeout) {
-    return new ProducerSettings(name, acknowledgement, timeout, maxBufferedBytes);
+    return new ProducerSettings(name, acknowledgement, timeout, maxBufferedBytes, retainsReplies);
   }
 
   public ProducerSettings withMaxBufferedBytes(long byteCount) {
-    return new ProducerSettings(name, acknowledgement, deliveryTimeout, byteCount);
+    return new ProducerSettings(name, acknowledgement, deliveryTimeout, byteCount, retainsReplies);
+  }
+
+  /**
+   * Makes the cluster keep a named producer's replies for at least 10 minutes after its resume
+   * position has passed them, for {@link Producer#readEarlierReplies}.
+   */
+  public ProducerSettings withRetainedReplies() {
+    return new ProducerSettings(name, acknowledgement, deliveryTimeout, maxBufferedBytes, true);
   }
 
   private static ProducerSettings createDefaults(@Nullable String name) {

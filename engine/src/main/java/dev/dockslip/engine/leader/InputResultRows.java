@@ -5,6 +5,8 @@ import dev.dockslip.engine.journal.Table;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.message.InputResult;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,11 +26,32 @@ final class InputResultRows {
   @Nullable InputResult findResult(Producer producer, long position) {
     byte[] value =
         position > producer.lastResultPosition ? null : journal.get(createKey(producer, position));
-    if (value == null) {
-      return null;
+    return value == null ? null : decodeResult(position, value);
+  }
+
+  /** Selects the replies of {@code request} from one page of its producer's outcomes. */
+  static Response.FailedInputs listReplies(
+      Request.ListFailedInputs request, Session session, PurgePage page) {
+    byte[] prefix = startKey(Producer.createId(request.producer(), session)).toByteArray();
+    PurgePage.Slice slice =
+        page.readRows(
+            prefix,
+            request.pageToken().length > 0
+                ? request.pageToken()
+                : new ByteWriter().writeLong(request.firstPosition()).toByteArray());
+    List<InputResult> replies = new ArrayList<>();
+    for (PurgePage.Row row : slice.rows()) {
+      InputResult result =
+          decodeResult(
+              new ByteReader(row.key(), prefix.length, Long.BYTES).readLong(), row.value());
+      if (result.position() > request.lastPosition()) {
+        return new Response.FailedInputs(replies, new byte[0]);
+      } else if (result.status() == InputResult.Status.REPLIED) {
+        replies.add(result);
+      }
     }
-    ByteReader reader = new ByteReader(value);
-    return new InputResult(position, reader.readEnum(STATUSES), reader.readBytes());
+    return new Response.FailedInputs(
+        replies, slice.nextPosition() == null ? new byte[0] : slice.nextPosition());
   }
 
   /** Stores the first outcome of the producer's latest input. */
@@ -46,7 +69,7 @@ final class InputResultRows {
   }
 
   void deleteAllResults(Producer producer) {
-    journal.deletePrefix(startKey(producer).toByteArray());
+    journal.deletePrefix(startKey(producer.id).toByteArray());
   }
 
   /**
@@ -54,7 +77,7 @@ final class InputResultRows {
    * waiting inputs are deleted when they finish.
    */
   void deleteSettledResults(Producer producer, int maxRowCount) {
-    byte[] prefix = startKey(producer).toByteArray();
+    byte[] prefix = startKey(producer.id).toByteArray();
     List<StoredResult> page = new ArrayList<>();
     journal.scan(
         prefix,
@@ -76,15 +99,20 @@ final class InputResultRows {
         page.size() < maxRowCount ? producer.settledPosition : page.getLast().position();
   }
 
+  private static InputResult decodeResult(long position, byte[] value) {
+    ByteReader reader = new ByteReader(value);
+    return new InputResult(position, reader.readEnum(STATUSES), reader.readBytes());
+  }
+
   private static byte[] encodeResult(InputResult result) {
     return new ByteWriter().writeEnum(result.status()).writeBytes(result.detail()).toByteArray();
   }
 
-  private static ByteWriter startKey(Producer producer) {
-    return Table.INPUT_RESULT.startKey().writeString(producer.id);
+  private static ByteWriter startKey(String producerId) {
+    return Table.INPUT_RESULT.startKey().writeString(producerId);
   }
 
   private static byte[] createKey(Producer producer, long position) {
-    return startKey(producer).writeLong(position).toByteArray();
+    return startKey(producer.id).writeLong(position).toByteArray();
   }
 }

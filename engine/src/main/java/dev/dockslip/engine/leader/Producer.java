@@ -5,6 +5,7 @@ import dev.dockslip.engine.journal.Table;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.message.InputResult;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,8 @@ final class Producer {
 
   /** The {@link #recoveryId} of a row that format 2 wrote. */
   static final long UNKNOWN_RECOVERY_ID = -1;
+
+  private static final long REPLY_RETENTION_MILLIS = Duration.ofMinutes(10).toMillis();
 
   final String id;
   private final int maxDetailBytes;
@@ -32,7 +35,9 @@ final class Producer {
   /** The highest position that has had an {@link Table#INPUT_RESULT} row. */
   long lastResultPosition;
 
-  /** The final outcomes up to here are deleted. It follows {@link #settledPosition} in pages. */
+  /**
+   * The final outcomes up to here are deleted. It follows {@link #getReleasedPosition} in pages.
+   */
   long deletedPosition;
 
   /** The highest position that a full inbox has refused. */
@@ -46,6 +51,16 @@ final class Producer {
 
   /** The latest epoch that has reported {@link #settledPosition}. */
   long settledEpoch;
+
+  /** Whether outcomes outlast their settlement by at least {@link #REPLY_RETENTION_MILLIS}. */
+  private boolean retainsReplies;
+
+  private long releasedPosition;
+
+  /** The settled position at {@link #releaseTime}, which the next release reaches. */
+  private long nextReleasedPosition;
+
+  private long releaseTime;
 
   /** The end of the last gap of lost messages that this leader has logged. Not stored. */
   long reportedGapPosition;
@@ -84,6 +99,12 @@ final class Producer {
       recoveryId = reader.hasRemaining() ? reader.readVarint() : UNKNOWN_RECOVERY_ID;
       firstEpoch = reader.hasRemaining() ? reader.readVarint() : 0;
       settledEpoch = reader.hasRemaining() ? reader.readVarint() : 0;
+      retainsReplies = reader.hasRemaining() && reader.readBoolean();
+      if (retainsReplies) {
+        releasedPosition = reader.readVarint();
+        nextReleasedPosition = reader.readVarint();
+        releaseTime = reader.readVarint();
+      }
     }
   }
 
@@ -111,7 +132,33 @@ final class Producer {
 
   /** Returns whether outcomes that the producer no longer needs may still be stored. */
   boolean hasSettledResults() {
-    return deletedPosition < Math.min(settledPosition, lastResultPosition);
+    return deletedPosition < Math.min(getReleasedPosition(), lastResultPosition);
+  }
+
+  /** Returns the position up to which final outcomes may be deleted. */
+  long getReleasedPosition() {
+    return retainsReplies ? releasedPosition : settledPosition;
+  }
+
+  void setRetainsReplies(boolean value) {
+    if (!retainsReplies) {
+      releasedPosition = settledPosition;
+      nextReleasedPosition = settledPosition;
+    }
+    retainsReplies = value;
+  }
+
+  /**
+   * Releases the retained outcomes that are old enough, and returns whether the row has changed.
+   */
+  boolean releaseOldResults(long time) {
+    if (getReleasedPosition() == settledPosition || time - releaseTime < REPLY_RETENTION_MILLIS) {
+      return false;
+    }
+    releasedPosition = nextReleasedPosition;
+    nextReleasedPosition = settledPosition;
+    releaseTime = time;
+    return true;
   }
 
   /** Adds to the batch's answer. Once that is full, outcomes are reported as if they came later. */
@@ -156,19 +203,27 @@ final class Producer {
   }
 
   byte[] encode() {
-    return new ByteWriter()
-        .writeVarint(epoch)
-        .writeLong(instanceId)
-        .writeBoolean(isEphemeral)
-        .writeVarint(lastRequestTime)
-        .writeVarint(lastPosition)
-        .writeVarint(settledPosition)
-        .writeVarint(lastResultPosition)
-        .writeVarint(deletedPosition)
-        .writeVarint(lastRefusedPosition)
-        .writeVarint(recoveryId)
-        .writeVarint(firstEpoch)
-        .writeVarint(settledEpoch)
-        .toByteArray();
+    ByteWriter writer =
+        new ByteWriter()
+            .writeVarint(epoch)
+            .writeLong(instanceId)
+            .writeBoolean(isEphemeral)
+            .writeVarint(lastRequestTime)
+            .writeVarint(lastPosition)
+            .writeVarint(settledPosition)
+            .writeVarint(lastResultPosition)
+            .writeVarint(deletedPosition)
+            .writeVarint(lastRefusedPosition)
+            .writeVarint(recoveryId)
+            .writeVarint(firstEpoch)
+            .writeVarint(settledEpoch)
+            .writeBoolean(retainsReplies);
+    if (retainsReplies) {
+      writer
+          .writeVarint(releasedPosition)
+          .writeVarint(nextReleasedPosition)
+          .writeVarint(releaseTime);
+    }
+    return writer.toByteArray();
   }
 }

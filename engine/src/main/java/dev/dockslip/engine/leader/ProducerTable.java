@@ -40,7 +40,7 @@ final class ProducerTable implements InputOutcomes {
   private static final int CACHED_PRODUCER_BYTES = 320;
 
   /** An upper bound on the encoding of a producer's row, apart from its id. */
-  private static final int ROW_OVERHEAD_BYTES = 104;
+  private static final int ROW_OVERHEAD_BYTES = 136;
 
   private static final long EPHEMERAL_LIFETIME_MILLIS = Duration.ofDays(1).toMillis();
 
@@ -144,6 +144,7 @@ final class ProducerTable implements InputOutcomes {
               request.epoch(),
               request.instanceId(),
               /* ephemeral= */ false));
+      producer.setRetainsReplies(request.retainsReplies());
       if (isFirstSinceRecovery) {
         producer.firstEpoch = producer.epoch;
       }
@@ -290,7 +291,7 @@ final class ProducerTable implements InputOutcomes {
         waitingProducers.remove(producer.id);
       }
       if (result.status() == InputResult.Status.PROCESSED
-          || event.position() <= producer.settledPosition
+          || event.position() <= producer.getReleasedPosition()
           || producer.epoch == 0) {
         results.deleteResult(producer, event.position());
       } else {
@@ -388,6 +389,9 @@ final class ProducerTable implements InputOutcomes {
   }
 
   private void scheduleResultDeletion(Producer producer) {
+    if (producer.releaseOldResults(context.clock().getTime())) {
+      scheduleWrite(producer);
+    }
     if (producer.hasSettledResults()) {
       settledProducerIds.add(producer.id);
     }

@@ -3,6 +3,7 @@ package dev.dockslip.engine.leader;
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.engine.journal.Table;
+import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.Limits;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
@@ -39,12 +40,15 @@ final class PurgePage {
 
   /** Reads as many rows as fit the page. A position is a row key without the table's prefix. */
   Slice readRows(Table table, byte[] position) {
-    byte[] prefix = table.getPrefix();
+    return readRows(table.getPrefix(), position);
+  }
+
+  Slice readRows(byte[] prefix, byte[] position) {
     List<Row> rows = new ArrayList<>();
     List<byte[]> nextPositions = new ArrayList<>();
     journal.scan(
         prefix,
-        table.startKey().writeRaw(position).toByteArray(),
+        new ByteWriter().writeRaw(prefix).writeRaw(position).toByteArray(),
         (key, value) -> {
           if (isFull()) {
             nextPositions.add(Arrays.copyOfRange(key, prefix.length, key.length));

@@ -11,6 +11,7 @@ import java.util.Set;
  */
 public final class ReadResponses {
   private static final long RETRY_AFTER_MILLIS = 10;
+  private static final int MAX_SMALL_RESPONSE_BYTES = 64 << 10;
   private static final Set<Class<? extends Response>> TYPES =
       Set.of(
           Response.KeyState.class,
@@ -27,6 +28,12 @@ public final class ReadResponses {
 
   public static boolean containsType(Class<?> type) {
     return TYPES.contains(type);
+  }
+
+  /** Returns whether {@link KeyReadReserve} bounds {@code response}. */
+  public static boolean isSmallKeyRead(Response response, int responseBytes) {
+    return responseBytes <= MAX_SMALL_RESPONSE_BYTES
+        && (response instanceof Response.KeyState || response instanceof Response.MapEntries);
   }
 
   public static Response.Failure createRefusal(int responseBytes) {

@@ -16,6 +16,7 @@ final class RequestRouter {
   private final KeyCommands commands;
   private final Calls calls;
   private final Purges purges;
+  private final KeyReadReserve readReserve;
   private final Supplier<Response> statusSupplier;
   private final LogScanQueue scans;
 
@@ -37,6 +38,7 @@ final class RequestRouter {
     this.commands = commands;
     this.calls = calls;
     this.purges = purges;
+    readReserve = new KeyReadReserve(context);
     this.statusSupplier = statusSupplier;
   }
 
@@ -67,9 +69,11 @@ final class RequestRouter {
         case Request.DeleteSubscription delete ->
             context.respondAfterCommit(caller, subscriptions.deleteSubscription(delete));
         case Request.ReadKey read ->
-            context.respondAfterCommit(caller, queries.readKey(getKeyId(read), read.valueName()));
+            readReserve.answerRead(
+                caller, read, () -> queries.readKey(getKeyId(read), read.valueName()));
         case Request.ReadMapEntries read ->
-            context.respondAfterCommit(caller, queries.readMapEntries(getKeyId(read), read));
+            readReserve.answerRead(
+                caller, read, () -> queries.readMapEntries(getKeyId(read), read));
         case Request.ReadJournal read ->
             scans.addScan(caller, () -> queries.createJournalScan(getKeyId(read), read));
         case Request.ListRecentKeys list ->
@@ -81,7 +85,9 @@ final class RequestRouter {
         case Request.ListFailedInputs list ->
             context.respondAfterCommit(
                 caller,
-                DeadLetters.listFailedInputs(list, caller.session(), new PurgePage(context)));
+                list.listsReplies()
+                    ? InputResultRows.listReplies(list, caller.session(), new PurgePage(context))
+                    : DeadLetters.listFailedInputs(list, caller.session(), new PurgePage(context)));
         case Request.ControlKey control ->
             context.respondAfterCommit(caller, commands.controlKey(getKeyId(control), control));
         case Request.ResolveCall resolve ->
@@ -104,8 +110,6 @@ final class RequestRouter {
   private static boolean isBulkRead(Request request) {
     return request instanceof Request.Fetch
         || request instanceof Request.PeekEmits
-        || request instanceof Request.ReadKey
-        || request instanceof Request.ReadMapEntries
         || request instanceof Request.ListFailedInputs
         || request instanceof Request.ListFailures
         || request instanceof Request.ListOpenCalls;

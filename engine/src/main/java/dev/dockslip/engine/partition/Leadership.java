@@ -145,7 +145,9 @@ final class Leadership implements LeaderHost {
       services.metrics().countRefusal(failure.code());
     }
     byte[] frame = caller.encodeResponse(response);
-    if (responseMemory.isExhausted() && ReadResponses.containsType(response.getClass())) {
+    if (responseMemory.isExhausted()
+        && ReadResponses.containsType(response.getClass())
+        && !ReadResponses.isSmallKeyRead(response, frame.length)) {
       return prepareResponse(caller, ReadResponses.createRefusal(frame.length));
     }
     responseMemory.addBytes(frame.length);

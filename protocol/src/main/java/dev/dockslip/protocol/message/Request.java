@@ -90,9 +90,15 @@ public sealed interface Request extends Message {
    *
    * @param previousEpoch with {@code epoch} 0, an epoch is allocated only if this is the current
    *     one, so that a delayed request cannot fence a later instance
+   * @param retainsReplies whether settled outcomes are kept for at least 10 minutes
    */
   record OpenNamedProducer(
-      int partition, String producer, long epoch, long previousEpoch, long instanceId)
+      int partition,
+      String producer,
+      long epoch,
+      long previousEpoch,
+      long instanceId,
+      boolean retainsReplies)
       implements ToPartition {
     /** The first cluster format whose nodes decode this request. */
     public static final int MIN_FORMAT_VERSION = 3;
@@ -335,10 +341,16 @@ public sealed interface Request extends Message {
    * Lists the inputs of a named producer that are dead letters, from {@code firstPosition} to
    * {@code lastPosition}. Answered by {@link Response.FailedInputs}, from cluster format 3 on.
    *
+   * @param listsReplies whether to list the inputs with a stored reply instead
    * @param pageToken empty, or the previous page's {@code nextPageToken}
    */
   record ListFailedInputs(
-      int partition, String producer, long firstPosition, long lastPosition, byte[] pageToken)
+      int partition,
+      String producer,
+      long firstPosition,
+      long lastPosition,
+      boolean listsReplies,
+      byte[] pageToken)
       implements ToPartition {
     /** The first cluster format whose nodes decode this request. */
     public static final int MIN_FORMAT_VERSION = 3;

@@ -73,14 +73,16 @@ final class RequestFormats {
                       .writeString(request.producer())
                       .writeVarint(request.epoch())
                       .writeVarint(request.previousEpoch())
-                      .writeLong(request.instanceId()),
+                      .writeLong(request.instanceId())
+                      .writeBoolean(request.retainsReplies()),
               reader ->
                   new Request.OpenNamedProducer(
                       reader.readVarintAsInt(),
                       reader.readString(),
                       reader.readVarint(),
                       reader.readVarint(),
-                      reader.readLong())),
+                      reader.readLong(),
+                      reader.readBoolean())),
           new MessageFormat<>(
               5, Request.Produce.class, ProduceFormat::writeFields, ProduceFormat::readFields),
           new MessageFormat<>(
@@ -186,6 +188,7 @@ final class RequestFormats {
                       .writeString(request.producer())
                       .writeVarint(request.firstPosition())
                       .writeVarint(request.lastPosition())
+                      .writeBoolean(request.listsReplies())
                       .writeBytes(request.pageToken()),
               reader ->
                   new Request.ListFailedInputs(
@@ -193,6 +196,7 @@ final class RequestFormats {
                       reader.readString(),
                       reader.readVarint(),
                       reader.readVarint(),
+                      reader.readBoolean(),
                       reader.readBytes())),
           new MessageFormat<>(
               11,

@@ -51,6 +51,7 @@ final class BatchRequest implements BodyHandler {
             .withAcknowledgement(
                 parseAcknowledgement(request.getParameter("acknowledgement", "processed")))
             .withDeliveryTimeout(DELIVERY_TIMEOUT)
+            .withRetainedReplies()
             .withMaxBufferedBytes(Long.MAX_VALUE);
     previousPosition = request.getNumber("previous_position", 0, Long.MAX_VALUE, DENSE_POSITIONS);
     traceContext = request.findTraceContext();
@@ -138,17 +139,23 @@ final class BatchRequest implements BodyHandler {
             ? producer.advancePosition(getLastPosition(lines))
             : CompletableFuture.completedFuture(null);
     return stored
-        .thenCompose(
-            _ ->
-                lines.isEmpty()
-                    ? CompletableFuture.completedFuture(null)
-                    : producer.readEarlierFailures(
-                        lines.getFirst().submission().position(), results::addEarlierFailure))
+        .thenCompose(_ -> readEarlierOutcomes(producer, lines, results))
         .thenApply(
             _ -> {
               outcomes.forEach(CompletableFuture::resultNow);
               return results.createResponse();
             });
+  }
+
+  private static CompletableFuture<Void> readEarlierOutcomes(
+      Producer producer, List<Line> lines, BatchResults results) {
+    if (lines.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    long firstPosition = lines.getFirst().submission().position();
+    return producer
+        .readEarlierReplies(firstPosition, getLastPosition(lines), results::addEarlierOutcome)
+        .thenCompose(_ -> producer.readEarlierFailures(firstPosition, results::addEarlierOutcome));
   }
 
   private OpenProducers.Instance openInstance(MemoryReservation memory) {

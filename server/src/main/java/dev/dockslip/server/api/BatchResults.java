@@ -69,8 +69,8 @@ final class BatchResults {
     }
   }
 
-  /** Takes in the failure of a duplicate, unless no line has {@code position}. */
-  void addEarlierFailure(Outcome outcome, long position) {
+  /** Takes in the failure or reply of a duplicate, unless no line has {@code position}. */
+  void addEarlierOutcome(Outcome outcome, long position) {
     int index =
         Collections.binarySearch(
             lines,

@@ -21,7 +21,6 @@ import dev.dockslip.client.Submission;
 import dev.dockslip.server.ScriptedCluster;
 import dev.dockslip.server.Step;
 import dev.dockslip.server.http.RawHttp;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -507,7 +506,6 @@ class HttpApiTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "HTTP-F7", message = "replies of the retry")
   void retriedBatchReturnsItsReply() {
     String line = createLine(1, "retried-reply", RECORD.with("x"));
     selectNode().submitBatch("producer=retried-reply", line).expectStatus(200);

@@ -3,6 +3,7 @@ package dev.dockslip.verification.scenarios;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.api.ValueState;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Input;
@@ -249,6 +250,29 @@ class BackpressureTest extends SimulatedScenario {
         () -> keys.stream().mapToInt(this::readCount).sum() >= expectedCount);
     runFor(Duration.ofSeconds(2));
     assertThat(keys.stream().mapToInt(this::readCount).sum()).isEqualTo(expectedCount);
+  }
+
+  @Test
+  void smallReadIsAnsweredWhileLargeReadsFillTheMemoryForResponses() {
+    nodeSettings = nodeSettings.withMaxBufferBytes(4 << 20);
+    ValueState<String> text = ValueState.of("text", String.class);
+    eventHandler = (context, event) -> context.state(text).set(event);
+    startCluster();
+    processEvent("large", createRandomText(500_000));
+    processEvent("small", "text");
+    RawConnection connection = connectToLeader();
+
+    List<Long> requestIds =
+        Stream.of("large", "large", "large", "small")
+            .map(
+                key ->
+                    connection.sendRequest(new Request.ReadKey(0, ITEMS.name(), key, text.name())))
+            .toList();
+
+    assertThat(requestIds)
+        .map(id -> connection.awaitResponse(id) instanceof Response.KeyState)
+        .as("answered reads")
+        .containsExactly(true, false, false, true);
   }
 
   @Test

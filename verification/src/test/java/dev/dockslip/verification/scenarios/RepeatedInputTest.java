@@ -146,6 +146,33 @@ class RepeatedInputTest extends SimulatedScenario {
   }
 
   @Test
+  void retainedRepliesOutlastAFailoverAndThenExpire() {
+    eventHandler = (context, event) -> context.reply(Codec.utf8(), event);
+    startCluster();
+    ProducerSettings settings = ProducerSettings.named("source").withRetainedReplies();
+    Producer source = openProducer(settings);
+    int eventCount = nodeSettings.limits().pageRowCount() + 10;
+    for (int position = 1; position <= eventCount; position++) {
+      var _ = source.trySubmit(EVENT.withPosition(position)).orElseThrow();
+    }
+    awaitResult(source.closeAsync());
+    failOver();
+    runFor(Duration.ofMinutes(9));
+
+    source = openProducer(settings);
+    List<Long> positions = new ArrayList<>();
+    awaitResult(
+        source.readEarlierReplies(2, eventCount - 1, (_, position) -> positions.add(position)));
+    assertThat(positions)
+        .containsExactlyElementsOf(LongStream.range(2, eventCount).boxed().toList());
+
+    runFor(Duration.ofMinutes(14));
+    positions.clear();
+    awaitResult(source.readEarlierReplies(1, eventCount, (_, position) -> positions.add(position)));
+    assertThat(positions).as("positions after the retention").isEmpty();
+  }
+
+  @Test
   void repeatsAreAnsweredAtTheBacklogQuota() {
     startsConsumer = false;
     limitBacklog(100_000);

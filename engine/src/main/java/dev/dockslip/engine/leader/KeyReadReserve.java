@@ -1,0 +1,47 @@
+package dev.dockslip.engine.leader;
+
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import java.util.LinkedHashSet;
+import java.util.function.Supplier;
+
+/** Answers the small reads of keys while large ones have used up the memory for responses. */
+final class KeyReadReserve {
+  private static final int MAX_RESERVED_BYTES = 128 << 10;
+  private static final int MAX_LARGE_READ_COUNT = 128;
+
+  private final LeaderContext context;
+
+  /** Refused reads, whose retries are refused again without computing their responses. */
+  private final LinkedHashSet<Request> largeReads = new LinkedHashSet<>();
+
+  private int reservedBytes;
+
+  KeyReadReserve(LeaderContext context) {
+    this.context = context;
+  }
+
+  void answerRead(Caller caller, Request request, Supplier<Response> query) {
+    if (!context.host().getResponseMemory().isHalfExhausted()
+        || reservedBytes >= MAX_RESERVED_BYTES
+        || largeReads.contains(request)) {
+      context.checkUnsentResponses(/* isRead= */ true);
+      context.respondAfterCommit(caller, query.get());
+      largeReads.remove(request);
+      return;
+    }
+    Response response = query.get();
+    int byteCount = caller.encodeResponse(response).length;
+    if (ReadResponses.isSmallKeyRead(response, byteCount)) {
+      reservedBytes += byteCount;
+      context.respondAfterCommit(caller, response);
+      context.journal().afterCommit(() -> reservedBytes -= byteCount);
+      return;
+    }
+    largeReads.add(request);
+    if (largeReads.size() > MAX_LARGE_READ_COUNT) {
+      largeReads.removeFirst();
+    }
+    context.respondAfterCommit(caller, ReadResponses.createRefusal(byteCount));
+  }
+}
