@@ -30,19 +30,14 @@ final class FailedInputScan {
 
   void start(String producer, long firstPosition, IntToLongFunction lastPositions) {
     var unused =
-        new ClusterAdmin(router)
-            .checkNodeSupport(Request.ListFailedInputs.MIN_FORMAT_VERSION)
+        router
+            .getFormatSupport()
+            .checkFormat3(router.getRequestTimeout())
             .whenComplete(
                 (isSupported, failure) -> {
                   if (failure != null) {
                     result.completeExceptionally(failure);
-                  } else if (isSupported.isEmpty()) {
-                    result.completeExceptionally(
-                        new DockslipException(
-                            DockslipException.Reason.TIMEOUT,
-                            "the earlier failures of producer '%s' are unknown: the cluster has format 2, and no node reported its release; finish the upgrade, or use a token with the role consume"
-                                .formatted(producer)));
-                  } else if (isSupported.get()) {
+                  } else if (isSupported) {
                     requestFirstPages(producer, firstPosition, lastPositions);
                   } else {
                     result.complete(null);

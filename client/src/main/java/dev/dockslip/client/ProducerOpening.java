@@ -40,14 +40,15 @@ final class ProducerOpening {
     }
     int firstPartition = router.findPartition(name);
     var unused =
-        new ClusterAdmin(router)
-            .checkNodeSupport(Request.OpenNamedProducer.MIN_FORMAT_VERSION)
+        router
+            .getFormatSupport()
+            .checkFormat3(router.getRequestTimeout())
             .whenComplete(
                 (isSupported, failure) -> {
                   if (failure != null) {
                     result.completeExceptionally(failure);
                   } else {
-                    opensConditionally = isSupported.orElse(false);
+                    opensConditionally = isSupported;
                     openPartition(firstPartition, name, ALLOCATE_EPOCH);
                   }
                 });

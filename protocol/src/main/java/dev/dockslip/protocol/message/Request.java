@@ -29,7 +29,12 @@ public sealed interface Request extends Message {
   record WatchPreviews(String output, String key, boolean enabled) implements Request {}
 
   /** Answered at once by {@link Response.NodeStatus}. */
-  record GetNodeStatus() implements Request {}
+  record GetNodeStatus() implements Request {
+    /**
+     * Ends the message of {@code FORBIDDEN}, since a client of any role needs to know the format.
+     */
+    public static final String FORMAT_3_SUFFIX = "; the node supports format 3";
+  }
 
   /**
    * Drains, reactivates or removes a node. The leader of the control group answers with {@link
@@ -351,10 +356,7 @@ public sealed interface Request extends Message {
       long lastPosition,
       boolean listsReplies,
       byte[] pageToken)
-      implements ToPartition {
-    /** The first cluster format whose nodes decode this request. */
-    public static final int MIN_FORMAT_VERSION = 3;
-  }
+      implements ToPartition {}
 
   /** What {@link ListFailures} lists. */
   enum FailureKind {
@@ -399,10 +401,7 @@ public sealed interface Request extends Message {
    *     {@link #UNKNOWN_VERSION}
    */
   record ConditionalClaim(int partition, String output, String subscription, long expectedEpoch)
-      implements ToSubscription {
-    /** The first cluster format whose nodes decode this request. */
-    public static final int MIN_FORMAT_VERSION = 3;
-  }
+      implements ToSubscription {}
 
   /**
    * Reads about {@code maxBytes} of committed emits after {@code afterSequence}, waiting up to
