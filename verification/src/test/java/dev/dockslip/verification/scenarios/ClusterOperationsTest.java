@@ -123,6 +123,36 @@ class ClusterOperationsTest extends SimulatedScenario {
   }
 
   @Test
+  void copyOfARunningNodeStopsAtAFormerAddress() {
+    joiningNodeCount = 1;
+    partitionCount = 4;
+    startCluster();
+    runFor(CONVERGENCE_TIME);
+    SimulatedNode former = cluster.getNodes().getLast();
+    former.kill();
+    SimulatedNode moved = cluster.startReplacement(4, "moved");
+    moved.replaceStorage(former.getStorage().copyFiles());
+    moved.start();
+    runFor(CONVERGENCE_TIME);
+
+    for (int count = 0; count < 2; count++) {
+      former.replaceStorage(moved.getStorage().copyFiles());
+      former.expectFailure(error -> error.toString().contains("belongs to the member at"));
+      former.start();
+      runFor(CONVERGENCE_TIME);
+
+      assertThat(former.isRunning()).as("the copy runs").isFalse();
+      assertThat(moved.isReady()).isTrue();
+    }
+
+    moved.kill();
+    former.replaceStorage(moved.getStorage().copyFiles());
+    former.start();
+    runFor(CONVERGENCE_TIME);
+    assertThat(former.isReady()).as("the node is ready after it has moved back").isTrue();
+  }
+
+  @Test
   void formerProcessOfAMovedNodeDoesNotShareItsId() {
     joiningNodeCount = 1;
     partitionCount = 4;
@@ -168,6 +198,30 @@ class ClusterOperationsTest extends SimulatedScenario {
     cluster.getNodes().get(receiverId - 1).setDiskSpaceLow(true);
 
     removeNode(3);
+  }
+
+  @Test
+  void movesThatWaitForALowDiskDoNotBlockAnotherRebuild() {
+    foundingNodeCount = 6;
+    partitionCount = 24;
+    startCluster();
+    cluster.getNodes().get(2).setDiskSpaceLow(true);
+    cluster.startReplacement(7, "node7");
+    runFor(Duration.ofSeconds(2));
+    setMemberState(2, MemberState.DRAINING);
+    runFor(CONVERGENCE_TIME);
+
+    cluster.getNodes().get(3).kill();
+    setMemberState(4, MemberState.DRAINING);
+
+    waitUntil(
+        "node 4 has no partition without the low disk",
+        () ->
+            cluster.findNewestPlacement().listGroups(4).stream()
+                .allMatch(group -> group.replicas().contains(3)));
+    cluster.getNodes().get(2).setDiskSpaceLow(false);
+    removeNode(4);
+    removeNode(2);
   }
 
   @Test
