@@ -142,7 +142,8 @@ class BufferedInputTest extends SimulatedScenario {
     armTimersAndSubmitBacklog("busy");
     runFor(Duration.ofMillis(100));
 
-    connectToLeader().sendRequest(new Request.SubmitEvent(0, "item", "busy", "id", "work".getBytes(UTF_8), 0));
+    connectToLeader()
+        .sendRequest(new Request.SubmitEvent(0, "item", "busy", "id", "work".getBytes(UTF_8), 0));
     waitUntil("the timer fires", () -> !latenessByKey.isEmpty());
 
     assertThat(latenessByKey.get("busy")).as("lateness of the timer").isLessThan(MAX_LATENESS);

@@ -340,7 +340,9 @@ class CallTest extends SimulatedScenario {
     // Without a restart, the follower's last sample would outvote the wrong clock.
     cluster.getNodes().forEach(SimulatedNode::losePower);
     leader.setClockOffset(TimeUnit.SECONDS.toNanos(clockOffsetSeconds));
-    cluster.getNodes().stream().filter(node -> !node.equals(follower)).forEach(SimulatedNode::start);
+    cluster.getNodes().stream()
+        .filter(node -> !node.equals(follower))
+        .forEach(SimulatedNode::start);
     runFor(SHORT_WINDOW.multipliedBy(2));
     var _ = submitEvent("key", "hold");
     runFor(SHORT_WINDOW);
