@@ -31,9 +31,10 @@ between the ordinary shares and housekeeping. `memoryThatRunsOutDuringTheChoiceO
 **At saturation.** Three further changes followed.
 
 - Spilling doubles the work if handlers are fast. `RunCostMeter` now allows it only if they take 16 times as long as recording their results.
-  A first threshold of 4 was too low: on starved cores, the fleet's ratio of about 2 was measured as up to 9.6.
+  A first threshold of 4 was too low: on starved cores, the fleet's ratio of about 2 was measured as up to 9.6. A slow resend is exempt: with the
+  threshold, the script of K8 failed again, after a restart on busy cores.
 - A call's result waited behind the spilled inputs, for 8.7 s after 30 s of overload, and for 31 s with handlers of 20 ms. Such keys now pass the others
-  in `RunQueue` and `WaitingRuns`.
+  in `RunQueue` and `WaitingRuns`, which gave 0.5 and 0.6 s. The input itself still waited up to 27 s for its first run.
 - Late timers get their share [in time](bug-REVIEW-F1-timers-starve-input.md), and not in steps.
 
 Three nodes with three partitions shared three cores with the client. One producer offered twice the measured capacity for 120 s. Each column

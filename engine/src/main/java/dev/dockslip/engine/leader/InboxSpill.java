@@ -48,9 +48,13 @@ final class InboxSpill {
     }
   }
 
-  /** Fast handlers run instead, because a spill would only double the partition's work. */
+  /**
+   * Fast handlers run instead, because a spill would only double the partition's work. A slow
+   * resend is always spilled: after a restart, cold code makes slow handlers look fast by
+   * comparison.
+   */
   boolean isActive() {
-    return isQueueUrgent() && areRunsSlow.getAsBoolean();
+    return isQueueUrgent() && (isResendSlow || areRunsSlow.getAsBoolean());
   }
 
   /** Returns whether one of the three cases holds, so that admission needs a longer turn. */

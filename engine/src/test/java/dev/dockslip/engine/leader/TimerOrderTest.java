@@ -20,6 +20,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Timers and timeouts of a partition that has a backlog. */
 class TimerOrderTest {
@@ -304,8 +306,10 @@ class TimerOrderTest {
     assertTimerIsTimely("arm", "timer");
   }
 
-  @Test
-  void slowHandlersDoNotKeepAResendFromEndingInTheGracePeriod() {
+  @ParameterizedTest
+  @ValueSource(longs = {0, 150_000})
+  void slowHandlersDoNotKeepAResendFromEndingInTheGracePeriod(long nanosPerClockReading) {
+    fixture.nanosPerClockReading = nanosPerClockReading;
     processEvent("driver", "arm");
     fixture.leaderlessNanos = Duration.ofSeconds(30).toNanos();
     fixture.nowNanos += fixture.leaderlessNanos;
