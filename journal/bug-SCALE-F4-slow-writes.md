@@ -15,3 +15,5 @@ the condition for promotion.
 
 **Cost and limits.** A follower whose disk hangs counts as in sync until it reports the stall, after 1 s instead of 0.5 s. As before
 K4, followers under load are intermittently out of sync with fsyncs above 250 ms.
+With 200 ms, the rebuild of 12 replicas ended 76 and 77 s after the failure, and 39 s after it before K4. The likely reason, which was not
+measured separately, is that each membership change and election still waits for three fsyncs.
