@@ -76,7 +76,7 @@ final class RetainedCopy {
         .anyMatch(response -> isIntact(response) && response.last().compareTo(lastId) >= 0);
   }
 
-  /** Queries the replicas, or rejoins the group if this copy is trusted and newer than all. */
+  /** Queries the replicas, or rejoins the group if this copy is trusted and none is newer. */
   void pollReplicas() {
     Placement.Partition group = host.placement.getGroup(groupId);
     RecoveryResponse local = createResponse(host, groupId);
@@ -88,7 +88,7 @@ final class RetainedCopy {
                 response ->
                     response != null
                         && !isIntact(response)
-                        && response.last().compareTo(local.last()) < 0)) {
+                        && response.last().compareTo(local.last()) <= 0)) {
       rejoinGroup(group);
     } else {
       for (int nodeId : group.replicas()) {

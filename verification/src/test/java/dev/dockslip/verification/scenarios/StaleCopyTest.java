@@ -295,6 +295,29 @@ class StaleCopyTest extends RecoveryScenario {
     assertThat(readCountWithNewClient()).isOne();
   }
 
+  @Test
+  void equalCopiesOfACurrentAndAFormerReplicaServe() {
+    joiningNodeCount = 2;
+    startCluster();
+    processAndWait("event");
+    runFor(Duration.ofSeconds(5));
+    List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
+    drainNodes(3);
+    runFor(Duration.ofSeconds(5));
+    List<Integer> replicaIds = cluster.findNewestPlacement().getGroup(0).replicas();
+    assertThat(replicaIds).containsExactlyInAnyOrder(1, 2, 4);
+    List.of(1, 2, 3, 4).forEach(id -> getNode(id).losePower());
+    List.of(1, 4).forEach(id -> getNode(id).replaceStorage(NodeStorage.createEmpty(simulator)));
+
+    // Node 5 keeps running, and knows the move.
+    startNodes(1, 4);
+    restoreNodes(copies, 2, 3);
+    runFor(Duration.ofSeconds(30));
+
+    assertThat(cluster.findLeader(0)).as("the partition's leader").isPresent();
+    assertThat(readCountWithNewClient()).isOne();
+  }
+
   private void assertTimerFiresAfterRecoveryWithFastClock(boolean startsAlone) {
     List<String> firedTimers = new ArrayList<>();
     eventHandler = (context, event) -> context.timers().set(event, Duration.ofSeconds(1));
