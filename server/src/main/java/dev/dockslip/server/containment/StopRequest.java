@@ -86,6 +86,7 @@ final class StopRequest {
   }
 
   static void checkRequests() {
+    PreemptibleThread.runPollAction();
     if (hasRequests) {
       handleRequests(Thread.currentThread().threadId());
     }
@@ -122,6 +123,11 @@ final class StopRequest {
 
   private static void enablePolls() {
     hasRequests = true;
+    linkPolls();
+  }
+
+  /** Makes all polls call {@link #checkRequests} from now on. Thread-safe. */
+  static void linkPolls() {
     if (!NO_REQUEST_YET.hasBeenInvalidated()) {
       SwitchPoint.invalidateAll(new SwitchPoint[] {NO_REQUEST_YET});
     }

@@ -114,6 +114,7 @@ final class IsolatedPool {
       }
       try (RunMonitor monitor = watchdog.monitorCurrentThread(worker, this)) {
         monitor.holdLease(grantedLease);
+        watchdog.limitCpuTime(monitor, run);
         if (monitor.execute(run)) {
           predictor.recordFastIsolatedRun(run);
         }

@@ -31,6 +31,7 @@ final class Watchdog {
   private final Set<RunMonitor> abandonedMonitors = ConcurrentHashMap.newKeySet();
 
   private final SlowRunPredictor predictor;
+  private final TimeSlicer slicer;
   private final int maxThreadCount;
   private volatile boolean wasUsedSinceTick;
   private volatile @Nullable Thread parkedThread;
@@ -38,7 +39,9 @@ final class Watchdog {
   /**
    * Creates a watchdog that reports no slow run while over {@code maxThreadCount} are monitored.
    */
-  Watchdog(SlowRunPredictor predictor, int maxThreadCount, Duration handlerTimeout) {
+  Watchdog(
+      SlowRunPredictor predictor, int maxThreadCount, Duration handlerTimeout, TimeSlicer slicer) {
+    this.slicer = slicer;
     this.handlerTimeout = handlerTimeout;
     this.predictor = predictor;
     this.maxThreadCount = maxThreadCount;
@@ -67,6 +70,11 @@ final class Watchdog {
     return lease;
   }
 
+  /** Makes {@code run} share the cores with the other slow runs. */
+  void limitCpuTime(RunMonitor monitor, HandlerRun run) {
+    monitor.joinSlicer(slicer, run);
+  }
+
   /** The body of the watchdog's thread. */
   void inspectUntilInterrupted() {
     while (!Thread.currentThread().isInterrupted()) {
@@ -76,7 +84,11 @@ final class Watchdog {
       monitors.forEach(monitor -> inspectMonitor(monitor, mayReport));
       abandonedMonitors.removeIf(RunMonitor::interruptIfTimedOut);
       admission.admitWaitingRuns();
-      if (monitors.isEmpty() && abandonedMonitors.isEmpty() && !admission.hasWaitingRuns()) {
+      slicer.rotateSlices();
+      if (monitors.isEmpty()
+          && abandonedMonitors.isEmpty()
+          && !admission.hasWaitingRuns()
+          && !slicer.hasWaitingRuns()) {
         parkWhileUnused();
       }
     }
@@ -90,6 +102,7 @@ final class Watchdog {
     }
     if (!monitor.hasLease()) {
       monitor.holdLease(admission.chargeRun(slowRun));
+      limitCpuTime(monitor, slowRun);
     }
     if (monitor.isAbandoned() && monitors.remove(monitor)) {
       admission.addAbandonedRuns(slowRun, 1);

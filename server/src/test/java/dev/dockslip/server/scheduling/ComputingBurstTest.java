@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.server.Conditions;
 import dev.dockslip.server.containment.ApplicationHooks;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -33,7 +32,6 @@ class ComputingBurstTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "OVERLOAD-F8", message = "most runs wait")
   void fewRunsComputeAtOnceAndAllMakeProgress() {
     List<FakeRun> runs = startBurst(() -> {});
 
