@@ -50,7 +50,8 @@ final class KernelThread {
     return true;
   }
 
-  private boolean isRunnableInKernel() {
+  /** Returns whether the thread has or waits for a core. Returns false without procfs. */
+  boolean isRunnableInKernel() {
     if (statFile == null) {
       return false;
     }

@@ -21,7 +21,12 @@ final class TimeSlicer {
   private static final int MIN_RUNS_PER_CORE = 16;
 
   private static final long SLICE_CPU_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
-  private static final long MAX_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** A run that reaches no poll in this much CPU time continues without a slice. */
+  private static final long MAX_SLICE_CPU_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** The age of a slice from which its run may be blocked inside the JVM, which is costly to check. */
+  private static final long KERNEL_CHECK_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** The CPU time that a run may use without a slice, so that one that only blocks never waits. */
   private static final long FREE_CPU_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
@@ -70,6 +75,7 @@ final class TimeSlicer {
   }
 
   private synchronized void enqueueRun(Registration registration) {
+    holders.remove(registration);
     long nowMillis = getNowMillis();
     waiters.addRun(
         registration, registration.timerDueMillis - nowMillis, /* followsCall= */ false, nowMillis);
@@ -122,6 +128,7 @@ final class TimeSlicer {
     // Guarded by the slicer.
     private long sliceStartNanos;
     private long sliceStartCpuNanos;
+    private boolean isSliceUsedUp;
 
     private Registration(
         PreemptibleThread thread, KernelThread kernelThread, long timerDelayMillis) {
@@ -141,6 +148,7 @@ final class TimeSlicer {
 
     private void grantSlice() {
       holders.add(this);
+      isSliceUsedUp = false;
       sliceStartNanos = System.nanoTime();
       sliceStartCpuNanos = kernelThread.getCpuNanos();
       thread.setPollAction(null);
@@ -150,11 +158,20 @@ final class TimeSlicer {
       }
     }
 
+    /** A run needs a core to reach its poll, so it keeps a used-up slice until then. */
     private void revokeSliceIfEnded() {
-      if (System.nanoTime() - sliceStartNanos >= MAX_SLICE_NANOS
-          || kernelThread.getCpuNanos() - sliceStartCpuNanos >= SLICE_CPU_NANOS
-          || (!isWaiting && kernelThread.isBlocked())) {
+      if (isWaiting) {
+        return;
+      }
+      long cpuNanos = kernelThread.getCpuNanos() - sliceStartCpuNanos;
+      if (cpuNanos >= MAX_SLICE_CPU_NANOS
+          || kernelThread.isBlocked()
+          || (System.nanoTime() - sliceStartNanos >= KERNEL_CHECK_AGE_NANOS
+              && !kernelThread.isRunnableInKernel())) {
         revokeSlice();
+      } else if (cpuNanos >= SLICE_CPU_NANOS && !isSliceUsedUp) {
+        isSliceUsedUp = true;
+        thread.setPollAction(new CpuTimeCheck());
       }
     }
 
