@@ -110,7 +110,7 @@ final class InboundLink implements PeerConnections.Handler {
       case Progress progress -> handleProgress(progress.position());
       case Raft raft -> {
         PartitionReplica replica = host.findSharedReplica(raft.partition(), peerId);
-        if (replica != null) {
+        if (!RetainedCopy.handleMessage(host, peerId, raft) && replica != null) {
           if (isHeartbeatOrResponse(raft.message())) {
             pingCountsByGroup.put(raft.partition(), pingCount);
           }
@@ -119,7 +119,7 @@ final class InboundLink implements PeerConnections.Handler {
       }
       case Application application -> listener.onNodeMessage(peerId, application.payload());
       case PeerMessage.Relayed relayed -> handleRelayed(relayed);
-      case PlacementUpdate update -> host.handlePlacementUpdate(update);
+      case PlacementUpdate update -> host.handlePlacementUpdate(requireNonNull(connection), update);
       case PeerMessage.RoundTrip roundTrip -> reportedRoundTripNanos = roundTrip.nanos();
       case Ping ping -> handlePing(ping);
       default -> throw message.createUnexpectedError();

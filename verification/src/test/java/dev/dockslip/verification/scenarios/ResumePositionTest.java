@@ -8,7 +8,6 @@ import dev.dockslip.client.Outcome;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
-import dev.dockslip.engine.control.ClusterSettings;
 import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Input;
@@ -65,6 +64,21 @@ class ResumePositionTest extends SimulatedScenario {
   @Test
   void instanceOfAnEarlierClusterCannotStoreItsPosition() {
     startSource();
+
+    assertSourceIsFencedByANewFounding();
+  }
+
+  @Test
+  void instanceFromBeforeTheUpgradeCannotStoreItsPositionInALaterCluster() {
+    maxFormatVersion = FormatVersions.MIN;
+    startSource();
+    cluster.getNodes().forEach(node -> node.setMaxFormatVersion(FormatVersions.MAX));
+    restartAllNodes(Duration.ofSeconds(1));
+
+    assertSourceIsFencedByANewFounding();
+  }
+
+  private void assertSourceIsFencedByANewFounding() {
     submitEvents(1, EVENT_COUNT);
     Producer oldInstance = source;
     runFor(Duration.ofSeconds(10));
@@ -293,11 +307,7 @@ class ResumePositionTest extends SimulatedScenario {
     return new ClusterConfiguration(
         defaults.nodeCount(),
         defaults.joiningNodeCount(),
-        new ClusterSettings(
-            defaults.clusterSettings().seeds(),
-            defaults.clusterSettings().deadNodeTimeout(),
-            defaults.clusterSettings().rebalanceDelay(),
-            maxFormatVersion),
+        defaults.clusterSettings(),
         replicaCount,
         defaults.partitionIds(),
         defaults.nodeSettings(),
@@ -306,6 +316,13 @@ class ResumePositionTest extends SimulatedScenario {
         defaults.workerSettings(),
         defaults.maxDiskLatencyMillis(),
         defaults.snapshotChunkBytes());
+  }
+
+  @Override
+  void configureNodes() {
+    if (maxFormatVersion != FormatVersions.MAX) {
+      restartWithFormat(maxFormatVersion, cluster.getNodes());
+    }
   }
 
   private void waitUntilFormatIsRaised() {
