@@ -18,4 +18,14 @@ public interface ResponseReceiver extends Consumer<AttemptResult> {
   default boolean hasMemory() {
     return true;
   }
+
+  /** Returns whether an attempt that is delayed before its start needs {@link #renewRatePermit}. */
+  default boolean hasRateLimit() {
+    return false;
+  }
+
+  /** Completes when the rate limit lets the attempt start, and never if the attempt ends first. */
+  default CompletableFuture<?> renewRatePermit() {
+    return CompletableFuture.completedFuture(true);
+  }
 }

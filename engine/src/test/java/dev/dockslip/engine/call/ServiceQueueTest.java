@@ -346,6 +346,23 @@ class ServiceQueueTest {
     assertThat(results).hasSize(20_000);
   }
 
+  @Test
+  @dev.dockslip.testsupport.ExpectedFailure(bugs = "OVERLOAD-F5", message = "starts in one")
+  void renewedPermitsCountAgainstTheRateAndPrecedeNewAttempts() {
+    queue = createQueue(POLICY.withTimeout(Duration.ofSeconds(30)).withMaxRatePerSecond(20));
+    submitCalls(200, false);
+    advanceClock(3_000);
+    var renewals = attempts.stream().map(attempt -> attempt.callback().renewRatePermit()).toList();
+
+    advanceClock(1_000);
+    assertThat(renewals.stream().filter(Future::isDone).count()).as("starts in one second").isBetween(15L, 20L);
+    assertThat(attempts).hasSameSizeAs(renewals);
+
+    advanceClock(3_000);
+    assertThat(renewals).allMatch(Future::isDone);
+    assertThat(attempts).hasSizeGreaterThan(renewals.size());
+  }
+
   /** Leaves {@code callCount} old calls, and commits that have been slow for a second. */
   private void createBacklog(int callCount) {
     automaticAnswer = RESPONSE;

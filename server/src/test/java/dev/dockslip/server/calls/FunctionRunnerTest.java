@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.server.application.ApplicationClassLoader;
+import dev.dockslip.testsupport.ExpectedFailure;
+import dev.dockslip.engine.spi.ResponseReceiver;
+import java.util.concurrent.TimeUnit;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -113,6 +116,40 @@ class FunctionRunnerTest {
 
     assertThat(awaitResult(startAttempt(endpoint, LONG_TIMEOUT, "other-id")))
         .isInstanceOf(AttemptResult.Definite.class);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "OVERLOAD-F5", message = "renewed permits")
+  void delayedAttemptRenewsItsRatePermit() {
+    AtomicInteger checkCount = new AtomicInteger();
+    AtomicInteger renewalCount = new AtomicInteger();
+    CompletableFuture<Integer> renewalCountAtStart = new CompletableFuture<>();
+    ResponseReceiver receiver =
+        new ResponseReceiver() {
+          @Override
+          public void accept(AttemptResult result) {}
+
+          @Override
+          public boolean hasMemory() {
+            return checkCount.incrementAndGet() > 20;
+          }
+
+          @Override
+          public boolean hasRateLimit() {
+            return true;
+          }
+
+          @Override
+          public CompletableFuture<?> renewRatePermit() {
+            return CompletableFuture.supplyAsync(
+                renewalCount::incrementAndGet, CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS));
+          }
+        };
+
+    runner.startAttempt(
+        createEndpoint(() -> renewalCountAtStart.complete(renewalCount.get())), LONG_TIMEOUT, "id", new byte[0], receiver);
+
+    assertThat(awaitResult(renewalCountAtStart)).as("renewed permits").isOne();
   }
 
   private void checkComputingCountAfterLock(Object lock) throws Exception {
