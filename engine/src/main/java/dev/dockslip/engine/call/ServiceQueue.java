@@ -82,6 +82,11 @@ final class ServiceQueue {
   /** The at-most-once attempts whose markers have committed. They wait for a permit. */
   private final Queue<Attempt> markedAttempts = new ArrayDeque<>();
 
+  private record Renewal(Attempt attempt, CompletableFuture<Boolean> grant) {}
+
+  /** The sent attempts whose transport has delayed their start. They wait for a new permit. */
+  private final Queue<Renewal> renewals = new ArrayDeque<>();
+
   private final NavigableSet<Attempt> sentAttempts =
       new TreeSet<>(
           (first, second) ->
@@ -253,6 +258,9 @@ final class ServiceQueue {
   }
 
   private void startAttempts() {
+    if (!renewPermits()) {
+      return;
+    }
     sendMarkedAttempts();
     while (true) {
       long nowNanos = eventLoop.getNanoTime();
@@ -264,6 +272,22 @@ final class ServiceQueue {
       boolean isNewest = prefersNewest(priority, nowNanos);
       startAttempt(new Attempt(isNewest ? calls.removeLast() : calls.removeFirst(), isNewest));
     }
+  }
+
+  /** Returns false if a renewal still waits. */
+  private boolean renewPermits() {
+    for (; !renewals.isEmpty(); renewals.remove()) {
+      Attempt attempt = renewals.element().attempt();
+      if (attempt.hasEnded) {
+        continue;
+      }
+      if (!preparePermit(attempt.priority, renewals.size(), eventLoop.getNanoTime())) {
+        return false;
+      }
+      getPermits(attempt.priority).usePermit();
+      renewals.element().grant().complete(true);
+    }
+    return true;
   }
 
   /** While the limiter probes, the newest calls are at the front of their queues. */
@@ -547,6 +571,22 @@ final class ServiceQueue {
     @Override
     public CompletableFuture<?> reserveMemory() {
       return responseBudget.reserveMemory(attempt);
+    }
+
+    @Override
+    public boolean hasRateLimit() {
+      return Double.isFinite(service.policy().maxRatePerSecond());
+    }
+
+    @Override
+    public CompletableFuture<?> renewRatePermit() {
+      Renewal renewal = new Renewal(attempt, new CompletableFuture<>());
+      eventLoop.execute(
+          () -> {
+            renewals.add(renewal);
+            startAttempts();
+          });
+      return renewal.grant();
     }
 
     @Override

@@ -347,7 +347,6 @@ class ServiceQueueTest {
   }
 
   @Test
-  @dev.dockslip.testsupport.ExpectedFailure(bugs = "OVERLOAD-F5", message = "starts in one")
   void renewedPermitsCountAgainstTheRateAndPrecedeNewAttempts() {
     queue = createQueue(POLICY.withTimeout(Duration.ofSeconds(30)).withMaxRatePerSecond(20));
     submitCalls(200, false);
@@ -355,7 +354,9 @@ class ServiceQueueTest {
     var renewals = attempts.stream().map(attempt -> attempt.callback().renewRatePermit()).toList();
 
     advanceClock(1_000);
-    assertThat(renewals.stream().filter(Future::isDone).count()).as("starts in one second").isBetween(15L, 20L);
+    assertThat(renewals.stream().filter(Future::isDone).count())
+        .as("starts in one second")
+        .isBetween(15L, 20L);
     assertThat(attempts).hasSameSizeAs(renewals);
 
     advanceClock(3_000);

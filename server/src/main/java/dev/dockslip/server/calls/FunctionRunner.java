@@ -13,12 +13,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,9 @@ final class FunctionRunner {
 
   /** How often a timeout checks whether the class initializer that delays it has ended. */
   private static final long INTERRUPT_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** Attempts that wait longer for a core could start together, and exceed their rate limit. */
+  private static final long MAX_RATE_PERMIT_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final ExecutorService threads =
       Executors.newThreadPerTaskExecutor(
@@ -157,13 +162,42 @@ final class FunctionRunner {
       try {
         // The engine must learn before its own timeout that the function has not run.
         if (deadlineNanos - System.nanoTime() >= timeout.toNanos() / 10
-            && shared.cpuLimiter().tryAcquirePermit(carrier, startDeadlineNanos)) {
+            && tryAcquirePermits(carrier)) {
           carrier.runTask(shared.cpuLimiter());
         } else {
           result.complete(NOT_STARTED);
         }
       } finally {
         carriers.remove(carrier);
+      }
+    }
+
+    /** Acquires a core while the permit of the rate limit is recent. */
+    private boolean tryAcquirePermits(CarrierThread carrier) {
+      CpuLimiter limiter = shared.cpuLimiter();
+      if (!receiver.hasRateLimit()) {
+        return limiter.tryAcquirePermit(carrier, startDeadlineNanos);
+      }
+      while (!limiter.tryAcquirePermit(carrier, System.nanoTime() + MAX_RATE_PERMIT_AGE_NANOS)) {
+        if (!limiter.tryAcquirePermit(carrier, startDeadlineNanos)) {
+          return false;
+        }
+        limiter.releasePermit(carrier);
+        if (!tryRenewRatePermit()) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    private boolean tryRenewRatePermit() {
+      try {
+        receiver
+            .renewRatePermit()
+            .get(startDeadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        return true;
+      } catch (InterruptedException | ExecutionException | TimeoutException _) {
+        return false;
       }
     }
 

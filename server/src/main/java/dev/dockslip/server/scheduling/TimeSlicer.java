@@ -25,7 +25,9 @@ final class TimeSlicer {
   /** A run that reaches no poll in this much CPU time continues without a slice. */
   private static final long MAX_SLICE_CPU_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  /** The age of a slice from which its run may be blocked inside the JVM, which is costly to check. */
+  /**
+   * The age of a slice from which its run may be blocked inside the JVM, which is costly to check.
+   */
   private static final long KERNEL_CHECK_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** The CPU time that a run may use without a slice, so that one that only blocks never waits. */

@@ -6,15 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.engine.spi.AttemptResult;
-import dev.dockslip.server.application.ApplicationClassLoader;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.engine.spi.ResponseReceiver;
-import java.util.concurrent.TimeUnit;
+import dev.dockslip.server.application.ApplicationClassLoader;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -119,7 +118,6 @@ class FunctionRunnerTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "OVERLOAD-F5", message = "renewed permits")
   void delayedAttemptRenewsItsRatePermit() {
     AtomicInteger checkCount = new AtomicInteger();
     AtomicInteger renewalCount = new AtomicInteger();
@@ -142,12 +140,17 @@ class FunctionRunnerTest {
           @Override
           public CompletableFuture<?> renewRatePermit() {
             return CompletableFuture.supplyAsync(
-                renewalCount::incrementAndGet, CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS));
+                renewalCount::incrementAndGet,
+                CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS));
           }
         };
 
     runner.startAttempt(
-        createEndpoint(() -> renewalCountAtStart.complete(renewalCount.get())), LONG_TIMEOUT, "id", new byte[0], receiver);
+        createEndpoint(() -> renewalCountAtStart.complete(renewalCount.get())),
+        LONG_TIMEOUT,
+        "id",
+        new byte[0],
+        receiver);
 
     assertThat(awaitResult(renewalCountAtStart)).as("renewed permits").isOne();
   }
