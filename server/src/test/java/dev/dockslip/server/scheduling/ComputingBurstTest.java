@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.server.Conditions;
 import dev.dockslip.server.containment.ApplicationHooks;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -24,6 +25,7 @@ class ComputingBurstTest {
   private final FakePartition partition = new FakePartition(scheduler);
   private final Set<Thread> computingThreads = ConcurrentHashMap.newKeySet();
   private volatile boolean isReleased;
+  private volatile boolean hasPolls = true;
 
   @AfterEach
   void stopScheduler() throws InterruptedException {
@@ -59,6 +61,16 @@ class ComputingBurstTest {
     assertThat(runs).noneMatch(run -> run.wasInterrupted);
   }
 
+  @Test
+  @ExpectedFailure(bugs = "OVERLOAD-F8", message = "waiting runs")
+  void runsWithoutPollsAreLimitedToo() {
+    hasPolls = false;
+
+    var _ = startBurst(() -> {});
+
+    assertThat(countWaitingThreads()).as("waiting runs").isGreaterThan(RUN_COUNT / 2);
+  }
+
   private List<FakeRun> startBurst(FakeRun.Body lastStep) {
     CountDownLatch starts = new CountDownLatch(RUN_COUNT);
     FakeRun.Body body =
@@ -88,7 +100,9 @@ class ComputingBurstTest {
         computingThreads.add(Thread.currentThread());
       }
       try {
-        ApplicationHooks.pollStopRequests();
+        if (hasPolls) {
+          ApplicationHooks.pollStopRequests();
+        }
       } catch (Throwable failure) {
         throw new AssertionError(failure);
       }
