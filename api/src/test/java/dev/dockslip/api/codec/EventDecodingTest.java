@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.Month;
+import java.time.OffsetDateTime;
 import java.util.Calendar;
 import java.util.Date;
 import java.util.List;
@@ -240,6 +241,54 @@ class EventDecodingTest {
     byte[] json = "{\"type\":\"Truck\",\"type\":\"reefer\"}".getBytes(UTF_8);
 
     assertThat(Codec.json(Vehicle.class).decode(json)).isEqualTo(new Truck("reefer"));
+  }
+
+  @Test
+  @ExpectedFailure(
+      bugs = "CODEC-F6",
+      type = IllegalArgumentException.class,
+      message = "repeats a property")
+  void componentMayRepeatTheTypeId() {
+    byte[] json = "{\"type\":\"Truck\",\"type\":\"Truck\"}".getBytes(UTF_8);
+
+    assertThat(Codec.json(Vehicle.class).decode(json)).isEqualTo(new Truck("Truck"));
+    assertThatThrownBy(() -> decodeReading("{\"level\":1,\"level\":2,\"level\":2}"))
+        .hasMessageContaining("level");
+  }
+
+  record Arrival(
+      @JsonFormat(
+              pattern = "yyyy-MM-dd'T'HH:mmXXX",
+              with = JsonFormat.Feature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)
+          OffsetDateTime time) {}
+
+  @Test
+  @ExpectedFailure(bugs = "CODEC-F6", type = RuntimeException.class, message = "no such day")
+  void dayOfAPatternIsCheckedBeforeItsZoneIsAdjusted() {
+    assertThat(decodeArrival("2024-03-30T01:00+05:00").time()).isEqualTo("2024-03-29T20:00Z");
+    assertThatThrownBy(() -> decodeArrival("2024-04-31T23:00-05:00"))
+        .hasMessageContaining("no such day");
+  }
+
+  private static Arrival decodeArrival(String time) {
+    return Codec.json(Arrival.class).decode("{\"time\":\"%s\"}".formatted(time).getBytes(UTF_8));
+  }
+
+  @Test
+  @ExpectedFailure(
+      bugs = "CODEC-F6",
+      type = RuntimeException.class,
+      message = "2024-02-29T24:00:00Z")
+  void hour24IsTheStartOfTheNextDay() {
+    for (String time : List.of("24:00:00Z", "24:00", "24:00:00.000+00:00")) {
+      assertThat(decodeReading("{\"date\":\"2024-02-29T%s\"}".formatted(time)).date().toInstant())
+          .isEqualTo("2024-03-01T00:00:00Z");
+    }
+    assertThat(decodeKey("dates", "1969-12-31T24:00:00Z").dates()).containsOnlyKeys(new Date(0));
+    for (String text : List.of("2024-02-30T24:00:00Z", "2024-02-29T24:00:01Z")) {
+      assertThatThrownBy(() -> decodeReading("{\"date\":\"%s\"}".formatted(text)))
+          .hasMessageContaining("date");
+    }
   }
 
   /** A parser returns the same string for a name as long as the shared symbol table retains it. */

@@ -1,5 +1,7 @@
 package dev.dockslip.api.codec;
 
+import static dev.dockslip.api.codec.StoredState.copyState;
+import static dev.dockslip.api.codec.StoredState.readFormat1State;
 import static dev.dockslip.api.codec.StoredState.readState;
 import static dev.dockslip.api.codec.StoredState.writeState;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -7,14 +9,17 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonBackReference;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonManagedReference;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import dev.dockslip.testsupport.ExpectedFailure;
 import java.math.BigDecimal;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -84,6 +89,135 @@ class MovedFieldTest {
 
     assertThatThrownBy(() -> readState(MovedToMap.class, stored))
         .hasMessageContaining("\"balance\"");
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record OmittedBalance(Account account, List<Account> others, Map<String, Long> totals) {
+    @JsonProperty
+    Long balance() {
+      return totals.get("balance");
+    }
+  }
+
+  record UnboxedBalance(Account account, List<Account> others, Map<String, Long> totals) {
+    @JsonProperty
+    long balance() {
+      return totals.get("balance");
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CODEC-F2", message = "Expecting code to raise a throwable")
+  void fieldIsNotDroppedIfItsGetterIsOmittedOrThrows() {
+    for (Class<?> type : List.of(OmittedBalance.class, UnboxedBalance.class)) {
+      assertThatThrownBy(() -> readState(type, writeCarrier(Map.of())))
+          .hasMessageContaining("\"balance\"");
+      assertThat(readState(type, writeCarrier(Map.of("balance", 50L)))).isInstanceOf(type);
+    }
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  record OmittedContainers(Account account, long balance) {
+    @JsonProperty
+    List<Account> others() {
+      return List.of();
+    }
+
+    @JsonProperty
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    Map<String, Long> totals() {
+      return Map.of();
+    }
+  }
+
+  @Test
+  void fieldCanBecomeAnOmittedGetterThatReturnsItsValue() {
+    byte[] stored = writeState(Carrier.class, new Carrier(null, List.of(), Map.of(), 50));
+
+    assertThat(readState(OmittedContainers.class, stored).balance()).isEqualTo(50);
+  }
+
+  static final class RenamedProperty {
+    @JsonProperty("number")
+    String id;
+
+    @JsonProperty("id")
+    String getLegacyId() {
+      return id;
+    }
+  }
+
+  static final class AliasedProperty {
+    @JsonProperty("number")
+    @JsonAlias("id")
+    String id;
+
+    @JsonProperty("id")
+    String getLegacyId() {
+      return id;
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CODEC-F3", message = "Expecting code to raise a throwable")
+  void propertyThatIsRenamedByAnnotationNeedsAnAlias() {
+    byte[] packed = writeState(Account.class, new Account("a"));
+
+    for (byte[] stored : List.of(packed, VersionedCodec.unpackValue(packed))) {
+      assertThatThrownBy(() -> readState(RenamedProperty.class, stored))
+          .hasMessageContainingAll("\"id\"", "@JsonAlias");
+      assertThat(readState(AliasedProperty.class, stored).id).isEqualTo("a");
+    }
+    RenamedProperty renamed = new RenamedProperty();
+    renamed.id = "b";
+    assertThat(copyState(RenamedProperty.class, renamed).id).isEqualTo("b");
+  }
+
+  static final class Zone {
+    String name = "yard";
+    @JsonManagedReference List<Zone> children = new ArrayList<>();
+    @JsonBackReference Zone parent;
+    private transient String cachedPath;
+
+    @JsonProperty
+    String getPath() {
+      if (cachedPath == null) {
+        cachedPath = parent == null ? name : parent.getPath() + "/" + name;
+      }
+      return cachedPath;
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CODEC-F5", message = "yard/dock")
+  void readingCallsNoGetterOfTheReturnedValue() {
+    Zone child = new Zone();
+    child.name = "dock";
+    child.parent = new Zone();
+    child.parent.children.add(child);
+    byte[] packed = writeState(Zone.class, child.parent);
+
+    for (byte[] stored : List.of(packed, VersionedCodec.unpackValue(packed))) {
+      assertThat(readState(Zone.class, stored).children.get(0).getPath()).isEqualTo("yard/dock");
+    }
+  }
+
+  @SuppressWarnings("ArrayRecordComponent")
+  record Measurement(float value, float[] samples) {
+    @JsonProperty("positive")
+    boolean isPositive() {
+      return value > 0;
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CODEC-F7", message = "7.0385313E-26")
+  void floatBesideAGetterIsNotRoundedThroughADouble() {
+    String json = "{\"value\":7.038531E-26,\"samples\":[7.038531E-26],\"positive\":true}";
+    Measurement measurement = readFormat1State(Measurement.class, json);
+
+    assertThat(measurement.value()).isEqualTo(7.038531e-26f);
+    assertThat(copyState(Measurement.class, measurement).samples()).containsExactly(7.038531e-26f);
   }
 
   /** The format and the getter each make it a value that is stored as JSON. */

@@ -17,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -157,6 +158,36 @@ class SilentChangeTest {
 
       Names names = new Names(index.view, map, null);
       assertThat(copyState(Names.class, names)).isEqualTo(names);
+    }
+  }
+
+  static final class OpeningDays {
+    Set<DayOfWeek> days;
+    Set<DayOfWeek> view;
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CODEC-F4", message = "Expecting code to raise a throwable")
+  void wrapperOfAnEnumSetInAnotherFieldIsRefused() {
+    for (Set<DayOfWeek> days :
+        List.of(
+            EnumSet.of(DayOfWeek.MONDAY),
+            EnumSet.noneOf(DayOfWeek.class),
+            Collections.synchronizedSet(EnumSet.of(DayOfWeek.MONDAY)))) {
+      OpeningDays value = new OpeningDays();
+      value.days = days;
+      value.view = Collections.unmodifiableSet(days);
+      assertRefused(value, "OpeningDays.view");
+
+      value.view = days;
+      assertRefused(value, "OpeningDays.view");
+
+      value.view = Collections.unmodifiableSet(EnumSet.of(DayOfWeek.MONDAY));
+      assertThat(copyState(OpeningDays.class, value).view).containsExactly(DayOfWeek.MONDAY);
+
+      value.days = Collections.unmodifiableSet(days);
+      value.view = Collections.unmodifiableSet(days);
+      assertThat(copyState(OpeningDays.class, value).view).isEqualTo(days);
     }
   }
 

@@ -272,6 +272,24 @@ class StoredDataTest {
     }
   }
 
+  record TextKeys(Map<String, Integer> counts) {}
+
+  record IntegerKeys(Map<Integer, Integer> counts) {}
+
+  @Test
+  @ExpectedFailure(bugs = "CODEC-F1", message = "Expecting code to raise a throwable")
+  void mapKeysThatMergeUnderAnUnchangedSchemaCannotBeDecoded() {
+    Map<String, Integer> nullCounts = new TreeMap<>();
+    nullCounts.put("1", null);
+    nullCounts.put("01", null);
+    for (Map<String, Integer> counts : List.of(Map.of("1", 1, "01", 2), nullCounts)) {
+      byte[] stored = writeState(TextKeys.class, new TextKeys(counts));
+
+      assertThatThrownBy(() -> readState(IntegerKeys.class, stored))
+          .hasMessageContaining("2 entries would merge into a map of 1");
+    }
+  }
+
   record FilteredTallies(
       @JsonIgnoreProperties("2") Map<String, List<Integer>> byDock,
       @JsonSetter(contentNulls = Nulls.SKIP) Map<Reason, Integer> byReason,

@@ -13,9 +13,11 @@ import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -126,9 +128,10 @@ class RequestFormatTest extends SimulatedScenario {
 
   /** Format 1 read a HashSet, in which "p" precedes "a", and "q" has the bucket of "a". */
   @ParameterizedTest
-  @CsvSource({"p, p q a", "q, q a p"})
-  void setStoredWithinAnInvocationKeepsTheOrderOfItsJournal(String firstRequest, String expected) {
-    replaySetCalls(firstRequest);
+  @CsvSource({"true, p, p q a", "true, q, q a p", "false, p, p q a"})
+  void setStoredWithinAnInvocationKeepsTheOrderOfItsJournal(
+      boolean isLinked, String firstRequest, String expected) {
+    replaySetCalls(firstRequest, isLinked ? LinkedHashSet::new : HashSet::new);
 
     assertThat(readKey("key").error()).isEmpty();
     assertThat(services.getRequests()).containsExactly(expected.split(" "));
@@ -137,14 +140,15 @@ class RequestFormatTest extends SimulatedScenario {
 
   @Test
   void callThatMatchesNeitherOrderOfASetPausesTheKey() {
-    replaySetCalls("a");
+    replaySetCalls("a", LinkedHashSet::new);
 
     assertThat(readKey("key").error()).contains("its request differs");
     assertThat(readKey("key").values()).isEmpty();
     assertThat(services.getRequests()).containsExactly("a");
   }
 
-  private void replaySetCalls(String journaledRequest) {
+  private void replaySetCalls(
+      String journaledRequest, Function<List<String>, Set<String>> setFactory) {
     openCallAndRaiseFormat(journaledRequest, "event");
     eventHandler =
         (context, _) -> {
@@ -161,7 +165,7 @@ class RequestFormatTest extends SimulatedScenario {
                       entries.get("count").orElse(0),
                       context.timers().getDueTime("timer").isPresent() ? "an" : "no"));
           context.timers().set("timer", Duration.ofDays(1));
-          names.set(new Names(new LinkedHashSet<>(List.of("q", "a", "p"))));
+          names.set(new Names(setFactory.apply(List.of("q", "a", "p"))));
           names.get().orElseThrow().all().forEach(name -> context.call("hold", PAYMENTS, name));
         };
     services.responder = RecordingServices::answerWithIndex;
