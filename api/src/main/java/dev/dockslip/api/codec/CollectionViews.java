@@ -3,6 +3,7 @@ package dev.dockslip.api.codec;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedList;
 import java.util.List;
@@ -27,7 +28,7 @@ final class CollectionViews {
   private CollectionViews() {}
 
   static boolean isView(Object container) {
-    return IS_VIEW.get(container.getClass());
+    return IS_VIEW.get(container.getClass()) || CollectionWrappers.wrapsEnumSet(container);
   }
 
   /** Returns one of {@code views} that shows one of {@code containers}, or null. */
@@ -42,7 +43,15 @@ final class CollectionViews {
         }
       }
     }
-    return findListView(views, containers);
+    Object view = findEnumSetView(views, containers);
+    return view == null ? findListView(views, containers) : view;
+  }
+
+  private static @Nullable Object findEnumSetView(
+      Set<Object> views, Collection<Object> containers) {
+    return CollectionWrappers.findSharedEnumSet(
+        containers.stream().filter(EnumSet.class::isInstance).toList(),
+        views.stream().filter(CollectionWrappers::wrapsEnumSet).toList());
   }
 
   /**

@@ -4,8 +4,12 @@ import java.io.IOException;
 import java.io.ObjectOutputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the container behind a wrapper from {@link java.util.Collections}. */
@@ -28,9 +32,51 @@ final class CollectionWrappers {
     if (!IS_WRAPPER.get(value.getClass())) {
       return value;
     }
+    Object container = visitValues(List.of(value)).container;
+    return container == null ? value : container;
+  }
+
+  /** An {@link EnumSet} is serialized as a proxy, so {@link #unwrapContainer} cannot return it. */
+  static boolean wrapsEnumSet(Object value) {
+    return IS_WRAPPER.get(value.getClass()) && visitValues(List.of(value)).enumSetCount == 1;
+  }
+
+  /**
+   * Returns one of {@code wrappers} whose {@link EnumSet} is among the distinct {@code enumSets},
+   * or is behind another wrapper that can modify it. Returns null if there is none.
+   */
+  static @Nullable Object findSharedEnumSet(List<Object> enumSets, List<Object> wrappers) {
+    List<Object> exposed = new ArrayList<>(enumSets);
+    List<Object> unmodifiable = new ArrayList<>();
+    for (Object wrapper : wrappers) {
+      (isUnmodifiableWrapper(wrapper) ? unmodifiable : exposed).add(wrapper);
+    }
+    if (countEnumSets(enumSets, wrappers)
+        == exposed.size() + visitValues(unmodifiable).enumSetCount) {
+      return null;
+    }
+    for (int index = enumSets.size(); index < exposed.size(); index++) {
+      if (visitValues(exposed.subList(0, index + 1)).enumSetCount == index) {
+        return exposed.get(index);
+      }
+    }
+    return unmodifiable.stream()
+        .filter(wrapper -> countEnumSets(exposed, List.of(wrapper)) == exposed.size())
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Counts distinct instances, because a stream replaces each only once. */
+  private static int countEnumSets(List<Object> first, List<Object> second) {
+    return visitValues(Stream.concat(first.stream(), second.stream()).toList()).enumSetCount;
+  }
+
+  private static FieldVisitor visitValues(List<Object> values) {
     try (FieldVisitor visitor = new FieldVisitor()) {
-      visitor.writeObject(value);
-      return visitor.container == null ? value : visitor.container;
+      for (Object value : values) {
+        visitor.writeObject(value);
+      }
+      return visitor;
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -39,6 +85,7 @@ final class CollectionWrappers {
   /** A wrapper's serialized form holds its container. Replacing that with null ends the walk. */
   private static final class FieldVisitor extends ObjectOutputStream {
     private @Nullable Object container;
+    private int enumSetCount;
 
     FieldVisitor() throws IOException {
       super(OutputStream.nullOutputStream());
@@ -49,6 +96,9 @@ final class CollectionWrappers {
     protected @Nullable Object replaceObject(Object object) {
       if (IS_WRAPPER.get(object.getClass())) {
         return object;
+      }
+      if (object.getClass().getEnclosingClass() == EnumSet.class) {
+        enumSetCount++;
       }
       if (container == null && (object instanceof Collection || object instanceof Map)) {
         container = object;

@@ -134,6 +134,10 @@ final class ContainerLayouts {
       for (int index = 0; index < length.value(); index++) {
         map.put(key.readValue(reader), content.readValue(reader));
       }
+      // The schema omits the key type, so a changed class may parse two keys as one.
+      if (map.size() < length.value()) {
+        throw new MismatchException();
+      }
       return map;
     }
   }

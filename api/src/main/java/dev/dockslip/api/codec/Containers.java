@@ -91,7 +91,7 @@ final class Containers {
     return type.isArray()
         ? Array.getLength(value) > 0
         : (value instanceof Collection || value instanceof Map)
-            && Modifier.isPublic(type.getModifiers())
+            && (value instanceof EnumSet || Modifier.isPublic(type.getModifiers()))
             && Classes.isOpaque(type);
   }
 

@@ -1,5 +1,7 @@
 package dev.dockslip.api.codec;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.dockslip.api.codec.AbsentFields.AbsentField;
 import dev.dockslip.api.codec.MarkedJson.Origin;
@@ -24,10 +26,12 @@ import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.deser.DeserializationContextExt;
 import tools.jackson.databind.deser.SettableBeanProperty;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
 import tools.jackson.databind.deser.bean.BeanDeserializer;
 import tools.jackson.databind.deser.std.DelegatingDeserializer;
+import tools.jackson.databind.introspect.BeanPropertyDefinition;
 import tools.jackson.databind.jsontype.TypeSerializer;
 import tools.jackson.databind.node.BooleanNode;
 import tools.jackson.databind.node.IntNode;
@@ -79,7 +83,14 @@ final class DerivedProperties extends ValueDeserializerModifier {
       derivedNames.removeIf(
           name -> ignorals.getIgnoreUnknown() || ignorals.getIgnored().contains(name));
     }
-    description.getClassInfo().fields().forEach(field -> derivedNames.remove(field.getName()));
+    Set<String> fieldNames = new HashSet<>();
+    description.getClassInfo().fields().forEach(field -> fieldNames.add(field.getName()));
+    for (BeanPropertyDefinition property : description.get().findProperties()) {
+      if (property.hasField() && !property.getField().getName().equals(property.getName())) {
+        fieldNames.remove(property.getField().getName());
+      }
+    }
+    derivedNames.removeAll(fieldNames);
     return derivedNames.isEmpty()
         ? deserializer
         : new CheckingDeserializer(deserializer, derivedNames);
@@ -111,18 +122,48 @@ final class DerivedProperties extends ValueDeserializerModifier {
       // JSON cannot hold the markers of a packed value.
       TokenBuffer unmarked = TokenBuffer.forGeneration();
       unmarked.copyCurrentStructure(tokens.asParserOnFirstToken(context));
-      JsonNode stored = convertToTree(unmarked);
+      JsonNode stored = convertToTree(Mappers.getMapper(Usage.STATE), unmarked);
       Map<String, Origin> origins = new HashMap<>();
       for (String name : derivedNames) {
         if (stored.has(name)
             && context.getAttribute(GetterCounts.class) instanceof GetterCounts counts) {
           counts.byName().merge(name, 1, Integer::sum);
         }
-        if (stored.hasNonNull(name) && !stored.get(name).equals(writeProperty(value, name))) {
+        if (stored.hasNonNull(name)) {
           origins.put(name, findOrigin(tokens, name, context));
         }
       }
       origins.values().removeIf(Origin.GETTER::equals);
+      if (!origins.isEmpty()) {
+        checkProperties(
+            bean, origins, stored, requireNonNullElse(decodeCopy(tokens), value), context);
+      }
+      return value;
+    }
+
+    /**
+     * Returns an instance whose getters may be called, although they may cache a result before a
+     * back reference is set. Returns null if {@code tokens} refer to an object id outside them.
+     */
+    private @Nullable Object decodeCopy(TokenBuffer tokens) {
+      DeserializationContextExt context = Mappers.getMapper(Usage.STATE)._deserializationContext();
+      context.setAttribute(PROBING, true);
+      try (JsonParser parser = tokens.asParserOnFirstToken(context)) {
+        Object copy = super.deserialize(parser, context.assignParser(parser));
+        context.checkUnresolvedObjectId();
+        return copy;
+      } catch (JacksonException unresolvedReference) {
+        return null;
+      }
+    }
+
+    private void checkProperties(
+        BeanDeserializer bean,
+        Map<String, Origin> origins,
+        JsonNode stored,
+        Object value,
+        DeserializationContext context) {
+      origins.keySet().removeIf(name -> returnsValue(value, name, stored.get(name)));
       for (SettableBeanProperty property : (Iterable<SettableBeanProperty>) bean::properties) {
         if (!stored.has(property.getName())
             && property.findAliases(context.getConfig()).stream()
@@ -131,7 +172,7 @@ final class DerivedProperties extends ValueDeserializerModifier {
         }
       }
       for (String name : origins.keySet()) {
-        if ((origins.get(name) == Origin.FIELD && writeProperty(value, name) != null)
+        if ((origins.get(name) == Origin.FIELD && hasWriter(value, name))
             || usesAbsentField(stored, value, name, context)) {
           context.reportInputMismatch(
               this,
@@ -139,7 +180,22 @@ final class DerivedProperties extends ValueDeserializerModifier {
               name);
         }
       }
-      return value;
+    }
+
+    /** Also compares a result that {@code @JsonInclude} omits. */
+    private static boolean returnsValue(Object value, String getterName, JsonNode expected) {
+      JsonNode result = writeProperty(value, getterName);
+      return expected.equals(
+          result == null
+              ? writeProperty(Mappers.getMapperWithoutOmissions(Usage.STATE), value, getterName)
+              : result);
+    }
+
+    /** Returns false for a property that is never written, as with {@code @JsonIgnore}. */
+    private static boolean hasWriter(Object value, String name) {
+      return new SingleProperty(value, name)
+              .findWriter(Mappers.getMapper(Usage.STATE)._serializationContext())
+          != null;
     }
 
     private static Origin findOrigin(
@@ -228,16 +284,20 @@ final class DerivedProperties extends ValueDeserializerModifier {
 
     /** Calls no other getter of {@code value}. Returns null if the property is omitted or fails. */
     private static @Nullable JsonNode writeProperty(Object value, String name) {
+      return writeProperty(Mappers.getMapper(Usage.STATE), value, name);
+    }
+
+    private static @Nullable JsonNode writeProperty(
+        ObjectMapper mapper, Object value, String name) {
       try {
-        return convertToTree(new SingleProperty(value, name)).get(name);
+        return convertToTree(mapper, new SingleProperty(value, name)).get(name);
       } catch (JacksonException failedGetter) {
         return null;
       }
     }
 
     /** Goes through text, so that equal numbers have equal nodes. */
-    private static JsonNode convertToTree(Object value) {
-      ObjectMapper mapper = Mappers.getMapper(Usage.STATE);
+    private static JsonNode convertToTree(ObjectMapper mapper, Object value) {
       return mapper.readTree(mapper.writeValueAsBytes(value));
     }
   }
@@ -252,17 +312,25 @@ final class DerivedProperties extends ValueDeserializerModifier {
       this.name = name;
     }
 
-    @Override
-    public void serialize(JsonGenerator generator, SerializationContext context) {
-      generator.writeStartObject();
+    @Nullable PropertyWriter findWriter(SerializationContext context) {
       ValueSerializer<Object> serializer = context.findValueSerializer(bean.getClass());
       for (PropertyWriter writer : (Iterable<PropertyWriter>) serializer::properties) {
         if (writer.getName().equals(name)) {
-          try {
-            writer.serializeAsProperty(bean, generator, context);
-          } catch (Exception exception) {
-            throw DatabindException.from(generator, "cannot write property " + name, exception);
-          }
+          return writer;
+        }
+      }
+      return null;
+    }
+
+    @Override
+    public void serialize(JsonGenerator generator, SerializationContext context) {
+      generator.writeStartObject();
+      PropertyWriter writer = findWriter(context);
+      if (writer != null) {
+        try {
+          writer.serializeAsProperty(bean, generator, context);
+        } catch (Exception exception) {
+          throw DatabindException.from(generator, "cannot write property " + name, exception);
         }
       }
       generator.writeEndObject();

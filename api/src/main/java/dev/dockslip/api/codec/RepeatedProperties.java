@@ -2,6 +2,7 @@ package dev.dockslip.api.codec;
 
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
@@ -19,6 +20,13 @@ import tools.jackson.databind.ObjectReader;
 
 /** Finds the properties that occur several times in one object of a message. */
 public final class RepeatedProperties {
+  /** {@code text} is that of the value's first token. */
+  private record Occurrence(int index, JsonToken token, String text) {
+    boolean hasSameScalar(Occurrence other) {
+      return token.isScalarValue() && token == other.token && text.equals(other.text);
+    }
+  }
+
   private static final int MAX_REPORTED_NAME_COUNT = 5;
 
   /** Reaches a JSON codec through the application's own codecs too. */
@@ -33,23 +41,36 @@ public final class RepeatedProperties {
   private final BitSet allButLast = new BitSet();
 
   private RepeatedProperties(ObjectReader reader, byte[] json) {
-    Deque<Map<String, Integer>> objects = new ArrayDeque<>();
+    Deque<Map<String, List<Occurrence>>> objects = new ArrayDeque<>();
     int index = -1;
     try (JsonParser parser = reader.createParser(json)) {
       for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+        if (token == JsonToken.PROPERTY_NAME) {
+          String name = parser.currentName();
+          token = parser.nextToken();
+          objects
+              .element()
+              .computeIfAbsent(name, unused -> new ArrayList<>(1))
+              .add(new Occurrence(++index, token, parser.getString()));
+        }
         if (token == JsonToken.START_OBJECT) {
           objects.push(new HashMap<>());
         } else if (token == JsonToken.END_OBJECT) {
-          objects.pop();
-        } else if (token == JsonToken.PROPERTY_NAME) {
-          Integer previousIndex = objects.element().put(parser.currentName(), ++index);
-          if (previousIndex != null) {
-            names.add(parser.currentName());
-            allButFirst.set(index);
-            allButLast.set(previousIndex);
-          }
+          objects.pop().forEach(this::recordOccurrences);
         }
       }
+    }
+  }
+
+  /** Equal scalars are unambiguous, and a type id and a field of its name may each need one. */
+  private void recordOccurrences(String name, List<Occurrence> occurrences) {
+    if (occurrences.stream().allMatch(occurrences.get(0)::hasSameScalar)) {
+      return;
+    }
+    for (int index = 1; index < occurrences.size(); index++) {
+      names.add(name);
+      allButFirst.set(occurrences.get(index).index());
+      allButLast.set(occurrences.get(index - 1).index());
     }
   }
 

@@ -8,12 +8,15 @@ import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
 import java.util.Calendar;
 import java.util.Date;
 import java.util.GregorianCalendar;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -49,6 +52,10 @@ final class StrictDates extends ValueDeserializerModifier {
 
   /** The year 10000 in seconds, and 1978 in milliseconds. */
   private static final long MIN_EPOCH_MILLISECOND = 253_402_300_800L;
+
+  /** ISO-8601's 24:00. The groups are the date, and all that follows the hour. */
+  private static final Pattern END_OF_DAY =
+      Pattern.compile("(\\d{4}-\\d\\d-\\d\\d)T24(:00(?::00(?:\\.0+)?)?(?:Z|[+-].+)?)");
 
   private static final int SHORTEST_MONTH_DAYS = 28;
 
@@ -107,7 +114,7 @@ final class StrictDates extends ValueDeserializerModifier {
       String text = parser.hasToken(JsonToken.VALUE_STRING) ? parser.getString().trim() : "";
       if (pattern != null) {
         Object value = super.deserialize(parser, context);
-        return value instanceof TemporalAccessor date && isDayClamped(pattern, text, date)
+        return isDayClamped(pattern, text)
             ? context.reportInputMismatch(this, "the month has no such day")
             : value;
       }
@@ -118,7 +125,23 @@ final class StrictDates extends ValueDeserializerModifier {
           return context.reportInputMismatch(this, "expected an ISO-8601 date, found only digits");
         }
       }
-      return super.deserialize(parser, context);
+      Matcher endOfDay = END_OF_DAY.matcher(text);
+      return MILLISECOND_TYPES.contains(handledType()) && endOfDay.matches()
+          ? readEndOfDay(endOfDay, parser, context)
+          : super.deserialize(parser, context);
+    }
+
+    /** A calendar that is not lenient rejects hour 24, so it gets hour 0 of the next day. */
+    private Object readEndOfDay(
+        Matcher endOfDay, JsonParser parser, DeserializationContext context) {
+      TokenBuffer nextDay = context.bufferForInputBuffering(parser);
+      try {
+        nextDay.writeString(
+            LocalDate.parse(endOfDay.group(1)).plusDays(1) + "T00" + endOfDay.group(2));
+      } catch (DateTimeParseException impossibleDate) {
+        return context.reportInputMismatch(this, "the date does not exist");
+      }
+      return super.deserialize(nextDay.asParserOnFirstToken(context), context);
     }
 
     private Object readNumber(JsonParser parser, DeserializationContext context) {
@@ -138,14 +161,18 @@ final class StrictDates extends ValueDeserializerModifier {
     }
 
     /** A pattern's formatter replaces a day past the end of its month with the last one. */
-    private static boolean isDayClamped(
-        DateTimeFormatter pattern, String text, TemporalAccessor date) {
+    private static boolean isDayClamped(DateTimeFormatter pattern, String text) {
       TemporalAccessor fields = pattern.parseUnresolved(text, new ParsePosition(0));
-      int day = date.get(ChronoField.DAY_OF_MONTH);
-      return fields != null
-          && fields.isSupported(ChronoField.DAY_OF_MONTH)
-          && day >= SHORTEST_MONTH_DAYS
-          && day < fields.getLong(ChronoField.DAY_OF_MONTH);
+      if (fields == null || !fields.isSupported(ChronoField.DAY_OF_MONTH)) {
+        return false;
+      }
+      // The decoded value may have been adjusted to another zone, and so to another day.
+      try {
+        int day = pattern.parse(text).get(ChronoField.DAY_OF_MONTH);
+        return day >= SHORTEST_MONTH_DAYS && day < fields.getLong(ChronoField.DAY_OF_MONTH);
+      } catch (DateTimeParseException decodedWithoutPattern) {
+        return false;
+      }
     }
   }
 }

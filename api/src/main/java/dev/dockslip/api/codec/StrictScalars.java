@@ -3,6 +3,7 @@ package dev.dockslip.api.codec;
 import java.util.Set;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.util.JsonParserDelegate;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.DeserializationContext;
@@ -51,6 +52,20 @@ final class StrictScalars extends ValueDeserializerModifier {
         : deserializer;
   }
 
+  /** Rounds a float once. The parser of a {@link TokenBuffer} rounds it to a double first. */
+  private static final class FloatParser extends JsonParserDelegate {
+    FloatParser(JsonParser delegate) {
+      super(delegate);
+    }
+
+    @Override
+    public float getFloatValue() {
+      return hasToken(JsonToken.VALUE_NUMBER_FLOAT)
+          ? Float.parseFloat(getString())
+          : super.getFloatValue();
+    }
+  }
+
   private static final class CheckingDeserializer extends DelegatingDeserializer {
     CheckingDeserializer(ValueDeserializer<?> delegate) {
       super(delegate);
@@ -63,7 +78,7 @@ final class StrictScalars extends ValueDeserializerModifier {
 
     @Override
     public Object deserialize(JsonParser parser, DeserializationContext context) {
-      Object value = super.deserialize(parser, context);
+      Object value = super.deserialize(new FloatParser(parser), context);
       boolean hasOverflow =
           value instanceof Byte number
               ? number < 0 && !parser.getString().trim().startsWith("-")
@@ -102,7 +117,7 @@ final class StrictScalars extends ValueDeserializerModifier {
           context.readValue(elements, handledType().getComponentType());
         }
       }
-      return super.deserialize(tokens.asParserOnFirstToken(context), context);
+      return super.deserialize(new FloatParser(tokens.asParserOnFirstToken(context)), context);
     }
   }
 }

@@ -67,7 +67,10 @@ final class Traversal {
    * not: records are values, and share their collections with the records they were derived from.
    */
   boolean hasIdentity(Object container) {
-    return recordDepth == 0 && Containers.isModifiable(container);
+    return recordDepth == 0
+        && (Containers.isModifiable(container)
+            || (!CollectionWrappers.isUnmodifiableWrapper(container)
+                && CollectionWrappers.wrapsEnumSet(container)));
   }
 
   /** Like {@link #hasIdentity}, for a {@code container} that shows a part of another. */

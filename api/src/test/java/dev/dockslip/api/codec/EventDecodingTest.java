@@ -244,10 +244,6 @@ class EventDecodingTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bugs = "CODEC-F6",
-      type = IllegalArgumentException.class,
-      message = "repeats a property")
   void componentMayRepeatTheTypeId() {
     byte[] json = "{\"type\":\"Truck\",\"type\":\"Truck\"}".getBytes(UTF_8);
 
@@ -263,7 +259,6 @@ class EventDecodingTest {
           OffsetDateTime time) {}
 
   @Test
-  @ExpectedFailure(bugs = "CODEC-F6", type = RuntimeException.class, message = "no such day")
   void dayOfAPatternIsCheckedBeforeItsZoneIsAdjusted() {
     assertThat(decodeArrival("2024-03-30T01:00+05:00").time()).isEqualTo("2024-03-29T20:00Z");
     assertThatThrownBy(() -> decodeArrival("2024-04-31T23:00-05:00"))
@@ -275,10 +270,6 @@ class EventDecodingTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bugs = "CODEC-F6",
-      type = RuntimeException.class,
-      message = "2024-02-29T24:00:00Z")
   void hour24IsTheStartOfTheNextDay() {
     for (String time : List.of("24:00:00Z", "24:00", "24:00:00.000+00:00")) {
       assertThat(decodeReading("{\"date\":\"2024-02-29T%s\"}".formatted(time)).date().toInstant())

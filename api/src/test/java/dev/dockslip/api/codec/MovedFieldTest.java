@@ -107,7 +107,6 @@ class MovedFieldTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CODEC-F2", message = "Expecting code to raise a throwable")
   void fieldIsNotDroppedIfItsGetterIsOmittedOrThrows() {
     for (Class<?> type : List.of(OmittedBalance.class, UnboxedBalance.class)) {
       assertThatThrownBy(() -> readState(type, writeCarrier(Map.of())))
@@ -159,7 +158,6 @@ class MovedFieldTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CODEC-F3", message = "Expecting code to raise a throwable")
   void propertyThatIsRenamedByAnnotationNeedsAnAlias() {
     byte[] packed = writeState(Account.class, new Account("a"));
 
@@ -189,7 +187,6 @@ class MovedFieldTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CODEC-F5", message = "yard/dock")
   void readingCallsNoGetterOfTheReturnedValue() {
     Zone child = new Zone();
     child.name = "dock";
@@ -211,7 +208,6 @@ class MovedFieldTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CODEC-F7", message = "7.0385313E-26")
   void floatBesideAGetterIsNotRoundedThroughADouble() {
     String json = "{\"value\":7.038531E-26,\"samples\":[7.038531E-26],\"positive\":true}";
     Measurement measurement = readFormat1State(Measurement.class, json);

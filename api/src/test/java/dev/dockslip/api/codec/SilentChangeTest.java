@@ -167,7 +167,6 @@ class SilentChangeTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CODEC-F4", message = "Expecting code to raise a throwable")
   void wrapperOfAnEnumSetInAnotherFieldIsRefused() {
     for (Set<DayOfWeek> days :
         List.of(

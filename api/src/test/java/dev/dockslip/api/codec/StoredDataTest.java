@@ -277,7 +277,6 @@ class StoredDataTest {
   record IntegerKeys(Map<Integer, Integer> counts) {}
 
   @Test
-  @ExpectedFailure(bugs = "CODEC-F1", message = "Expecting code to raise a throwable")
   void mapKeysThatMergeUnderAnUnchangedSchemaCannotBeDecoded() {
     Map<String, Integer> nullCounts = new TreeMap<>();
     nullCounts.put("1", null);

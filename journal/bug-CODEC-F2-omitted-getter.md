@@ -1,0 +1,13 @@
+# CODEC-F2: a moved field was dropped if its getter was omitted
+
+**Found by** the independent codec tester.
+With `@JsonInclude(NON_NULL)`, a field that had moved behind a getter was gone after the next write.
+
+**Cause.** The check of MIXED-F14 took a getter whose result is omitted, or that throws, for a property that is never written.
+
+**Fix.** A stored field pauses its key if its property has a writer and the getter does not return the stored value. An omitted result is
+compared without `@JsonInclude`, so an empty list may still become a getter.
+
+**Test.** `MovedFieldTest.fieldIsNotDroppedIfItsGetterIsOmittedOrThrows`.
+
+**Cost.** A field that becomes a getter which needs a `@JsonBackReference` pauses too, because the check precedes that reference.

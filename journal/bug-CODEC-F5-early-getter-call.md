@@ -1,0 +1,13 @@
+# CODEC-F5: reading state called getters of an incomplete object
+
+**Found by** the independent codec tester.
+A getter cached its result before its `@JsonBackReference` was set, so the handler got `dock` for `yard/dock`.
+
+**Cause.** The check of CLIENT-F3, which `3f50a6f` lacks, called the getters of the object that it returned.
+
+**Fix.** No getter is called for a property that a getter is known to have written. The others are checked on a second instance.
+
+**Test.** `MovedFieldTest.readingCallsNoGetterOfTheReturnedValue`.
+
+**Cost.** One more decoding per checked object, also in a write's round trip; not measured. An object that refers to a
+`@JsonIdentityInfo` id outside itself cannot be copied, and is still checked directly.
