@@ -1,13 +1,13 @@
-# OVERLOAD-F8: handlers that blocked and then computed starved Raft
+# OVERLOAD-F8: handlers that blocked and then computed starved Raft (open)
 
 Found by the independent overload tester. 1,500 runs that slept 50 ms and computed 300 ms caused 59 elections, and
 14 at-most-once calls ended unsent.
 
 **Cause.** A run that had blocked once counted only against the 1,024 threads, so hundreds computed at once.
 
-**Fix.** Above 16 slow runs per worker thread, `TimeSlicer` lets four per worker compute, in turns of 3 ms. The
+**Fix that was undone.** Above 16 slow runs per worker thread, `TimeSlicer` let four per worker compute, in turns of 3 ms. The
 others wait at their polls, which extends their timeouts. They may hold locks, so turns are short and go round.
-The case now has 0 elections, and timers at most 383 ms late.
+The case then had 0 elections, and timers at most 383 ms late.
 
 **Failed attempt.** Ending a slice after 20 ms of elapsed time left 45 threads runnable on one core, and 29
 elections: a run needs a core to reach its poll. It now keeps its slice until then.
@@ -15,11 +15,11 @@ elections: a run needs a core to reach its poll. It now keeps its slice until th
 Rejected by reasoning: admission at the start comes too late for runs that are already asleep. A lower kernel
 priority cannot be raised again, and delays safepoints on a busy machine.
 
-**Test.** `ComputingBurstTest`.
+**Test.** `ComputingBurstTest`, an expected failure.
 
-**Cost.** The first such burst makes the application's polls read memory until the node restarts, as a stop does.
-150 runs of a tight loop took 24 s instead of 18 s, in one measurement each on a loaded machine. Fair turns also
-mean that the runs of a burst all end late.
+**Why it was undone (SLICE-F1).** The first burst of slow runs made the application's polls read memory until the node restarted. Our
+own loop took 24 s instead of 18 s. The independent tester of the fix found a numeric handler 15 times slower, after 100 handlers
+that had only slept, so that a correct run of 4 s timed out on an idle node. That takes far less than the bug does. Fair turns
+also meant that none of the 1,500 runs ended within 60 s, and code in the JDK was not limited.
 
-**Open.** Code that reaches no poll, in the JDK or in a native library, is not limited. `runsWithoutPollsAreLimitedToo`
-is its expected failure.
+**Not tried.** Starting the slices only while many runs are runnable, and compiling the polls away again afterwards.

@@ -86,7 +86,6 @@ final class StopRequest {
   }
 
   static void checkRequests() {
-    PreemptibleThread.runPollAction();
     if (hasRequests) {
       handleRequests(Thread.currentThread().threadId());
     }
@@ -123,11 +122,6 @@ final class StopRequest {
 
   private static void enablePolls() {
     hasRequests = true;
-    linkPolls();
-  }
-
-  /** Makes all polls call {@link #checkRequests} from now on. Thread-safe. */
-  static void linkPolls() {
     if (!NO_REQUEST_YET.hasBeenInvalidated()) {
       SwitchPoint.invalidateAll(new SwitchPoint[] {NO_REQUEST_YET});
     }

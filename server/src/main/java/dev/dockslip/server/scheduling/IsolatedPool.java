@@ -114,7 +114,6 @@ final class IsolatedPool {
       }
       try (RunMonitor monitor = watchdog.monitorCurrentThread(worker, this)) {
         monitor.holdLease(grantedLease);
-        watchdog.limitCpuTime(monitor, run);
         if (monitor.execute(run)) {
           predictor.recordFastIsolatedRun(run);
         }

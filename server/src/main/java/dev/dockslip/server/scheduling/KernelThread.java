@@ -50,8 +50,7 @@ final class KernelThread {
     return true;
   }
 
-  /** Returns whether the thread has or waits for a core. Returns false without procfs. */
-  boolean isRunnableInKernel() {
+  private boolean isRunnableInKernel() {
     if (statFile == null) {
       return false;
     }

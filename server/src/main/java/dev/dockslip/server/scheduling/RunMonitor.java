@@ -8,7 +8,6 @@ import dev.dockslip.engine.spi.Violation;
 import dev.dockslip.server.containment.ClassInitializers;
 import dev.dockslip.server.containment.GuardedThread;
 import dev.dockslip.server.containment.HeapShare;
-import dev.dockslip.server.containment.PreemptibleThread;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.lang.management.ThreadMXBean;
@@ -69,7 +68,6 @@ final class RunMonitor implements AutoCloseable {
   private boolean mayInterrupt = true;
   private HeapShare.@Nullable Lease lease;
   private boolean isClosed;
-  private volatile TimeSlicer.@Nullable Registration registration;
 
   // Used by the watchdog only.
   private long observedState = NO_RUN;
@@ -112,7 +110,6 @@ final class RunMonitor implements AutoCloseable {
     if (!wasFast) {
       synchronized (this) {
         mayInterrupt = false;
-        leaveSlicer();
       }
     }
     // An interrupt, ours or the handler's own, must not reach the engine or the next handler.
@@ -144,19 +141,6 @@ final class RunMonitor implements AutoCloseable {
       newLease.close();
     } else {
       newLease.attachThread(guardedThread);
-    }
-  }
-
-  /** Subjects {@code run} to {@code slicer} until it ends. */
-  synchronized void joinSlicer(TimeSlicer slicer, HandlerRun run) {
-    if (mayInterrupt && !isClosed && thread instanceof PreemptibleThread preemptible) {
-      registration = slicer.registerRun(preemptible, kernelThread, run.getTimerDelayMillis());
-    }
-  }
-
-  private void leaveSlicer() {
-    if (registration != null) {
-      registration.close();
     }
   }
 
@@ -244,9 +228,7 @@ final class RunMonitor implements AutoCloseable {
     if (clock == null) {
       clock = new RunClock(kernelThread, System.nanoTime());
     }
-    boolean isSuspended =
-        guardedThread.isSuspended() || (registration != null && registration.isWaiting());
-    if (!clock.takeSample(System.nanoTime(), isSuspended)) {
+    if (!clock.takeSample(System.nanoTime(), guardedThread.isSuspended())) {
       return false;
     }
     run.setTimeoutExtension(clock.getWaitNanos());
@@ -269,7 +251,6 @@ final class RunMonitor implements AutoCloseable {
     OPEN_MONITOR.remove();
     synchronized (this) {
       isClosed = true;
-      leaveSlicer();
       if (lease != null) {
         lease.close();
       }

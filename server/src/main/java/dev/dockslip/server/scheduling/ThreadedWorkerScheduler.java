@@ -7,7 +7,6 @@ import dev.dockslip.engine.spi.OptionalTask;
 import dev.dockslip.engine.spi.PartitionWorker;
 import dev.dockslip.engine.spi.WorkerScheduler;
 import dev.dockslip.server.containment.GuardedThread;
-import dev.dockslip.server.containment.PreemptibleThread;
 import dev.dockslip.server.scheduling.IsolatedPool.Resource;
 import java.time.Duration;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -45,10 +44,8 @@ public final class ThreadedWorkerScheduler implements WorkerScheduler {
   private static final int WOKEN = 2;
 
   private final Consumer<Throwable> fatalErrorHandler;
-  private final AtomicInteger createdThreadCount = new AtomicInteger();
   private final ExecutorService threads =
-      Executors.newCachedThreadPool(
-          task -> new PreemptibleThread(task, "worker-" + createdThreadCount.getAndIncrement()));
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("worker-", 0).daemon().factory());
 
   /** One thread of its own, so a task that never returns stops nothing but later optional tasks. */
   private final ExecutorService optionalTasks =
@@ -74,9 +71,7 @@ public final class ThreadedWorkerScheduler implements WorkerScheduler {
       int threadCount, Duration handlerTimeout, Consumer<Throwable> fatalErrorHandler) {
     this.fatalErrorHandler = fatalErrorHandler;
     this.handlerTimeout = handlerTimeout;
-    watchdog =
-        new Watchdog(
-            predictor, MAX_HANDLER_THREAD_COUNT, handlerTimeout, new TimeSlicer(threadCount));
+    watchdog = new Watchdog(predictor, MAX_HANDLER_THREAD_COUNT, handlerTimeout);
     blockingPool = createPool(Resource.THREADS, MAX_BLOCKING_RUN_COUNT);
     cpuBoundPool = createPool(Resource.CORES, Math.max(1, threadCount / 2));
     suspectPool = createPool(Resource.THREADS, 1);

@@ -31,7 +31,6 @@ final class Watchdog {
   private final Set<RunMonitor> abandonedMonitors = ConcurrentHashMap.newKeySet();
 
   private final SlowRunPredictor predictor;
-  private final TimeSlicer slicer;
   private final int maxThreadCount;
   private volatile boolean wasUsedSinceTick;
   private volatile @Nullable Thread parkedThread;
@@ -39,9 +38,7 @@ final class Watchdog {
   /**
    * Creates a watchdog that reports no slow run while over {@code maxThreadCount} are monitored.
    */
-  Watchdog(
-      SlowRunPredictor predictor, int maxThreadCount, Duration handlerTimeout, TimeSlicer slicer) {
-    this.slicer = slicer;
+  Watchdog(SlowRunPredictor predictor, int maxThreadCount, Duration handlerTimeout) {
     this.handlerTimeout = handlerTimeout;
     this.predictor = predictor;
     this.maxThreadCount = maxThreadCount;
@@ -70,11 +67,6 @@ final class Watchdog {
     return lease;
   }
 
-  /** Makes {@code run} share the cores with the other slow runs. */
-  void limitCpuTime(RunMonitor monitor, HandlerRun run) {
-    monitor.joinSlicer(slicer, run);
-  }
-
   /** The body of the watchdog's thread. */
   void inspectUntilInterrupted() {
     while (!Thread.currentThread().isInterrupted()) {
@@ -84,11 +76,7 @@ final class Watchdog {
       monitors.forEach(monitor -> inspectMonitor(monitor, mayReport));
       abandonedMonitors.removeIf(RunMonitor::interruptIfTimedOut);
       admission.admitWaitingRuns();
-      slicer.rotateSlices();
-      if (monitors.isEmpty()
-          && abandonedMonitors.isEmpty()
-          && !admission.hasWaitingRuns()
-          && !slicer.hasWaitingRuns()) {
+      if (monitors.isEmpty() && abandonedMonitors.isEmpty() && !admission.hasWaitingRuns()) {
         parkWhileUnused();
       }
     }
@@ -102,7 +90,6 @@ final class Watchdog {
     }
     if (!monitor.hasLease()) {
       monitor.holdLease(admission.chargeRun(slowRun));
-      limitCpuTime(monitor, slowRun);
     }
     if (monitor.isAbandoned() && monitors.remove(monitor)) {
       admission.addAbandonedRuns(slowRun, 1);

@@ -25,7 +25,6 @@ class ComputingBurstTest {
   private final FakePartition partition = new FakePartition(scheduler);
   private final Set<Thread> computingThreads = ConcurrentHashMap.newKeySet();
   private volatile boolean isReleased;
-  private volatile boolean hasPolls = true;
 
   @AfterEach
   void stopScheduler() throws InterruptedException {
@@ -34,10 +33,11 @@ class ComputingBurstTest {
   }
 
   @Test
+  @ExpectedFailure(bugs = "OVERLOAD-F8", message = "waiting runs")
   void fewRunsComputeAtOnceAndAllMakeProgress() {
     List<FakeRun> runs = startBurst(() -> {});
 
-    waitUntil("most runs wait", () -> countWaitingThreads() >= RUN_COUNT * 3 / 4);
+    assertThat(countWaitingThreads()).as("waiting runs").isGreaterThanOrEqualTo(RUN_COUNT * 3 / 4);
     computingThreads.clear();
     waitUntil("all runs have computed again", () -> computingThreads.size() == RUN_COUNT);
 
@@ -59,16 +59,6 @@ class ComputingBurstTest {
 
     runs.forEach(run -> awaitResult(run.completion));
     assertThat(runs).noneMatch(run -> run.wasInterrupted);
-  }
-
-  @Test
-  @ExpectedFailure(bugs = "OVERLOAD-F8", message = "waiting runs")
-  void runsWithoutPollsAreLimitedToo() {
-    hasPolls = false;
-
-    var _ = startBurst(() -> {});
-
-    assertThat(countWaitingThreads()).as("waiting runs").isGreaterThan(RUN_COUNT / 2);
   }
 
   private List<FakeRun> startBurst(FakeRun.Body lastStep) {
@@ -100,9 +90,7 @@ class ComputingBurstTest {
         computingThreads.add(Thread.currentThread());
       }
       try {
-        if (hasPolls) {
-          ApplicationHooks.pollStopRequests();
-        }
+        ApplicationHooks.pollStopRequests();
       } catch (Throwable failure) {
         throw new AssertionError(failure);
       }

@@ -81,8 +81,7 @@ class IsolatedPoolTest {
 
   private IsolatedPool createPool(Resource resource, int maxRunCount) {
     SlowRunPredictor predictor = new SlowRunPredictor();
-    Watchdog watchdog =
-        new Watchdog(predictor, maxRunCount, Duration.ofMinutes(1), new TimeSlicer(1));
+    Watchdog watchdog = new Watchdog(predictor, maxRunCount, Duration.ofMinutes(1));
     return new IsolatedPool(resource, maxRunCount, startedTasks::add, watchdog, predictor);
   }
 
