@@ -132,7 +132,7 @@ abstract class SimulatedScenario {
     startCluster(this::configureNodes);
   }
 
-  private void startCluster(Runnable nodeConfigurer) {
+  void startCluster(Runnable nodeConfigurer) {
     application
         .addKeyType(ITEMS, new Handler())
         .addOutput(LOG, SUBSCRIPTION)

@@ -3,6 +3,7 @@ package dev.dockslip.verification.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.Placement.MemberState;
 import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
@@ -299,6 +300,20 @@ class StaleCopyTest extends RecoveryScenario {
   void equalCopiesOfACurrentAndAFormerReplicaServe() {
     joiningNodeCount = 2;
     startCluster();
+
+    assertEqualCopiesServe();
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "RECOVER-F5", message = "the partition's leader")
+  void formerReplicaKeepsItsCopyAtFormat2() {
+    joiningNodeCount = 2;
+    startCluster(() -> restartWithFormat(FormatVersions.MIN, cluster.getNodes()));
+
+    assertEqualCopiesServe();
+  }
+
+  private void assertEqualCopiesServe() {
     processAndWait("event");
     runFor(Duration.ofSeconds(5));
     List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
