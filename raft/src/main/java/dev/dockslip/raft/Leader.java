@@ -187,9 +187,12 @@ final class Leader implements Role {
     return getQuorumValue(Timeouts.LEASE, Replicator::getRemainingLease);
   }
 
-  /** Returns whether {@code followerId} needs an extended lease, unlike another that is in sync. */
+  /** Returns whether {@code followerId} has a slow link, unlike another that is in sync. */
   private boolean isDistant(int followerId) {
-    IntPredicate isNear = id -> context.transport.getRoundTripNanos(id) < Timeouts.LEASE;
+    IntPredicate isNear =
+        id ->
+            context.transport.getRoundTripNanos(id) < Timeouts.LEASE
+                && !context.transport.isDegraded(id);
     return !isNear.test(followerId) && listInSyncVoters().stream().skip(1).anyMatch(isNear::test);
   }
 

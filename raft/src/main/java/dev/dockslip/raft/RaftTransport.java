@@ -19,6 +19,11 @@ public interface RaftTransport {
     return 0;
   }
 
+  /** Returns whether the link from {@code nodeId} was recently too slow for a leader. */
+  default boolean isDegraded(int nodeId) {
+    return false;
+  }
+
   /**
    * Returns whether this replica may extend a lease. If so, the host's next process calls {@link
    * RaftNode#assumeExtendedLease}.

@@ -15,6 +15,7 @@ import dev.dockslip.raft.Message;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,9 @@ final class InboundLink implements PeerConnections.Handler {
 
   /** A group without a message among this many pings has stopped sending, and is not delayed. */
   private static final int SILENT_GROUP_PING_COUNT = 5;
+
+  /** Delays that are at most this far apart count as one. */
+  private static final long MAX_DELAY_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final HostContext host;
   private final int peerId;
@@ -47,11 +51,15 @@ final class InboundLink implements PeerConnections.Handler {
   private long ticksSincePing;
   private long reportedRoundTripNanos;
   private boolean hasReceivedSinceTick;
+  private long delayStartNanos;
+  private long lastDelayNanos;
 
   InboundLink(HostContext host, int peerId, HostListener listener) {
     this.host = host;
     this.peerId = peerId;
     this.listener = listener;
+    delayStartNanos = host.loop.getNanoTime();
+    lastDelayNanos = delayStartNanos;
     this.peerPosition = host.metadata.getPeerPosition(peerId);
     this.savedPeerPosition = peerPosition;
   }
@@ -172,8 +180,15 @@ final class InboundLink implements PeerConnections.Handler {
 
   private void reportDelay() {
     long now = host.loop.getNanoTime();
-    boolean postponesElection =
-        host.queueingLimit.checkDelay(peerId, host.getPeerDelay(peerId).getQueueingNanos(now), now);
+    if (now - lastDelayNanos > MAX_DELAY_GAP_NANOS) {
+      delayStartNanos = now;
+    }
+    lastDelayNanos = now;
+    // An overloaded leader keeps its backlog in its log, so the link's queue alone does not show
+    // it.
+    long delayNanos =
+        Math.max(now - delayStartNanos, host.getPeerDelay(peerId).getQueueingNanos(now));
+    boolean postponesElection = host.queueingLimit.checkDelay(peerId, delayNanos, now);
     pingCountsByGroup.values().removeIf(count -> pingCount - count >= SILENT_GROUP_PING_COUNT);
     for (int group : pingCountsByGroup.keySet()) {
       PartitionReplica replica = host.findSharedReplica(group, peerId);

@@ -10,6 +10,8 @@ final class QueueingLimit {
   private static final long MIN_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long RESET_DELAY_NANOS = TimeUnit.MINUTES.toNanos(10);
 
+  private static final long DEGRADED_NANOS = TimeUnit.MINUTES.toNanos(1);
+
   private long limitNanos = MIN_LIMIT_NANOS;
   private long lastLongDelayNanos;
   private int lastExceedingPeerId;
@@ -29,5 +31,10 @@ final class QueueingLimit {
       lastExceedingPeerId = peerId;
     }
     return queueingNanos <= limitNanos;
+  }
+
+  /** Returns whether {@code peerId} was the last to exceed the limit, and has done so recently. */
+  boolean isDegraded(int peerId, long nowNanos) {
+    return peerId == lastExceedingPeerId && nowNanos - lastLongDelayNanos < DEGRADED_NANOS;
   }
 }

@@ -47,6 +47,11 @@ final class ReplicaTransport implements RaftTransport {
   }
 
   @Override
+  public boolean isDegraded(int nodeId) {
+    return host.queueingLimit.isDegraded(nodeId, host.loop.getNanoTime());
+  }
+
+  @Override
   public boolean requestLeaseExtension() {
     // A leader that gets no RoundTrip could take this replica for a near one, and hand over to it.
     return host.placement.formatVersion() >= PeerMessage.RoundTrip.MIN_FORMAT_VERSION

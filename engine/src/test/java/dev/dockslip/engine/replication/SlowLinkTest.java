@@ -86,6 +86,22 @@ final class SlowLinkTest extends ClusterScenario {
   }
 
   @Test
+  void leaderWhoseLinksAreAlwaysBusyIsReplacedForAMinute() {
+    startCluster(3, 1);
+    setBandwidth(getNode(1), 2_000);
+
+    for (int count = 0; count < 7; count++) {
+      proposeCommand(getNode(1), 950_000);
+      clock.runFor(2_000);
+    }
+
+    assertThat(hasSuccessor()).as("another node leads").isTrue();
+    clock.runFor(40_000);
+    assertThat(hasSuccessor()).as("another node still leads").isTrue();
+    clock.runUntil("node 1 leads again", 40_000, () -> hasLease(getNode(1)));
+  }
+
+  @Test
   void entryCommitsIfItExceedsTheQueueingLimitOnAllLinks() {
     startCluster(3, 1);
     nodes.forEach(node -> setBandwidth(node, 8_000));

@@ -1,0 +1,12 @@
+# LEASE-F3: a leader with degraded links was never replaced
+
+**Found by** the independent lease tester. With 500 KB/s for a load of 1 MB/s, inputs took a median of 16.6 s.
+
+**Cause.** A regression of HISTORY-F4's fix. Its limit applied to the link's queue, but the backlog was in the leader's log.
+
+**Fix.** Consecutive delays count as one. The replaced leader gets no group back for a minute.
+
+**Test.** `SlowLinkTest.leaderWhoseLinksAreAlwaysBusyIsReplacedForAMinute`.
+
+**Cost.** The replacement still takes over 10 s, where the previous release took about 2 s. If all links are saturated, leaders
+change until the limit has doubled often enough.
