@@ -19,7 +19,7 @@ priority cannot be raised again, and delays safepoints on a busy machine.
 
 **Why it was undone (SLICE-F1).** The first burst of slow runs made the application's polls read memory until the node restarted. Our
 own loop took 24 s instead of 18 s. The independent tester of the fix found a numeric handler 15 times slower, after 100 handlers
-that had only slept, so that a correct run of 4 s timed out on an idle node. That takes far less than the bug does. Fair turns
+that had only slept, so that a correct run of 4 s timed out on an idle node. That takes far less than the bug does. It also took the wait for a slice for a block, and so started over 700 threads (SLICE-F2). Fair turns
 also meant that none of the 1,500 runs ended within 60 s, and code in the JDK was not limited.
 
 **Not tried.** Starting the slices only while many runs are runnable, and compiling the polls away again afterwards.

@@ -1,5 +1,6 @@
 package dev.dockslip.engine.call;
 
+import dev.dockslip.protocol.Limits;
 import java.util.concurrent.CompletableFuture;
 
 /** Compared by identity, so that the late result of an attempt that timed out is ignored. */
@@ -24,6 +25,10 @@ final class Attempt {
 
   // The state of the attempt in its ResponseBudget.
   final CompletableFuture<Boolean> reservation = new CompletableFuture<>();
+
+  /** The size of the reservation. Guarded by this attempt. */
+  int maxResponseBytes = Limits.MAX_PAYLOAD_BYTES;
+
   volatile boolean isAwaitingMemory;
   volatile boolean hasEnded;
   int chargedBytes;

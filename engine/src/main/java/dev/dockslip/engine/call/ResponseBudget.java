@@ -66,6 +66,14 @@ final class ResponseBudget {
     return attempt.reservation;
   }
 
+  /** Lowers the reservation of {@code attempt}, whether or not it is granted. Thread-safe. */
+  void limitReservation(Attempt attempt, int byteCount) {
+    synchronized (attempt) {
+      attempt.maxResponseBytes = Math.min(attempt.maxResponseBytes, byteCount);
+      chargeAttempt(attempt, Math.min(attempt.chargedBytes, byteCount));
+    }
+  }
+
   /** Completes the waiting reservations that fit, and passes their attempts to {@code listener}. */
   void grantMemory(Consumer<Attempt> listener) {
     while (!waitingAttempts.isEmpty() && hasMemory()) {
@@ -117,7 +125,9 @@ final class ResponseBudget {
   }
 
   private void completeReservation(Attempt attempt) {
-    chargeAttempt(attempt, Limits.MAX_PAYLOAD_BYTES);
+    synchronized (attempt) {
+      chargeAttempt(attempt, attempt.maxResponseBytes);
+    }
     if (attempt.hasEnded) {
       attempt.reservation.cancel(false);
     } else {

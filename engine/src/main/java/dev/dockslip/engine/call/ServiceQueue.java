@@ -577,6 +577,11 @@ final class ServiceQueue {
     }
 
     @Override
+    public void limitReservation(int byteCount) {
+      responseBudget.limitReservation(attempt, byteCount);
+    }
+
+    @Override
     public boolean hasRateLimit() {
       return Double.isFinite(service.policy().maxRatePerSecond());
     }

@@ -14,6 +14,9 @@ public interface ResponseReceiver extends Consumer<AttemptResult> {
     return CompletableFuture.completedFuture(true);
   }
 
+  /** Lowers the reservation, before or after its request, to the response's announced size. */
+  default void limitReservation(int byteCount) {}
+
   /** Returns whether there is memory for a response that has no reservation. */
   default boolean hasMemory() {
     return true;

@@ -14,6 +14,7 @@ import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.protocol.message.PermitMessage;
 import dev.dockslip.protocol.transport.EventLoop;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -95,6 +96,29 @@ class ServiceQueueTest {
     assertThat(results.size()).isEqualTo(200);
     assertThat(attempts).hasSize(200);
     assertThat(responsePool.usedBytes()).hasValue(0);
+  }
+
+  @Test
+  void stalledResponsesReserveOnlyTheirAnnouncedSizes() {
+    submitCalls(200, false);
+
+    for (var attempt : attempts) {
+      assertThat(attempt.callback().reserveMemory()).isCompleted();
+      attempt.callback().limitReservation(20_000);
+    }
+
+    assertThat(responsePool.usedBytes()).hasValue(200 * 20_000);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "LEASE-F1", message = "the healthy response may be read")
+  void stalledResponsesOfUnknownSizeDelayNoOthers() {
+    submitCalls(200, false);
+
+    var reservations =
+        attempts.stream().map(attempt -> attempt.callback().reserveMemory()).toList();
+
+    assertThat(reservations.getLast().isDone()).as("the healthy response may be read").isTrue();
   }
 
   @Test

@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpStatusClass;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
 import java.net.SocketAddress;
@@ -98,6 +99,15 @@ final class HttpServiceConnection extends SimpleChannelInboundHandler<HttpObject
       boolean isInterim = head.status().codeClass() == HttpStatusClass.INFORMATIONAL;
       isReusable &= receivedBytes <= MAX_KEEP_ALIVE_HEAD_BYTES;
       response = isInterim ? null : new HttpResponseReader(head);
+      if (response != null
+          && !response.isCompressed()
+          && HttpUtil.isContentLengthSet(head)
+          && !HttpUtil.isTransferEncodingChunked(head)) {
+        long bodyBytes = Math.min(HttpUtil.getContentLength(head), Integer.MAX_VALUE);
+        attempt
+            .callback()
+            .limitReservation(Math.clamp(receivedBytes + bodyBytes, 0, Integer.MAX_VALUE));
+      }
     } else if (response != null && !response.appendContent(((HttpContent) message).content())) {
       failAttempt(HttpBodyDecoder.OVERSIZE_REASON);
     } else if (response != null && message instanceof LastHttpContent) {
