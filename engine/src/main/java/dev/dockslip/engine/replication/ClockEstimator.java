@@ -1,6 +1,5 @@
 package dev.dockslip.engine.replication;
 
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,10 +13,8 @@ import org.jspecify.annotations.Nullable;
  * offset from the local monotonic clock to an interval. Successive intervals are intersected, so
  * the tightest ones prevail. One that contradicts its predecessors means a jump, and replaces them.
  *
- * <p>While a peer is down, the bounds from the time of its last sample stay evidence. They so still
- * outvote a wrong clock, whose whole error would otherwise be stored in timers and deadlines. A
- * jump ends that evidence if it may be a suspension of this machine, which stops its monotonic
- * clock. It is none if the monotonic clock beside the wall clock that jumped has kept its offset.
+ * <p>The interval of a peer that is down stays evidence until any clock jumps. It so still outvotes
+ * a wrong clock, whose whole error would otherwise be stored in timers and deadlines.
  */
 final class ClockEstimator {
   /** A peer's interval expires when no pong has confirmed it for this long. */
@@ -26,13 +23,7 @@ final class ClockEstimator {
   /** An interval widens by one part in this many of its age: NTP slews by at most 500 ppm. */
   private static final long DRIFT_DIVISOR = 1_000;
 
-  private static final int MAX_INTERVALS_PER_CLOCK = 64;
-
   private record Interval(long minOffset, long maxOffset, long sampleTime) {
-    static Interval fromSample(long startTime, long clockNanos, long endTime) {
-      return new Interval(clockNanos - endTime, clockNanos - startTime, endTime);
-    }
-
     Interval widenByDrift(long ageNanos) {
       long drift = ageNanos / DRIFT_DIVISOR;
       return new Interval(minOffset - drift, maxOffset + drift, sampleTime);
@@ -42,73 +33,32 @@ final class ClockEstimator {
       return widenByDrift(now - sampleTime);
     }
 
-    /** Returns null if {@code stored} is null or contradicts this later interval. */
-    @Nullable Interval intersectWith(@Nullable Interval stored) {
-      Interval previous = stored == null ? null : stored.widenTo(sampleTime);
-      return previous != null && previous.minOffset <= maxOffset && minOffset <= previous.maxOffset
-          ? new Interval(
-              Math.max(minOffset, previous.minOffset),
-              Math.min(maxOffset, previous.maxOffset),
-              sampleTime)
-          : null;
-    }
-
     boolean isExpiredAt(long now) {
       return now - sampleTime > MAX_SAMPLE_AGE_NANOS;
     }
   }
 
-  /** The interval of a wall clock until its jump was seen, at {@code endTime}. */
-  private record FormerInterval(Interval interval, long endTime) {}
+  private final Map<Integer, Interval> intervalsByNodeId = new HashMap<>();
 
-  private static final class NodeClock {
-    /** Oldest first. */
-    final ArrayDeque<FormerInterval> formerIntervals = new ArrayDeque<>();
-
-    Interval wallInterval;
-    @Nullable Interval monotonicInterval;
-
-    NodeClock(Interval wallInterval, @Nullable Interval monotonicInterval) {
-      this.wallInterval = wallInterval;
-      this.monotonicInterval = monotonicInterval;
-    }
-
-    /** Returns the interval that was current at {@code time}, as narrowed since. */
-    Interval findIntervalAt(long time) {
-      return formerIntervals.stream()
-          .filter(former -> former.endTime() - time > 0)
-          .map(FormerInterval::interval)
-          .findFirst()
-          .orElse(wallInterval);
-    }
-  }
-
-  private final Map<Integer, NodeClock> clocksByNodeId = new HashMap<>();
-
-  /** The bounds from before this time cannot be derived, or do not hold any longer. */
-  private long evidenceStartTime;
-
-  void addPong(int nodeId, PeerMessage.Pong pong, long now) {
-    if (pong.monotonicNanos().isPresent()) {
-      addSample(
-          nodeId, pong.timestamp(), pong.wallClockNanos(), pong.monotonicNanos().getAsLong(), now);
-    } else {
-      addSample(nodeId, pong.timestamp(), pong.wallClockNanos(), now);
-    }
-  }
+  /** When a sample last had no predecessor, or contradicted it. */
+  private long lastJumpTime;
 
   /** Records that a node's clock showed {@code wallClockNanos} between two monotonic times. */
   void addSample(int nodeId, long startTime, long wallClockNanos, long endTime) {
-    addIntervals(nodeId, Interval.fromSample(startTime, wallClockNanos, endTime), null);
-  }
-
-  /** Also records that the node's own monotonic clock showed {@code monotonicNanos}. */
-  void addSample(
-      int nodeId, long startTime, long wallClockNanos, long monotonicNanos, long endTime) {
-    addIntervals(
-        nodeId,
-        Interval.fromSample(startTime, wallClockNanos, endTime),
-        Interval.fromSample(startTime, monotonicNanos, endTime));
+    long minOffset = wallClockNanos - endTime;
+    long maxOffset = wallClockNanos - startTime;
+    Interval stored = intervalsByNodeId.get(nodeId);
+    Interval previous = stored == null ? null : stored.widenTo(endTime);
+    if (previous != null
+        && previous.minOffset() <= maxOffset
+        && minOffset <= previous.maxOffset()) {
+      minOffset = Math.max(minOffset, previous.minOffset());
+      maxOffset = Math.min(maxOffset, previous.maxOffset());
+    } else {
+      // This clock may just have become wrong, and an older interval may be from a wrong one too.
+      lastJumpTime = endTime;
+    }
+    intervalsByNodeId.put(nodeId, new Interval(minOffset, maxOffset, endTime));
   }
 
   /**
@@ -117,15 +67,12 @@ final class ClockEstimator {
    */
   @Nullable ClockBounds estimateBounds(List<Integer> replicaIds, long now) {
     int majority = replicaIds.size() / 2 + 1;
-    List<NodeClock> clocks =
+    List<Interval> intervals =
         replicaIds.stream()
-            .flatMap(nodeId -> Stream.ofNullable(clocksByNodeId.get(nodeId)))
+            .flatMap(nodeId -> Stream.ofNullable(intervalsByNodeId.get(nodeId)))
             .filter(
-                clock ->
-                    !clock.wallInterval.isExpiredAt(now)
-                        || clock.wallInterval.sampleTime() - evidenceStartTime >= 0)
+                interval -> !interval.isExpiredAt(now) || interval.sampleTime() - lastJumpTime >= 0)
             .toList();
-    List<Interval> intervals = clocks.stream().map(clock -> clock.wallInterval).toList();
     List<Interval> recentIntervals =
         intervals.stream()
             .filter(interval -> !interval.isExpiredAt(now))
@@ -138,50 +85,17 @@ final class ClockEstimator {
     if (recentIntervals.size() == intervals.size()) {
       return bounds;
     }
-    // Once widened, these intervals contain the offsets at the time of the oldest sample.
-    long pastTime = now - getMaxAgeNanos(intervals, now);
-    List<Interval> pastIntervals =
-        clocks.stream().map(clock -> clock.findIntervalAt(pastTime)).toList();
-    long maxAgeNanos = getMaxAgeNanos(pastIntervals, now);
+    // No clock has jumped since the oldest sample, so these intervals contain the offsets of that
+    // time.
+    long maxAgeNanos =
+        intervals.stream().mapToLong(interval -> now - interval.sampleTime()).max().orElseThrow();
     ClockBounds pastBounds =
         selectBounds(
-            pastIntervals.stream().map(interval -> interval.widenByDrift(maxAgeNanos)).toList(),
+            intervals.stream().map(interval -> interval.widenByDrift(maxAgeNanos)).toList(),
             majority);
-    long earliestOffset = Math.max(bounds.earliestOffsetNanos(), pastBounds.earliestOffsetNanos());
-    long latestOffset = Math.min(bounds.latestOffsetNanos(), pastBounds.latestOffsetNanos());
-    // Disjoint bounds mean that a majority of the clocks has been set since.
-    return earliestOffset <= latestOffset ? new ClockBounds(earliestOffset, latestOffset) : bounds;
-  }
-
-  private void addIntervals(int nodeId, Interval wallSample, @Nullable Interval monotonicSample) {
-    long now = wallSample.sampleTime();
-    NodeClock clock = clocksByNodeId.get(nodeId);
-    if (clock == null) {
-      clocksByNodeId.put(nodeId, new NodeClock(wallSample, monotonicSample));
-      evidenceStartTime = now;
-      return;
-    }
-    Interval wallInterval = wallSample.intersectWith(clock.wallInterval);
-    Interval monotonicInterval =
-        monotonicSample == null ? null : monotonicSample.intersectWith(clock.monotonicInterval);
-    if (wallInterval == null && monotonicInterval == null) {
-      evidenceStartTime = now;
-    } else if (wallInterval == null) {
-      clock.formerIntervals.add(new FormerInterval(clock.wallInterval, now));
-      if (clock.formerIntervals.size() == MAX_INTERVALS_PER_CLOCK) {
-        evidenceStartTime +=
-            Math.max(0, clock.formerIntervals.remove().endTime() - evidenceStartTime);
-      }
-    }
-    clock.wallInterval = wallInterval == null ? wallSample : wallInterval;
-    clock.monotonicInterval = monotonicInterval == null ? monotonicSample : monotonicInterval;
-  }
-
-  private static long getMaxAgeNanos(List<Interval> intervals, long now) {
-    return intervals.stream()
-        .mapToLong(interval -> now - interval.sampleTime())
-        .max()
-        .orElseThrow();
+    return new ClockBounds(
+        Math.max(bounds.earliestOffsetNanos(), pastBounds.earliestOffsetNanos()),
+        Math.min(bounds.latestOffsetNanos(), pastBounds.latestOffsetNanos()));
   }
 
   private static ClockBounds selectBounds(List<Interval> intervals, int majority) {

@@ -169,13 +169,7 @@ final class InboundLink implements PeerConnections.Handler {
   }
 
   private void sendPong(Ping ping) {
-    sendReply(
-        new Pong(
-            ping.timestamp(),
-            host.environment.wallClockNanos().getAsLong(),
-            host.placement.formatVersion() >= Pong.MIN_MONOTONIC_FORMAT_VERSION
-                ? OptionalLong.of(host.loop.getNanoTime())
-                : OptionalLong.empty()));
+    sendReply(new Pong(ping.timestamp(), host.environment.wallClockNanos().getAsLong()));
   }
 
   private void reportDelay() {

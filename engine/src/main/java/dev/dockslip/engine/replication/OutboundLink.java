@@ -250,7 +250,7 @@ final class OutboundLink implements PeerConnections.Handler {
       case HelloResponse response when state == State.AWAITING_HELLO_RESPONSE ->
           handleHelloResponse(response);
       case Pong pong when now - pong.timestamp() >= 0 -> {
-        host.clockEstimator.addPong(peerId, pong, now);
+        host.clockEstimator.addSample(peerId, pong.timestamp(), pong.wallClockNanos(), now);
         host.getPeerDelay(peerId).addPong(pong.timestamp(), now);
       }
       case PlacementUpdate _ when host.isRemoved(peerId) -> {}

@@ -12,7 +12,6 @@ import dev.dockslip.storage.state.Checkpoint;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.UUID;
 
 /**
@@ -46,8 +45,7 @@ sealed interface PeerMessage {
     PLACEMENT_UPDATE,
     JOURNAL_CHUNK,
     RELAYED,
-    ROUND_TRIP,
-    MONOTONIC_PONG;
+    ROUND_TRIP;
 
     private static final Tag[] VALUES = values();
   }
@@ -105,16 +103,8 @@ sealed interface PeerMessage {
   /** Carries the sender's monotonic time. */
   record Ping(long timestamp, long placementVersion) implements PeerMessage {}
 
-  /** Returns a ping's timestamp with the responder's clocks. */
-  record Pong(long timestamp, long wallClockNanos, OptionalLong monotonicNanos)
-      implements PeerMessage {
-    /** The first cluster format whose nodes decode {@code monotonicNanos}. */
-    static final int MIN_MONOTONIC_FORMAT_VERSION = 3;
-
-    Pong(long timestamp, long wallClockNanos) {
-      this(timestamp, wallClockNanos, OptionalLong.empty());
-    }
-  }
+  /** Returns a ping's timestamp with the responder's wall clock. */
+  record Pong(long timestamp, long wallClockNanos) implements PeerMessage {}
 
   /** The leader of {@code term} offers its rows as of the entry {@code checkpoint}. */
   record SnapshotOffer(int partition, long term, Checkpoint checkpoint) implements PeerMessage {}
@@ -199,13 +189,8 @@ sealed interface PeerMessage {
               .writeEnum(Tag.PING)
               .writeLong(ping.timestamp())
               .writeVarint(ping.placementVersion());
-      case Pong pong -> {
-        writer
-            .writeEnum(pong.monotonicNanos().isPresent() ? Tag.MONOTONIC_PONG : Tag.PONG)
-            .writeLong(pong.timestamp())
-            .writeLong(pong.wallClockNanos());
-        pong.monotonicNanos().ifPresent(writer::writeLong);
-      }
+      case Pong pong ->
+          writer.writeEnum(Tag.PONG).writeLong(pong.timestamp()).writeLong(pong.wallClockNanos());
       case SnapshotOffer offer ->
           writer
               .writeEnum(Tag.SNAPSHOT_OFFER)
@@ -238,8 +223,6 @@ sealed interface PeerMessage {
       case ROUND_TRIP -> new RoundTrip(reader.readVarint());
       case PING -> new Ping(reader.readLong(), reader.readVarint());
       case PONG -> new Pong(reader.readLong(), reader.readLong());
-      case MONOTONIC_PONG ->
-          new Pong(reader.readLong(), reader.readLong(), OptionalLong.of(reader.readLong()));
       case SNAPSHOT_OFFER -> readOffer(reader);
       case PLACEMENT_UPDATE -> new PlacementUpdate(reader.readBytes());
       case JOURNAL_CHUNK -> new JournalChunk(RaftMessageCodec.readCommittedEntries(reader));

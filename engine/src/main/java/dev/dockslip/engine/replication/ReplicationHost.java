@@ -333,7 +333,7 @@ public final class ReplicationHost {
     host.loop.schedule(Timeouts.TICK, this::tick);
     long now = host.loop.getNanoTime();
     long wallClockNanos = host.environment.wallClockNanos().getAsLong();
-    host.clockEstimator.addSample(host.nodeId, now, wallClockNanos, now, host.loop.getNanoTime());
+    host.clockEstimator.addSample(host.nodeId, now, wallClockNanos, host.loop.getNanoTime());
     diskMonitor.tick();
     boolean isDiskStalled = diskMonitor.isStalled();
     host.extendedLeaseMarker.tick();

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 final class ClockEstimatorTest {
   private static final List<Integer> REPLICAS = List.of(1, 2, 3);
@@ -73,45 +71,6 @@ final class ClockEstimatorTest {
         .isEqualTo(new ClockBounds(-MINUTE, 0));
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "0, 1, 0, 0, 2000000",
-    "1, 0, 0, 0, 2000000",
-    "0, -1, 0, -2000000, 0",
-    "0, -1, -1, -2000000, 0",
-    "-1, -1, 0, -60000000000, -60000000000"
-  })
-  void earlierMajorityOutvotesOneWallClockThatJumps(
-      int ownMinutes,
-      int peerMinutes,
-      int downPeerMinutes,
-      long earliestOffset,
-      long latestOffset) {
-    addSamplesOfBothClocks(0, 0, 0, downPeerMinutes * MINUTE);
-    addSamplesOfBothClocks(2 * SECOND, ownMinutes * MINUTE, peerMinutes * MINUTE);
-    assertThat(estimator.estimateBounds(REPLICAS, 2 * SECOND))
-        .isEqualTo(new ClockBounds(earliestOffset, latestOffset));
-  }
-
-  @Test
-  void suspensionOfThisMachineEndsTheEvidenceOfAPeerThatIsDown() {
-    addSamplesOfBothClocks(0, 0, 0, 0);
-    long now = 2 * SECOND;
-    addSamplesOfBothClocks(now, 0);
-    estimator.addSample(2, now, now + MINUTE, now + MINUTE, now);
-    assertThat(estimator.estimateBounds(REPLICAS, now)).isEqualTo(new ClockBounds(0, MINUTE));
-  }
-
-  @Test
-  void clockWhoseFormerOffsetIsForgottenIsNotConfirmedByAnExpiredSample() {
-    addSamplesOfBothClocks(0, 0, 0, -MINUTE);
-    for (int second = 1; second <= 101; second++) {
-      addSamplesOfBothClocks(second * SECOND, 0, second % 2 == 0 ? -2 * MINUTE : -MINUTE);
-    }
-    assertThat(estimator.estimateBounds(REPLICAS, 101 * SECOND))
-        .isEqualTo(new ClockBounds(-MINUTE, 0));
-  }
-
   @Test
   void keepsTighterSampleUnlessClockJumps() {
     estimator.addSample(1, 0, 5, 10);
@@ -120,13 +79,6 @@ final class ClockEstimatorTest {
     estimator.addSample(1, 600, MINUTE, 900);
     assertThat(estimator.estimateBounds(List.of(1), 900))
         .isEqualTo(new ClockBounds(MINUTE - 900, MINUTE - 600));
-  }
-
-  /** Like {@link #addExactSamples}, with monotonic clocks that agree. */
-  private void addSamplesOfBothClocks(long now, long... offsets) {
-    for (int index = 0; index < offsets.length; index++) {
-      estimator.addSample(index + 1, now, now + offsets[index], now, now);
-    }
   }
 
   /** Samples the clocks of nodes 1, 2 and so on, which have {@code offsets}. */

@@ -267,28 +267,8 @@ class TimerTest extends SimulatedScenario {
 
   @Test
   @ExpectedFailure(bugs = "K10", message = "timers that fired")
-  void restartWithAWrongClockWhileAReplicaIsDownDelaysNoTimerAfterTheRepair() {
-    startCluster();
-    List<SimulatedNode> nodes = cluster.getNodes();
-    nodes.forEach(SimulatedNode::losePower);
-    nodes.getFirst().setClockOffset(TimeUnit.MINUTES.toNanos(5));
-    nodes.subList(0, 2).forEach(SimulatedNode::start);
-
-    processEvent("idle", "ping");
-    nodes.getLast().start();
-    runFor(CHECK_IN_DELAY.plusSeconds(5));
-
-    assertThat(latenessByKey).as("timers that fired").containsKey("idle");
-  }
-
-  @Test
   void clockThatJumpsWhileAReplicaIsDownDelaysNoTimerAfterTheRepair() {
     startCluster();
-    waitUntil(
-        "the cluster has format 3",
-        () ->
-            cluster.getNodes().stream()
-                .allMatch(node -> node.findPlacement().orElseThrow().formatVersion() >= 3));
     List<SimulatedNode> followers = findFollowers();
     followers.getLast().losePower();
     runFor(Duration.ofSeconds(1));
