@@ -10,3 +10,6 @@
 
 **Cost.** The replacement still takes over 10 s, where the previous release took about 2 s. If all links are saturated, leaders
 change until the limit has doubled often enough.
+
+**Still open.** The tester's case now has a median of 8 ms, but 9 of 50 timers are over 5 s late, so it still fails. A shorter limit was not
+tried; it would bring back elections for transfers that are merely slow. `leaderWhoseLinksAreAlwaysBusyIsReplacedWithinTheDeadlineOfTimers` is the expected failure.

@@ -14,7 +14,6 @@ import dev.dockslip.protocol.transport.Connection;
 import dev.dockslip.raft.Message;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

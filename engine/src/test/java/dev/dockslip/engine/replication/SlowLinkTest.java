@@ -3,6 +3,7 @@ package dev.dockslip.engine.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.protocol.FormatVersions;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -99,6 +100,20 @@ final class SlowLinkTest extends ClusterScenario {
     clock.runFor(40_000);
     assertThat(hasSuccessor()).as("another node still leads").isTrue();
     clock.runUntil("node 1 leads again", 40_000, () -> hasLease(getNode(1)));
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "LEASE-F3", message = "another node leads")
+  void leaderWhoseLinksAreAlwaysBusyIsReplacedWithinTheDeadlineOfTimers() {
+    startCluster(3, 1);
+    setBandwidth(getNode(1), 2_000);
+
+    for (int count = 0; count < 5; count++) {
+      proposeCommand(getNode(1), 950_000);
+      clock.runFor(1_000);
+    }
+
+    assertThat(hasSuccessor()).as("another node leads").isTrue();
   }
 
   @Test

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -82,8 +83,18 @@ final class RocksDbStateStoreTest extends StateStoreContractTest {
 
   @Test
   void firstScanAfterARestartPassesFewTombstones() throws Exception {
+    checkFirstScan(RowCache.MAX_TOMBSTONE_COUNT, /* awaitsCompaction= */ true);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "STORAGE-F5", message = "tombstones that the first scan passed")
+  void firstScanWithoutACompactionPassesFewTombstones() throws Exception {
+    checkFirstScan(19_999, /* awaitsCompaction= */ false);
+  }
+
+  private void checkFirstScan(int deletedRowCount, boolean awaitsCompaction) throws Exception {
     List<byte[]> keys =
-        IntStream.rangeClosed(0, RowCache.MAX_TOMBSTONE_COUNT)
+        IntStream.rangeClosed(0, deletedRowCount)
             .mapToObj(index -> toBytes("map/" + index))
             .toList();
     PartitionStore partition = store.openPartition(0);
@@ -94,7 +105,9 @@ final class RocksDbStateStoreTest extends StateStoreContractTest {
 
     keys.subList(1, keys.size()).forEach(cache::delete);
     partition.writeCheckpoint(new Checkpoint(2, 1), cache.freezeChanges());
-    waitUntilTableFileCountIsAtMost(1);
+    if (awaitsCompaction) {
+      waitUntilTableFileCountIsAtMost(1);
+    }
     store.close();
 
     try (Database database = openDatabase()) {

@@ -10,6 +10,7 @@ import dev.dockslip.protocol.message.Input;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.message.Shortage;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
@@ -254,6 +255,19 @@ class BackpressureTest extends SimulatedScenario {
 
   @Test
   void smallReadIsAnsweredWhileLargeReadsFillTheMemoryForResponses() {
+    assertThat(readBehindLargeReads("small"))
+        .as("answered reads")
+        .containsExactly(true, false, false, true);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "K16", message = "the last read is answered")
+  void largeReadIsAnsweredWhileLargeReadsFillTheMemoryForResponses() {
+    assertThat(readBehindLargeReads("large").getLast()).as("the last read is answered").isTrue();
+  }
+
+  /** Returns whether each of three large reads, and one of {@code lastKey}, is answered. */
+  private List<Boolean> readBehindLargeReads(String lastKey) {
     nodeSettings = nodeSettings.withMaxBufferBytes(4 << 20);
     ValueState<String> text = ValueState.of("text", String.class);
     eventHandler = (context, event) -> context.state(text).set(event);
@@ -263,16 +277,15 @@ class BackpressureTest extends SimulatedScenario {
     RawConnection connection = connectToLeader();
 
     List<Long> requestIds =
-        Stream.of("large", "large", "large", "small")
+        Stream.of("large", "large", "large", lastKey)
             .map(
                 key ->
                     connection.sendRequest(new Request.ReadKey(0, ITEMS.name(), key, text.name())))
             .toList();
 
-    assertThat(requestIds)
+    return requestIds.stream()
         .map(id -> connection.awaitResponse(id) instanceof Response.KeyState)
-        .as("answered reads")
-        .containsExactly(true, false, false, true);
+        .toList();
   }
 
   @Test
