@@ -17,11 +17,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 /** Timers and calls of a partition whose producer has over 10 s of input in its buffer. */
 class BufferedInputTest extends SimulatedScenario {
   private static final Duration MAX_LATENESS = Duration.ofSeconds(5);
+  private static final int EMIT_BYTES = 256 << 10;
+  private static final int MAX_BACKLOG_BYTES = 32 << 20;
 
   private final Map<String, Duration> latenessByKey = new HashMap<>();
   private Instant dueTime = Instant.EPOCH;
@@ -49,6 +52,8 @@ class BufferedInputTest extends SimulatedScenario {
             case "cancel" -> context.timers().cancel("check-in");
             case "call" -> context.call("text", TEXTS, event);
             case "call async" -> context.callAsync("text", TEXTS, event);
+            case "emit" -> context.emit(LOG, createRandomText(EMIT_BYTES));
+            case "fail" -> throw new IllegalStateException("scripted failure");
             default -> workCount++;
           }
         };
@@ -150,6 +155,65 @@ class BufferedInputTest extends SimulatedScenario {
   }
 
   @Test
+  @ExpectedFailure(bugs = "K8", message = "timers that fired")
+  void bufferedInputCancelsItsTimerBesideUnacknowledgedEmits() {
+    startClusterWithUnacknowledgedEmits();
+    setTimers("timely", "busy");
+    submitBacklog();
+    var _ = submitEvent("busy", "work");
+
+    processEvent("timely", "cancel");
+    runFor(MAX_LATENESS);
+
+    assertTimelyFirings("busy");
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "K8", message = "timers that fired")
+  void bufferedInputCancelsItsTimerBesideTheInboxOfAPausedKey() {
+    limitBacklog(MAX_BACKLOG_BYTES);
+    startCluster();
+    var _ = submitEvent("paused", "fail");
+    waitUntilPaused("paused");
+    fillThirdOfBacklog(_ -> submitEvent("paused", createRandomText(EMIT_BYTES)));
+    setTimers("timely", "busy");
+    submitBacklog();
+    var _ = submitEvent("busy", "work");
+
+    processEvent("timely", "cancel");
+    runFor(MAX_LATENESS);
+
+    assertTimelyFirings("busy");
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "K1", message = "lateness of the timer")
+  void timerBehindAQueuedInputIsTimelyBesideUnacknowledgedEmits() {
+    startClusterWithUnacknowledgedEmits();
+    setTimers("busy");
+    submitBacklog();
+    runFor(Duration.ofMillis(100));
+
+    connectToLeader()
+        .sendRequest(new Request.SubmitEvent(0, "item", "busy", "id", "work".getBytes(UTF_8), 0));
+    waitUntil("the timer fires", () -> !latenessByKey.isEmpty());
+
+    assertThat(latenessByKey.get("busy")).as("lateness of the timer").isLessThan(MAX_LATENESS);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "K8", message = "timers that fired")
+  void announcedInputThatIsQueuedAtTheDeadlineCancelsItsTimer() {
+    limitBacklog(1 << 18);
+    armTimers("timely");
+    submitWork(14_000);
+
+    processEvent("timely", "cancel");
+
+    assertThat(latenessByKey).as("timers that fired").isEmpty();
+  }
+
+  @Test
   void timerIsTimelyIfTheProducerIsCutOffAfterItsAnnouncement() {
     armTimersAndSubmitBacklog("busy");
     var _ = submitEvent("busy", "work");
@@ -185,12 +249,34 @@ class BufferedInputTest extends SimulatedScenario {
 
   private void armTimers(String... keys) {
     startCluster();
+    setTimers(keys);
+  }
+
+  private void startClusterWithUnacknowledgedEmits() {
+    limitBacklog(MAX_BACKLOG_BYTES);
+    startsConsumer = false;
+    startCluster();
+    fillThirdOfBacklog(index -> submitEvent("emitter" + index, "emit"));
+  }
+
+  private void fillThirdOfBacklog(IntFunction<CompletableFuture<Outcome>> inputSubmitter) {
+    for (int index = 0; readPartitionStatus().backlogBytes() < MAX_BACKLOG_BYTES / 3; index++) {
+      var _ = inputSubmitter.apply(index);
+      runFor(Duration.ofMillis(100));
+    }
+  }
+
+  private void setTimers(String... keys) {
     dueTime = getTrueTime().plusSeconds(2);
     processEvents(List.of(keys), "arm");
   }
 
   private void submitBacklog() {
-    for (String key : createNames("other", 20_000)) {
+    submitWork(20_000);
+  }
+
+  private void submitWork(int inputCount) {
+    for (String key : createNames("other", inputCount)) {
       var _ = submitEvent(key, "work");
     }
   }
