@@ -6,6 +6,8 @@ import dev.dockslip.verification.simulation.application.Step;
 import dev.dockslip.verification.simulation.history.History;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -13,8 +15,8 @@ import java.util.regex.Pattern;
  * injected. In particular, the replay of a deterministic script never diverges from its journal.
  */
 final class FailuresHaveCause implements Checker {
-  private static final Pattern EXTERNAL_CAUSE =
-      Pattern.compile("paused by an operator$|reached its deadline");
+  private static final Pattern CALL_EXPIRY =
+      Pattern.compile("with id (\\S+) (?:reached its deadline|has ended) with an unknown outcome");
 
   @Override
   public void check(CompletedRun run, Consumer<String> violations) {
@@ -90,13 +92,27 @@ final class FailuresHaveCause implements Checker {
           .anyMatch(
               stop -> pause.error().contains(stop.getKey()) && stop.getValue() < pause.timeNanos());
     }
-    // Resolving one call reveals the key's next one, whose cause is not stored.
-    if (pause.error().contains("has ended with an unknown outcome")) {
-      return run.getHistory().pauses.stream()
-          .filter(earlier -> earlier.key().equals(pause.key()))
-          .filter(earlier -> earlier.timeNanos() < pause.timeNanos())
-          .anyMatch(earlier -> earlier.error().contains("reached its deadline"));
+    Matcher expiry = CALL_EXPIRY.matcher(pause.error());
+    if (expiry.find()) {
+      return hasReachedDeadline(run, pause, expiry.group(1));
     }
-    return EXTERNAL_CAUSE.matcher(pause.error()).find();
+    return pause.error().endsWith("paused by an operator");
+  }
+
+  /**
+   * Returns whether the handler that made the call started a deadline before {@code pause}. Only an
+   * attempt names that handler's command; without one, any command of the key counts.
+   */
+  private static boolean hasReachedDeadline(CompletedRun run, History.Pause pause, String callId) {
+    Optional<String> commandId =
+        run.getHistory().callAttempts.stream()
+            .filter(attempt -> attempt.callId().equals(callId))
+            .map(History.CallAttempt::getCommandId)
+            .findFirst();
+    long deadlineNanos = run.getIdempotencyWindow().toNanos() / 10 * 9;
+    return run.getHistory().handlerStarts.stream()
+        .filter(start -> start.key().equals(pause.key()))
+        .filter(start -> commandId.map(start.command().id()::equals).orElse(true))
+        .anyMatch(start -> pause.timeNanos() - start.timeNanos() >= deadlineNanos);
   }
 }
