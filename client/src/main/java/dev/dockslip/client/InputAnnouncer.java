@@ -21,6 +21,7 @@ final class InputAnnouncer {
   private final Router router;
   private final Route route;
   private final ProducerSession session;
+  private final SubmitThrottle throttle;
 
   /** Lists the unaccepted inputs after a position, in order. */
   private final LongFunction<List<PendingInput>> inputLister;
@@ -33,10 +34,12 @@ final class InputAnnouncer {
       Router router,
       Route route,
       ProducerSession session,
+      SubmitThrottle throttle,
       LongFunction<List<PendingInput>> inputLister) {
     this.router = router;
     this.route = route;
     this.session = session;
+    this.throttle = throttle;
     this.inputLister = inputLister;
     retryTimeNanos = router.getLoop().getNanoTime();
   }
@@ -48,7 +51,11 @@ final class InputAnnouncer {
         && !isInFlight
         && route.isConnected()
         && router.getPlacement().formatVersion() >= Request.AnnounceInputs.MIN_FORMAT_VERSION) {
-      sendPage(inputLister.apply(announcedPosition), 0);
+      List<PendingInput> inputs = inputLister.apply(announcedPosition);
+      // The answer to an empty announcement may widen the window.
+      if (!inputs.isEmpty() || throttle.isWindowFull()) {
+        sendPage(inputs, 0);
+      }
     }
   }
 
@@ -61,10 +68,7 @@ final class InputAnnouncer {
 
   private void sendPage(List<PendingInput> inputs, int startIndex) {
     int endIndex = Math.min(inputs.size(), startIndex + Request.AnnounceInputs.MAX_INPUT_COUNT);
-    isInFlight = startIndex < endIndex;
-    if (!isInFlight) {
-      return;
-    }
+    isInFlight = true;
     List<AnnouncedInput> page = new ArrayList<>(endIndex - startIndex);
     for (PendingInput input : inputs.subList(startIndex, endIndex)) {
       page.add(AnnouncedInput.fromInput(input.getInput()));
@@ -73,12 +77,17 @@ final class InputAnnouncer {
     route.send(
         new Request.AnnounceInputs(route.getPartition(), identity.name(), identity.epoch(), page),
         response -> {
-          if (response instanceof Response.Done) {
-            announcedPosition = inputs.get(endIndex - 1).getPosition();
-            sendPage(inputs, endIndex);
+          isInFlight = false;
+          if (response instanceof Response.InputsAnnounced answer) {
+            throttle.recordAnswer(answer.spillableBytes());
+            if (!page.isEmpty()) {
+              announcedPosition = inputs.get(endIndex - 1).getPosition();
+            }
+            if (endIndex < inputs.size()) {
+              sendPage(inputs, endIndex);
+            }
           } else {
             // The batches themselves report any failure that matters to the producer.
-            isInFlight = false;
             retryTimeNanos = router.getLoop().getNanoTime() + RETRY_DELAY_NANOS;
           }
         });

@@ -30,6 +30,7 @@ final class ProducerBuffer {
   static final class PartitionQueue {
     private final ArrayDeque<PendingInput> inputs = new ArrayDeque<>();
     private final Runnable wakeUpTask;
+    private final SubmitThrottle throttle;
     private long queuedBytes;
     private long wakeUpThresholdBytes;
 
@@ -42,8 +43,9 @@ final class ProducerBuffer {
     /** The highest position of earlier instances that the partition refused, or 0. */
     private final long lastRefusedPosition;
 
-    PartitionQueue(Runnable wakeUpTask, long settledPosition, long lastRefusedPosition) {
+    PartitionQueue(Runnable wakeUpTask, SubmitThrottle throttle, long settledPosition, long lastRefusedPosition) {
       this.wakeUpTask = wakeUpTask;
+      this.throttle = throttle;
       this.settledPosition = settledPosition;
       this.lastRefusedPosition = lastRefusedPosition;
     }
@@ -87,6 +89,7 @@ final class ProducerBuffer {
     CompletableFuture<Outcome> future = new CompletableFuture<>();
     long submitTimeNanos = loop.getNanoTime();
     boolean wakeUp;
+    long throttleOffset;
     lock.lock();
     try {
       while (refusal == null && !hasCapacity(queue, cost)) {
@@ -115,6 +118,7 @@ final class ProducerBuffer {
       queue.queuedBytes += cost;
       queue.usedBytes += cost;
       usedBytes += cost;
+      throttleOffset = queue.throttle.addInput(cost);
       wakeUp = queue.queuedBytes >= queue.wakeUpThresholdBytes;
       if (wakeUp) {
         queue.wakeUpThresholdBytes = NEVER;
@@ -126,6 +130,9 @@ final class ProducerBuffer {
     }
     if (wakeUp) {
       loop.execute(queue.wakeUpTask);
+    }
+    if (blocking) {
+      queue.throttle.awaitWindow(throttleOffset);
     }
     return future;
   }

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * until a deadline, because the input may never come. Its producer is <em>urgent</em> meanwhile.
  */
 final class Announcements {
+  /** The result of {@link #deferTimer} for an input that was not admitted by the deadline. */
+  static final long DEADLINE_PASSED = -1;
+
   /** Bounds the time of a lookup, which searches the pages of every producer. */
   private static final int MAX_PRODUCER_COUNT = 1024;
 
@@ -152,7 +155,7 @@ final class Announcements {
 
   /**
    * Makes the timer of {@code keyId} at {@code dueTime} wait for an input that was announced
-   * earlier. Returns the milliseconds from {@code horizon} to the deadline, or 0 if it may fire.
+   * earlier. Returns the milliseconds from {@code horizon} to the deadline, 0 if there is no such input, or {@link #DEADLINE_PASSED}.
    */
   long deferTimer(KeyId keyId, long dueTime, long horizon) {
     Match match = findFirstInput(keyId);
@@ -164,13 +167,17 @@ final class Announcements {
         Math.max(dueTime, context.journal().getHeader().graceEndTime)
             + context.settings().timerGracePeriod().toMillis() * 3 / 4;
     if (horizon >= deadline) {
-      return 0;
+      return DEADLINE_PASSED;
     }
     ProducerInputs producer = match.producer();
     producer.urgentPosition = Math.max(producer.urgentPosition, match.position());
     producer.urgencyEndTime = Math.max(producer.urgencyEndTime, deadline);
     urgentProducers.add(producer);
     return deadline - horizon;
+  }
+
+  int getProducerCount() {
+    return inputsByProducerId.size();
   }
 
   boolean hasUrgentProducer() {

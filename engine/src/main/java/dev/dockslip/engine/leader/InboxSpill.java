@@ -1,7 +1,7 @@
 package dev.dockslip.engine.leader;
 
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 
 /**
  * Decides when queued inputs move to their keys' inboxes without being run, which is much faster
@@ -20,10 +20,16 @@ final class InboxSpill {
   /** A resend that waits in the queue for this long is limited by its handlers. */
   private static final long SLOW_RESEND_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /** At most 200,000 inputs, which a partition stores in about a second. */
+  private static final long MAX_SPILLABLE_BYTES = 32 << 20;
+
   private final LeaderClock clock;
   private final QueuedArrivals arrivals;
-  private final InboxQuota inboxQuota;
-  private final BooleanSupplier areRunsSlow;
+  private final SpillBudget budget;
+
+  /** Takes the speed factor of {@link RunCostMeter#areHandlersSlow}. */
+  private final IntPredicate areRunsSlow;
+
   private boolean isResendSlow;
   private long spilledBytes;
   private long spilledCount;
@@ -31,12 +37,12 @@ final class InboxSpill {
   InboxSpill(
       LeaderClock clock,
       QueuedArrivals arrivals,
-      InboxQuota inboxQuota,
-      BooleanSupplier areRunsSlow) {
+      SpillBudget budget,
+      IntPredicate areRunsSlow) {
     this.areRunsSlow = areRunsSlow;
     this.clock = clock;
     this.arrivals = arrivals;
-    this.inboxQuota = inboxQuota;
+    this.budget = budget;
   }
 
   /** Starts a round in which the oldest queued request has waited for {@code waitNanos}. */
@@ -54,13 +60,23 @@ final class InboxSpill {
    * comparison.
    */
   boolean isActive() {
-    return isQueueUrgent() && (isResendSlow || areRunsSlow.getAsBoolean());
+    return isQueueUrgent() && (isResendSlow || areRunsSlow.test(1));
+  }
+
+  /**
+   * Returns each announcing producer's share of the next spill, or 0 if runs are not slow. The offer
+   * needs a margin, because runs must still count as slow when a timer waits.
+   */
+  long computeSpillableBytes() {
+    long totalBytes = Math.min(MAX_SPILLABLE_BYTES, budget.getRemainingProducerBytes());
+    int producerCount = Math.max(1, arrivals.getAnnouncements().getProducerCount());
+    return areRunsSlow.test(2) ? Math.max(1, totalBytes / producerCount) : 0;
   }
 
   /** Returns whether one of the three cases holds, so that admission needs a longer turn. */
   boolean isQueueUrgent() {
     return isProducerUrgent()
-        || ((isResendSlow || arrivals.hasUrgentRequest()) && inboxQuota.hasSpareCapacity());
+        || ((isResendSlow || arrivals.hasUrgentRequest()) && budget.hasQueueCapacity());
   }
 
   void countSpilledInput(int byteCount) {
@@ -89,6 +105,6 @@ final class InboxSpill {
 
   /** This case ends earlier than the others, so that lasting overload leaves capacity for them. */
   private boolean isProducerUrgent() {
-    return arrivals.getAnnouncements().hasUrgentProducer() && inboxQuota.hasHalfOfSpareCapacity();
+    return arrivals.getAnnouncements().hasUrgentProducer() && budget.getRemainingProducerBytes() > 0;
   }
 }

@@ -102,7 +102,7 @@ final class InputAdmission {
           .addInputs(
               request, caller.session(), announcer, context.clock().getTimerTime(arrivalNanos));
     }
-    context.host().respond(caller, new Response.Done());
+    context.host().respond(caller, new Response.InputsAnnounced(spill.computeSpillableBytes()));
   }
 
   long getQueuedBytes() {

@@ -117,7 +117,16 @@ final class InvocationStarter {
       arrivals.markUrgentBefore(dueTime);
       return DEFERRED_HINT_DELAY_MILLIS;
     }
-    return arrivals.getAnnouncements().deferTimer(keyId, dueTime, timers.getHorizon());
+    long delayMillis = arrivals.getAnnouncements().deferTimer(keyId, dueTime, timers.getHorizon());
+    if (delayMillis != Announcements.DEADLINE_PASSED) {
+      return delayMillis;
+    }
+    // The deadline is for an input that may never come, and not for one that is queued by now.
+    if (!arrivals.hasQueuedInput(keyId)) {
+      return 0;
+    }
+    arrivals.markUrgentBefore(arrivals.findNextQueuedTime(keyId) + 1);
+    return DEFERRED_HINT_DELAY_MILLIS;
   }
 
   private Execution startInvocation(KeyRow row, Trigger trigger, Execution.Source source) {

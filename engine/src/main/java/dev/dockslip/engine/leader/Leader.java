@@ -63,6 +63,7 @@ public final class Leader {
   private final InvocationRecorder recorder;
   private final InputAdmission admission;
   private final QueuedArrivals arrivals;
+  private final SpillBudget spillBudget;
   private final InboxSpill spill;
   private final RunCostMeter runCosts = new RunCostMeter();
   private final Subscriptions subscriptions;
@@ -114,12 +115,13 @@ public final class Leader {
     streams = new Streams(context);
     arrivals =
         new QueuedArrivals(clock.getTimerTime(clock.getNanoTime()), new Announcements(context));
+    spillBudget = new SpillBudget(context);
     spill =
         new InboxSpill(
             clock,
             arrivals,
-            inboxQuota,
-            () -> runCosts.areHandlersSlow() || !runQueue.canDetachRun());
+            spillBudget,
+            speedFactor -> runCosts.areHandlersSlow(speedFactor) || !runQueue.canDetachRun());
     KeyStore keys = new KeyStore(context, timers, runQueue, inboxQuota, arrivals);
     calls = Calls.resume(context, keys);
     DeadLetters deadLetters = new DeadLetters(journal, streams);
@@ -281,8 +283,11 @@ public final class Leader {
     timers.setHorizon(
         Math.clamp(
             arrivals.getOldestTime(), handledTime - MAX_SHARED_QUEUE_DELAY_MILLIS, handledTime));
+    boolean isRunQueueEmpty = runQueue.isEmpty() && !runQueue.hasExpeditedKeys();
+    spillBudget.updateBlockedBytes(
+        isRunQueueEmpty && !runQueue.hasUrgentKeys() && runQueue.canDetachRun());
     spill.update(admission.getWaitNanos());
-    if (spill.getSpilledBytes() > 0 && runQueue.isEmpty() && !runQueue.hasExpeditedKeys()) {
+    if (isRunQueueEmpty) {
       spill.clearSpilledInputs();
     }
     // The keys of due timers join those of the new inputs.

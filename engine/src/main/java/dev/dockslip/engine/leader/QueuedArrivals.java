@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells when the inputs that a key has yet to receive arrived, on the timer clock. It mirrors the
@@ -96,7 +97,17 @@ final class QueuedArrivals {
     return Math.min(findNextQueuedTime(keyId), announcements.findFirstTime(keyId));
   }
 
-  private long findNextQueuedTime(KeyId keyId) {
+  boolean hasQueuedInput(KeyId keyId) {
+    return findArrivals(keyId) != null;
+  }
+
+  /** Returns when the first queued input of {@code keyId} arrived, or else the handled time. */
+  long findNextQueuedTime(KeyId keyId) {
+    ArrayDeque<Arrival> arrivals = findArrivals(keyId);
+    return arrivals == null ? handledTime : arrivals.element().time;
+  }
+
+  private @Nullable ArrayDeque<Arrival> findArrivals(KeyId keyId) {
     while (!unindexedArrivals.isEmpty()) {
       Arrival arrival = unindexedArrivals.remove();
       indexedArrivals.add(arrival);
@@ -104,8 +115,7 @@ final class QueuedArrivals {
         arrivalsByKey.computeIfAbsent(queuedKeyId, _ -> new ArrayDeque<>(1)).add(arrival);
       }
     }
-    ArrayDeque<Arrival> arrivals = arrivalsByKey.get(keyId);
-    return arrivals == null ? handledTime : arrivals.element().time;
+    return arrivalsByKey.get(keyId);
   }
 
   /** Marks the queued requests that arrived before {@code dueTime} as urgent. */

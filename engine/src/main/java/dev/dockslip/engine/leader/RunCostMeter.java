@@ -22,8 +22,11 @@ final class RunCostMeter {
     }
   }
 
-  /** Also returns true before the first run. */
-  boolean areHandlersSlow() {
-    return handlerNanos >= MIN_SLOW_HANDLER_RATIO * recordingNanos;
+  /**
+   * Returns whether handlers would be slow even at {@code speedFactor} times their speed. Also
+   * returns true before the first run.
+   */
+  boolean areHandlersSlow(int speedFactor) {
+    return handlerNanos / speedFactor >= MIN_SLOW_HANDLER_RATIO * recordingNanos;
   }
 }

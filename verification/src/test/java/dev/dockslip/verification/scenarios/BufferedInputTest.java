@@ -155,7 +155,6 @@ class BufferedInputTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "K8", message = "timers that fired")
   void bufferedInputCancelsItsTimerBesideUnacknowledgedEmits() {
     startClusterWithUnacknowledgedEmits();
     setTimers("timely", "busy");
@@ -169,7 +168,6 @@ class BufferedInputTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "K8", message = "timers that fired")
   void bufferedInputCancelsItsTimerBesideTheInboxOfAPausedKey() {
     limitBacklog(MAX_BACKLOG_BYTES);
     startCluster();
@@ -187,7 +185,6 @@ class BufferedInputTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "K1", message = "lateness of the timer")
   void timerBehindAQueuedInputIsTimelyBesideUnacknowledgedEmits() {
     startClusterWithUnacknowledgedEmits();
     setTimers("busy");
@@ -202,7 +199,6 @@ class BufferedInputTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "K8", message = "timers that fired")
   void announcedInputThatIsQueuedAtTheDeadlineCancelsItsTimer() {
     limitBacklog(1 << 18);
     armTimers("timely");
