@@ -6,6 +6,7 @@ import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,9 @@ final class PartitionSender implements Route.Observer {
    */
   private static final long SERIAL_SENDING_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** How long a closing producer waits for a partition to confirm that it still has its inputs. */
+  private static final Duration LOSS_CHECK_TIMEOUT = Duration.ofSeconds(5);
+
   private enum State {
     UNOPENED,
     OPENING,
@@ -68,6 +72,7 @@ final class PartitionSender implements Route.Observer {
   private int inFlightCount;
   private boolean isLingering;
   private boolean hasLingered;
+  private boolean hasAcceptedBatch;
   private long lastSendTimeNanos;
   private long lastQueryTimeNanos;
   private long pipeliningTimeNanos;
@@ -123,9 +128,38 @@ final class PartitionSender implements Route.Observer {
   /** Makes one attempt to store the session's settled position, if the partition lacks it. */
   void sendSettledPosition() {
     if (storedSettledPosition < session.getSettledPosition() && route.isConnected()) {
-      Request.Produce request = session.createPositionUpdate(route.getPartition());
+      Request.Produce request =
+          session.createPositionUpdate(route.getPartition(), /* previousPosition= */ 0);
       route.send(request, response -> recordStoredPosition(request, response));
     }
+  }
+
+  /**
+   * Fails the session if the partition has lost an input that it accepted from this instance. The
+   * result completes normally when the check has ended.
+   */
+  CompletableFuture<Void> checkForLostInputs() {
+    if (!hasAcceptedBatch || mayHaveExpired()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    new PartitionCall<>(
+            router,
+            session.createPositionUpdate(route.getPartition(), ledger.getAcceptedPosition()),
+            Response.Produced.class,
+            produced -> result.complete(null),
+            cause -> {
+              if (cause.getReason() == DockslipException.Reason.CONFLICT
+                  || cause.getReason() == DockslipException.Reason.EXPIRED) {
+                session.fail(
+                    new DockslipException(
+                        cause.getReason(),
+                        "a restore or recovery has lost accepted inputs: " + cause.getMessage()));
+              }
+              result.complete(null);
+            })
+        .start(LOSS_CHECK_TIMEOUT);
+    return result;
   }
 
   void handleCompletions(List<InputResult> results) {
@@ -305,6 +339,7 @@ final class PartitionSender implements Route.Observer {
     inFlightCount--;
     recordStoredPosition(request, response);
     if (response instanceof Response.Produced produced) {
+      hasAcceptedBatch = true;
       backoff.reset();
       overloadMessage = "";
       ledger.completeBatch(batch, produced.results());

@@ -194,7 +194,7 @@ public final class Producer implements AutoCloseable {
 
   /**
    * Refuses further inputs, flushes, and records a named producer's resume position. Fails if the
-   * producer has failed.
+   * producer has failed, or a partition reports that a restore has lost inputs of this instance.
    */
   public CompletableFuture<Void> closeAsync() {
     buffer.refuseInputs(

@@ -90,13 +90,16 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
     return settledPosition;
   }
 
-  /** Returns a batch without inputs that stores the settled position on {@code partition}. */
-  Request.Produce createPositionUpdate(int partition) {
+  /**
+   * Returns a batch without inputs that stores the settled position on {@code partition}, which
+   * refuses it if it has not accepted {@code previousPosition}.
+   */
+  Request.Produce createPositionUpdate(int partition, long previousPosition) {
     return new Request.Produce(
         partition,
         identity.name(),
         identity.epoch(),
-        /* previousPosition= */ 0,
+        previousPosition,
         settledPosition,
         /* answeredPosition= */ 0,
         /* allowsRefusedInputs= */ false,
@@ -163,10 +166,10 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
           flushed.whenComplete(
               (result, flushFailure) -> {
                 if (failure == null) {
-                  recordResumePosition(
-                      flushFailure == null
-                          ? () -> termination.complete(null)
-                          : () -> termination.completeExceptionally(flushFailure));
+                  detachFromRouter();
+                  var unusedCheck =
+                      checkForLostInputs()
+                          .runAfterBoth(recordResumePosition(), () -> terminate(flushFailure));
                 }
               });
       awaitSettled(buffer.getLastPosition(), flushed);
@@ -267,14 +270,28 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
     }
   }
 
+  private void terminate(@Nullable Throwable flushFailure) {
+    if (flushFailure == null) {
+      termination.complete(null);
+    } else {
+      termination.completeExceptionally(flushFailure);
+    }
+  }
+
+  private CompletableFuture<Void> checkForLostInputs() {
+    return CompletableFuture.allOf(
+        senders.values().stream()
+            .map(PartitionSender::checkForLostInputs)
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
   /** Reports the final settled position. If that fails, the next instance merely resends more. */
-  private void recordResumePosition(Runnable terminate) {
-    detachFromRouter();
+  private CompletableFuture<Void> recordResumePosition() {
     broadcastSettledPosition();
     if (identity.anonymous() || settledPosition == storedPosition) {
-      terminate.run();
-      return;
+      return CompletableFuture.completedFuture(null);
     }
+    CompletableFuture<Void> result = new CompletableFuture<>();
     Consumer<DockslipException> onFailure =
         cause -> {
           LOGGER.warn(
@@ -282,9 +299,11 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
               identity.name(),
               settledPosition,
               cause.getMessage());
-          terminate.run();
+          result.complete(null);
         };
-    sendSettledPosition(needsAllPartitions(), router.getRequestTimeout(), terminate, onFailure);
+    sendSettledPosition(
+        needsAllPartitions(), router.getRequestTimeout(), () -> result.complete(null), onFailure);
+    return result;
   }
 
   private void sendSettledPosition(
@@ -302,7 +321,7 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
       var call =
           new PartitionCall<>(
               router,
-              createPositionUpdate(partition),
+              createPositionUpdate(partition, /* previousPosition= */ 0),
               Response.Produced.class,
               produced -> {
                 pendingCalls.remove(partition);

@@ -43,6 +43,10 @@ class ProducerFlushTest extends ProducerFixture {
     updates.forEach(update -> update.respond(ALL_PROCESSED));
 
     cluster.getResult(advance);
-    cluster.getResult(producer.closeAsync());
+    var close = producer.closeAsync();
+    var lossCheck = takeBatch();
+    assertThat(lossCheck.request().previousPosition()).isEqualTo(Long.MAX_VALUE);
+    lossCheck.respond(ALL_PROCESSED);
+    cluster.getResult(close);
   }
 }

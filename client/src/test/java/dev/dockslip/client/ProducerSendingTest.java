@@ -185,7 +185,14 @@ class ProducerSendingTest extends ProducerFixture {
     batch.respond(ALL_PROCESSED);
     assertThat(outcome).isCompleted();
     assertThat(flush).isCompleted();
-    var report = takeBatch();
+    var updates = takeBatches();
+    assertThat(updates)
+        .extracting(update -> update.request().previousPosition())
+        .containsExactly(1L, 0L);
+    var lossCheck = updates.getFirst();
+    lossCheck.respond(ALL_PROCESSED);
+    assertThat(close).isNotDone();
+    var report = updates.getLast();
     assertThat(report.request().settledPosition()).isEqualTo(1);
     report.respond(ALL_PROCESSED);
     assertThat(close).isCompleted();

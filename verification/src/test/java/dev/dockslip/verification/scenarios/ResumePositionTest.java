@@ -13,7 +13,6 @@ import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Input;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
@@ -50,15 +49,56 @@ class ResumePositionTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "LEDGER-F5", message = "the closing has failed")
   void idleInstanceFromBeforeARestoreFailsToClose() {
     startSource();
     restoreNodes(submitAroundBackup());
 
+    assertThat(closeSource()).hasMessageContaining("has lost accepted inputs");
+  }
+
+  @Test
+  void idleAnonymousProducerFailsToCloseIfARestoreHasLostAllItsInputs() {
+    startSource();
+    List<NodeStorage> copies = copyStorages();
+    source = openProducer(ProducerSettings.anonymous());
+    submitEvents(1, KEPT_COUNT);
+    restoreNodes(copies);
+
+    assertThat(closeSource()).hasMessageContaining("has lost accepted inputs");
+  }
+
+  @Test
+  void idleInstanceClosesNormallyIfARestoreHasKeptItsInputs() {
+    startSource();
+    submitEvents(1, KEPT_COUNT);
+    restoreNodes(copyStorages());
+
+    assertThat(closeSource()).isNull();
+  }
+
+  @Test
+  void idleInstanceClosesNormallyAfterASuccessorHasOpened() {
+    startSource();
+    submitEvents(1, KEPT_COUNT);
+    openProducer(SOURCE);
+
+    assertThat(closeSource()).isNull();
+  }
+
+  @Test
+  void idleInstanceClosesNormallyWhileTheClusterIsDown() {
+    startSource();
+    submitEvents(1, KEPT_COUNT);
+    cluster.getNodes().forEach(SimulatedNode::kill);
+
+    assertThat(closeSource()).isNull();
+  }
+
+  /** Returns the failure of the closing, or null. */
+  private Throwable closeSource() {
     var closing = source.closeAsync();
     waitUntil("the producer is closed", closing::isDone);
-
-    assertThat(closing.isCompletedExceptionally()).as("the closing has failed").isTrue();
+    return closing.isCompletedExceptionally() ? closing.exceptionNow() : null;
   }
 
   @Test

@@ -5,8 +5,8 @@ import dev.dockslip.verification.simulation.application.ScriptedApplication;
 import dev.dockslip.verification.simulation.application.Step;
 import dev.dockslip.verification.simulation.history.History;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
