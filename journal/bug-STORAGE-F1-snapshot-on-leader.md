@@ -29,3 +29,7 @@ partition would wait for the whole installation, although this replica has every
 **Test.** `SnapshotInstallationTest.leaderStepsDownBeforeSnapshotReplacesItsStore`.
 
 **Cost.** One more election if a replica leads at the end of an installation. Not measured.
+
+**A timeout of the reproduction.** Its variant with equal settings sometimes waits in vain for node 1 to lead again. The hold on
+degraded leaders was suspected, wrongly. With a longer burst, the timeout repeated, and the controller had logged that node 2
+became the preferred leader: the burst makes the partition hot, and a hot partition [stays with its new leader](../docs/cluster.md#leaders).
