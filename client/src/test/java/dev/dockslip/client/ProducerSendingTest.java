@@ -189,10 +189,10 @@ class ProducerSendingTest extends ProducerFixture {
     assertThat(updates)
         .extracting(update -> update.request().previousPosition())
         .containsExactly(1L, 0L);
-    var lossCheck = updates.getFirst();
+    var lossCheck = updates.get(0);
     lossCheck.respond(ALL_PROCESSED);
     assertThat(close).isNotDone();
-    var report = updates.getLast();
+    var report = updates.get(1);
     assertThat(report.request().settledPosition()).isEqualTo(1);
     report.respond(ALL_PROCESSED);
     assertThat(close).isCompleted();
