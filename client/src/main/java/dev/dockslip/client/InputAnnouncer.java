@@ -44,13 +44,17 @@ final class InputAnnouncer {
     retryTimeNanos = router.getLoop().getNanoTime();
   }
 
+  boolean canAnnounce() {
+    return route.isConnected()
+        && router.getPlacement().formatVersion() >= Request.AnnounceInputs.MIN_FORMAT_VERSION;
+  }
+
   /** Announces the new inputs, if {@code oldestInput} has waited long enough. */
   void announceIfBehind(PendingInput oldestInput, long nowNanos) {
     if (nowNanos - oldestInput.getSubmitTimeNanos() >= MIN_LAG_NANOS
         && nowNanos - retryTimeNanos >= 0
         && !isInFlight
-        && route.isConnected()
-        && router.getPlacement().formatVersion() >= Request.AnnounceInputs.MIN_FORMAT_VERSION) {
+        && canAnnounce()) {
       List<PendingInput> inputs = inputLister.apply(announcedPosition);
       // The answer to an empty announcement may widen the window.
       if (!inputs.isEmpty() || throttle.isWindowFull()) {

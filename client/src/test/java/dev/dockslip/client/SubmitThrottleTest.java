@@ -25,8 +25,9 @@ class SubmitThrottleTest {
 
   @ParameterizedTest
   @ValueSource(ints = {10, 100, 1000})
-  void lagStaysBelowTwoSecondsAtAnyAcceptanceRate(int acceptedCountPerTick) {
-    runTicks(400, acceptedCountPerTick, /* spillableBytes= */ 0);
+  void lagSettlesBelowTwoSecondsAtAnyAcceptanceRate(int acceptedCountPerTick) {
+    // At the lowest rate, the initial window takes 25 s to shrink.
+    runTicks(800, acceptedCountPerTick, /* spillableBytes= */ 0);
 
     assertThat(getLag()).isBetween(Duration.ofSeconds(1), Duration.ofSeconds(2));
   }
