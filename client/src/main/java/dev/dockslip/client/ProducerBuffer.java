@@ -43,7 +43,11 @@ final class ProducerBuffer {
     /** The highest position of earlier instances that the partition refused, or 0. */
     private final long lastRefusedPosition;
 
-    PartitionQueue(Runnable wakeUpTask, SubmitThrottle throttle, long settledPosition, long lastRefusedPosition) {
+    PartitionQueue(
+        Runnable wakeUpTask,
+        SubmitThrottle throttle,
+        long settledPosition,
+        long lastRefusedPosition) {
       this.wakeUpTask = wakeUpTask;
       this.throttle = throttle;
       this.settledPosition = settledPosition;

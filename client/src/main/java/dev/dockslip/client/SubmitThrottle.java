@@ -7,8 +7,8 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Delays the threads that submit to one partition, so that it can accept every buffered input before
- * a timer stops waiting for that input. The <em>window</em> of unaccepted inputs is what the
+ * Delays the threads that submit to one partition, so that it can accept every buffered input
+ * before a timer stops waiting for that input. The <em>window</em> of unaccepted inputs is what the
  * partition has recently accepted in {@link #TARGET_LAG_NANOS}, or what its leader offers to spill.
  *
  * <p>A thread waits after it has queued its input, so that the input is announced meanwhile. Sizes

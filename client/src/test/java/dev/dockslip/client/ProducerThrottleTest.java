@@ -39,7 +39,9 @@ class ProducerThrottleTest extends ProducerFixture {
     cluster.advanceMillis(50);
     assertThat(submission).isNotDone();
 
-    cluster.takeRequest(Request.AnnounceInputs.class).respond(new Response.InputsAnnounced(32 << 20));
+    cluster
+        .takeRequest(Request.AnnounceInputs.class)
+        .respond(new Response.InputsAnnounced(32 << 20));
     cluster.advanceMillis(50);
 
     assertThat(submission.get()).isNotDone();

@@ -155,7 +155,8 @@ final class Announcements {
 
   /**
    * Makes the timer of {@code keyId} at {@code dueTime} wait for an input that was announced
-   * earlier. Returns the milliseconds from {@code horizon} to the deadline, 0 if there is no such input, or {@link #DEADLINE_PASSED}.
+   * earlier. Returns the milliseconds from {@code horizon} to the deadline, 0 if there is no such
+   * input, or {@link #DEADLINE_PASSED}.
    */
   long deferTimer(KeyId keyId, long dueTime, long horizon) {
     Match match = findFirstInput(keyId);

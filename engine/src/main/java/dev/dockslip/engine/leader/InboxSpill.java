@@ -35,10 +35,7 @@ final class InboxSpill {
   private long spilledCount;
 
   InboxSpill(
-      LeaderClock clock,
-      QueuedArrivals arrivals,
-      SpillBudget budget,
-      IntPredicate areRunsSlow) {
+      LeaderClock clock, QueuedArrivals arrivals, SpillBudget budget, IntPredicate areRunsSlow) {
     this.areRunsSlow = areRunsSlow;
     this.clock = clock;
     this.arrivals = arrivals;
@@ -64,8 +61,8 @@ final class InboxSpill {
   }
 
   /**
-   * Returns each announcing producer's share of the next spill, or 0 if runs are not slow. The offer
-   * needs a margin, because runs must still count as slow when a timer waits.
+   * Returns each announcing producer's share of the next spill, or 0 if runs are not slow. The
+   * offer needs a margin, because runs must still count as slow when a timer waits.
    */
   long computeSpillableBytes() {
     long totalBytes = Math.min(MAX_SPILLABLE_BYTES, budget.getRemainingProducerBytes());
@@ -105,6 +102,7 @@ final class InboxSpill {
 
   /** This case ends earlier than the others, so that lasting overload leaves capacity for them. */
   private boolean isProducerUrgent() {
-    return arrivals.getAnnouncements().hasUrgentProducer() && budget.getRemainingProducerBytes() > 0;
+    return arrivals.getAnnouncements().hasUrgentProducer()
+        && budget.getRemainingProducerBytes() > 0;
   }
 }

@@ -30,6 +30,7 @@ final class InputAdmission {
       long arrivalNanos,
       long arrivalTime,
       int byteCount,
+      int reservedBytes,
       List<KeyId> keyIds,
       KeyLoader.Batch keyBatch) {}
 
@@ -44,6 +45,7 @@ final class InputAdmission {
   private final ArrayDeque<QueuedRequest> queue = new ArrayDeque<>();
   private final QueuedArrivals arrivals;
   private final InboxSpill spill;
+  private final QueueReserve reserve;
   private long queuedBytes;
 
   /** The producer of the batch at the head of the queue, once that batch has begun. */
@@ -74,9 +76,26 @@ final class InputAdmission {
     this.partitionQuota = partitionQuota;
     this.arrivals = arrivals;
     this.spill = spill;
+    reserve = new QueueReserve(context, keys, arrivals);
   }
 
   void enqueueRequest(Caller caller, Request request, long arrivalNanos, int byteCount) {
+    enqueueRequest(caller, request, arrivalNanos, byteCount, /* reservedBytes= */ 0);
+  }
+
+  /** Returns whether the {@link QueueReserve} has taken an event that found the queue full. */
+  boolean offerExcessEvent(
+      Caller caller, Request.SubmitEvent event, long arrivalNanos, int byteCount) {
+    KeyId keyId = new KeyId(event.keyType(), event.key());
+    if (!reserve.tryReserveBytes(keyId, context.clock().getTimerTime(arrivalNanos), byteCount)) {
+      return false;
+    }
+    enqueueRequest(caller, event, arrivalNanos, /* byteCount= */ 0, /* reservedBytes= */ byteCount);
+    return true;
+  }
+
+  private void enqueueRequest(
+      Caller caller, Request request, long arrivalNanos, int byteCount, int reservedBytes) {
     List<KeyId> keyIds = requestKeys(request);
     queue.add(
         new QueuedRequest(
@@ -85,6 +104,7 @@ final class InputAdmission {
             arrivalNanos,
             context.clock().getTimerTime(arrivalNanos),
             byteCount,
+            reservedBytes,
             keyIds,
             keyLoader.getOpenBatch()));
     arrivals.addRequest(queue.getLast().arrivalTime(), keyIds);
@@ -312,6 +332,7 @@ final class InputAdmission {
     QueuedRequest head = queue.remove();
     arrivals.removeOldestRequest();
     queuedBytes -= head.byteCount();
+    reserve.releaseBytes(head.reservedBytes());
     return head;
   }
 

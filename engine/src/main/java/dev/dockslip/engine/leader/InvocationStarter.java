@@ -122,7 +122,7 @@ final class InvocationStarter {
       return delayMillis;
     }
     // The deadline is for an input that may never come, and not for one that is queued by now.
-    if (!arrivals.hasQueuedInput(keyId)) {
+    if (arrivals.countQueuedInputs(keyId) == 0) {
       return 0;
     }
     arrivals.markUrgentBefore(arrivals.findNextQueuedTime(keyId) + 1);

@@ -249,6 +249,12 @@ public final class Leader {
     router.routeRequest(caller, request, arrivalNanos, byteCount);
   }
 
+  /** Takes an event that found the queue full, or returns false if it has to be refused. */
+  public boolean offerExcessEvent(
+      Caller caller, Request.SubmitEvent event, long arrivalNanos, int byteCount) {
+    return admission.offerExcessEvent(caller, event, arrivalNanos, byteCount);
+  }
+
   /** Handles node {@code nodeId}'s answer to a batch of messages. */
   public void handleOutboxResponse(OutboxRoute route, int nodeId, Response response) {
     streams.getOutboxById(route.outboxId()).onResponse(nodeId, response);

@@ -97,8 +97,9 @@ final class QueuedArrivals {
     return Math.min(findNextQueuedTime(keyId), announcements.findFirstTime(keyId));
   }
 
-  boolean hasQueuedInput(KeyId keyId) {
-    return findArrivals(keyId) != null;
+  int countQueuedInputs(KeyId keyId) {
+    ArrayDeque<Arrival> arrivals = findArrivals(keyId);
+    return arrivals == null ? 0 : arrivals.size();
   }
 
   /** Returns when the first queued input of {@code keyId} arrived, or else the handled time. */

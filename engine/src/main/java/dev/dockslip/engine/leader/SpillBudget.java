@@ -12,7 +12,9 @@ final class SpillBudget {
 
   private final LeaderContext context;
 
-  /** The inbox bytes of keys that are paused or blocked, as of the last time that none could run. */
+  /**
+   * The inbox bytes of keys that are paused or blocked, as of the last time that none could run.
+   */
   private long blockedInboxBytes;
 
   SpillBudget(LeaderContext context) {

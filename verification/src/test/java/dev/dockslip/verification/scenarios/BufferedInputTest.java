@@ -212,7 +212,6 @@ class BufferedInputTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "K8", message = "answer to the ping")
   void fullQueueTakesASingleEventOnlyIfItsTimerIsDueSoon() {
     startCluster();
     dueTime = getTrueTime().plusSeconds(3600);
@@ -233,7 +232,6 @@ class BufferedInputTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "K8", message = "answer to the ping")
   void hotKeyWithAnImminentTimerLeavesRoomForAnotherPing() {
     armTimers("hot", "timely");
     RawConnection connection = fillQueueWithSingleEvents();
