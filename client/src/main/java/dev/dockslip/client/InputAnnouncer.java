@@ -10,13 +10,16 @@ import java.util.function.LongFunction;
 
 /**
  * Tells a partition which keys have input in the buffer of a producer that is behind, so that their
- * timers wait for that input. One request is in flight at a time.
+ * timers wait for that input.
  */
 final class InputAnnouncer {
   /** A producer is behind once an input has not been accepted for this long. */
   private static final long MIN_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A round trip has to announce more inputs than the batches in flight can hold. */
+  private static final int MAX_IN_FLIGHT_COUNT = 16;
 
   private final Router router;
   private final Route route;
@@ -28,7 +31,7 @@ final class InputAnnouncer {
 
   private long announcedPosition;
   private long retryTimeNanos;
-  private boolean isInFlight;
+  private int inFlightCount;
 
   InputAnnouncer(
       Router router,
@@ -53,12 +56,12 @@ final class InputAnnouncer {
   void announceIfBehind(PendingInput oldestInput, long nowNanos) {
     if (nowNanos - oldestInput.getSubmitTimeNanos() >= MIN_LAG_NANOS
         && nowNanos - retryTimeNanos >= 0
-        && !isInFlight
+        && inFlightCount == 0
         && canAnnounce()) {
       List<PendingInput> inputs = inputLister.apply(announcedPosition);
       // The answer to an empty announcement may widen the window.
       if (!inputs.isEmpty() || throttle.isWindowFull()) {
-        sendPage(inputs, 0);
+        sendPages(inputs, 0);
       }
     }
   }
@@ -66,33 +69,50 @@ final class InputAnnouncer {
   /** A leader keeps announcements only for its term, and for the life of the connection. */
   void onRouteReset() {
     announcedPosition = 0;
-    isInFlight = false;
+    inFlightCount = 0;
     retryTimeNanos = router.getLoop().getNanoTime();
   }
 
-  private void sendPage(List<PendingInput> inputs, int startIndex) {
-    int endIndex = Math.min(inputs.size(), startIndex + Request.AnnounceInputs.MAX_INPUT_COUNT);
-    isInFlight = true;
-    List<AnnouncedInput> page = new ArrayList<>(endIndex - startIndex);
-    for (PendingInput input : inputs.subList(startIndex, endIndex)) {
+  /** Sends the pages from {@code startIndex} on. The last answer to a group starts the next. */
+  private void sendPages(List<PendingInput> inputs, int startIndex) {
+    int pageSize = Request.AnnounceInputs.MAX_INPUT_COUNT;
+    int endIndex = Math.min(inputs.size(), startIndex + MAX_IN_FLIGHT_COUNT * pageSize);
+    Runnable onLastAnswer =
+        () -> {
+          if (endIndex < inputs.size()) {
+            sendPages(inputs, endIndex);
+          }
+        };
+    int index = startIndex;
+    do {
+      sendPage(inputs.subList(index, Math.min(endIndex, index + pageSize)), onLastAnswer);
+      index += pageSize;
+    } while (index < endIndex);
+  }
+
+  private void sendPage(List<PendingInput> inputs, Runnable onLastAnswer) {
+    List<AnnouncedInput> page = new ArrayList<>(inputs.size());
+    for (PendingInput input : inputs) {
       page.add(AnnouncedInput.fromInput(input.getInput()));
     }
     ProducerIdentity identity = session.getIdentity();
+    inFlightCount++;
     route.send(
         new Request.AnnounceInputs(route.getPartition(), identity.name(), identity.epoch(), page),
         response -> {
-          isInFlight = false;
-          if (response instanceof Response.InputsAnnounced answer) {
+          inFlightCount--;
+          long nowNanos = router.getLoop().getNanoTime();
+          if (!(response instanceof Response.InputsAnnounced answer)) {
+            // The batches themselves report any failure that matters to the producer.
+            retryTimeNanos = nowNanos + RETRY_DELAY_NANOS;
+          } else if (nowNanos - retryTimeNanos >= 0) {
             throttle.recordAnswer(answer.spillableBytes());
             if (!page.isEmpty()) {
-              announcedPosition = inputs.get(endIndex - 1).getPosition();
+              announcedPosition = page.get(page.size() - 1).position();
             }
-            if (endIndex < inputs.size()) {
-              sendPage(inputs, endIndex);
+            if (inFlightCount == 0) {
+              onLastAnswer.run();
             }
-          } else {
-            // The batches themselves report any failure that matters to the producer.
-            retryTimeNanos = router.getLoop().getNanoTime() + RETRY_DELAY_NANOS;
           }
         });
   }

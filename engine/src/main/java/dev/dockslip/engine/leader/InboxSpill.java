@@ -20,8 +20,8 @@ final class InboxSpill {
   /** A resend that waits in the queue for this long is limited by its handlers. */
   private static final long SLOW_RESEND_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  /** At most 200,000 inputs, which a partition stores in about a second. */
-  private static final long MAX_SPILLABLE_BYTES = 32 << 20;
+  /** What a producer sends in 1.5 s, if each 2 MiB wait for a turn of 250 ms of slow handlers. */
+  private static final long MAX_SPILLABLE_BYTES = 12 << 20;
 
   private final LeaderClock clock;
   private final QueuedArrivals arrivals;
