@@ -188,6 +188,18 @@ final class EmitStream {
     return byteCount;
   }
 
+  /**
+   * Returns the epoch of {@code subscriber}. For one without a cursor, returns a value that is no
+   * claim's epoch and changes with every claim, so that it does not recur after a deletion.
+   */
+  long getClaimCondition(String subscriber) {
+    Cursor cursor = cursors.get(subscriber);
+    if (cursor != null) {
+      return cursor.epoch();
+    }
+    return lastEpoch == 0 ? 0 : Long.MAX_VALUE - lastEpoch;
+  }
+
   /** Gives {@code subscriber} a new epoch. A new subscriber starts with the oldest kept emit. */
   Cursor claimCursor(String subscriber) {
     Cursor previous = cursors.get(subscriber);

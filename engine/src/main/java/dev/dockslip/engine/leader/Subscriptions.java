@@ -41,11 +41,9 @@ final class Subscriptions {
     this.streams = streams;
   }
 
-  /** Returns the epoch of the subscription's latest claim, or 0. */
+  /** See {@link EmitStream#getClaimCondition}. */
   long getEpoch(Request.ToSubscription request) {
-    EmitStream.Cursor cursor =
-        streams.getOutput(request.output()).getCursors().get(request.subscription());
-    return cursor == null ? 0 : cursor.epoch();
+    return streams.getOutput(request.output()).getClaimCondition(request.subscription());
   }
 
   Response.Claimed claimSubscription(Request.Claim request) {

@@ -397,8 +397,7 @@ public sealed interface Request extends Message {
    * Replaces {@link Claim} from cluster format 3 on, so that a delayed attempt cannot fence a later
    * one. Answered by {@link Response.ClaimResult}.
    *
-   * @param expectedEpoch the subscription's current epoch, which is 0 before its first claim, or
-   *     {@link #UNKNOWN_VERSION}
+   * @param expectedEpoch the epoch that the last refusal has reported, or {@link #UNKNOWN_VERSION}
    */
   record ConditionalClaim(int partition, String output, String subscription, long expectedEpoch)
       implements ToSubscription {}

@@ -102,6 +102,21 @@ class ConsumerClaimTest extends SimulatedScenario {
     assertThat(delayed.claim().epoch()).isEqualTo(first.claim().epoch());
   }
 
+  @Test
+  void delayedFirstClaimDoesNotRecreateADeletedSubscription() {
+    startsConsumer = false;
+    startCluster();
+    RawConnection connection = connectToLeader();
+    var claim = new Request.ConditionalClaim(0, LOG.name(), "reports", /* expectedEpoch= */ 0);
+    assertThat(connection.exchangeRequest(claim, Response.ClaimResult.class).isClaimed()).isTrue();
+    awaitResult(client.getAdmin().deleteSubscription(LOG.name(), "reports"));
+
+    var delayed = connection.exchangeRequest(claim, Response.ClaimResult.class);
+
+    assertThat(delayed.isClaimed()).as("the delayed attempt has claimed").isFalse();
+    awaitResult(client.getManualConsumer(LOG, "reports").claimPartition(0));
+  }
+
   private OutputConsumer startInstance(String name) {
     SimulatedClient process = new SimulatedClient(cluster, name);
     return connectClient(process)
