@@ -21,6 +21,7 @@ and `HttpFaultTest.commandThatItsSenderHasAbandonedDoesNotStart`.
 commands are conditional from format 3 on, and not for earlier clients. An HTTP request that the network or a
 proxy delays, without the close that follows it, still runs late. No node can prevent that: its bytes equal
 those of a new command, and only a precondition from the sender would differ.
+`HttpFaultTest.commandThatAProxyHasDelayedDoesNotUndoALaterOne` is the expected failure.
 
 **The simulator's coverage.** After these fixes were merged, none of the 103 seeds of `SimulationTest` removed
 a node, which the test requires. Of 300 other seeds, 8 did with the fixes and 12 without. Resending a refused

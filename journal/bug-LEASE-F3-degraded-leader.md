@@ -13,3 +13,7 @@ change until the limit has doubled often enough.
 
 **Still open.** The tester's case now has a median of 8 ms, but 9 of 50 timers are over 5 s late, so it still fails. A shorter limit was not
 tried; it would bring back elections for transfers that are merely slow. `leaderWhoseLinksAreAlwaysBusyIsReplacedWithinTheDeadlineOfTimers` is the expected failure.
+
+Bounding the uncommitted bytes by the measured commit rate was examined, and not built. It would keep timers on time, but heartbeats
+would then arrive evenly, so that followers would never replace the leader, and inputs would again wait without a bound. Within 5 s,
+a follower cannot tell this leader from one of `slowTransferCausesNoElectionInAnyGroup`, whose transfers take 6.2 s.

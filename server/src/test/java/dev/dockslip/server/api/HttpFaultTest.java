@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.server.ScriptedCluster;
 import dev.dockslip.server.cluster.LocalNode;
 import dev.dockslip.server.cluster.LoopbackPorts;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -87,6 +88,33 @@ class HttpFaultTest {
     }
 
     assertThat(cluster.readKey("abandoned").paused()).isFalse();
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "K14", message = "the delayed command has paused the key")
+  void commandThatAProxyHasDelayedDoesNotUndoALaterOne() throws IOException {
+    LocalNode node = cluster.nodes.getNode(1);
+    ApiClient api = new ApiClient(node.getHttpUrl());
+    sendUntilDefinite(() -> api.submitScript("proxied", "1", RECORD.with("x")));
+
+    String response;
+    do {
+      try (Socket proxy =
+          new Socket(InetAddress.ofLiteral(LoopbackPorts.HOST), node.getHttpUrl().getPort())) {
+        proxy
+            .getOutputStream()
+            .write("POST /v1/keys/script/proxied/pause HTTP/1.1\r\n".getBytes(UTF_8));
+        sendUntilDefinite(() -> api.post("/v1/keys/script/proxied/retry", "")).expectStatus(200);
+        proxy
+            .getOutputStream()
+            .write("Host: localhost\r\nConnection: close\r\n\r\n".getBytes(UTF_8));
+        response = new String(proxy.getInputStream().readAllBytes(), UTF_8);
+      }
+    } while (response.startsWith("HTTP/1.1 5"));
+
+    boolean isPaused = cluster.readKey("proxied").paused();
+    sendUntilDefinite(() -> api.post("/v1/keys/script/proxied/retry", "")).expectStatus(200);
+    assertThat(isPaused).as("the delayed command has paused the key").isFalse();
   }
 
   @Test
