@@ -108,6 +108,23 @@ class BufferedInputTest extends SimulatedScenario {
   }
 
   @Test
+  @ExpectedFailure(bugs = "AUDIT-F4", message = "timers that fired")
+  void newLeaderKeepsATimerWaitingForAnAnnouncedInput() {
+    armTimers("timely");
+    submitWork(60_000);
+    CompletableFuture<Outcome> outcome = submitEvent("timely", "cancel");
+    // By then, every batch that was queued before the due time has been spilled.
+    while (readPartitionStatus().backlogBytes() < 1 << 20) {
+      assertThat(outcome).isNotDone();
+    }
+
+    failOver();
+    awaitProcessed(List.of(outcome));
+
+    assertThat(latenessByKey).as("timers that fired").isEmpty();
+  }
+
+  @Test
   void callResultDoesNotLetATimerOvertakeBufferedInput() {
     services.latency = Duration.ofMillis(2_100);
     armTimers("timely", "idle");
