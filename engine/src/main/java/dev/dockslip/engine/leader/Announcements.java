@@ -147,6 +147,18 @@ final class Announcements {
     return page.getPosition(index) == producer.lastPosition ? page.getTime(index) : Long.MAX_VALUE;
   }
 
+  /** Returns when the oldest input of any key was announced, or {@link Long#MAX_VALUE}. */
+  long findOldestTime() {
+    long time = Long.MAX_VALUE;
+    for (ProducerInputs inputs : inputsByProducerId.values()) {
+      AnnouncementPage page = inputs.pages.peek();
+      if (page != null) {
+        time = Math.min(time, page.getTime(page.findInputAfter(inputs.admittedPosition)));
+      }
+    }
+    return time;
+  }
+
   /** Returns when the first input of {@code keyId} was announced, or {@link Long#MAX_VALUE}. */
   long findFirstTime(KeyId keyId) {
     Match match = findFirstInput(keyId);

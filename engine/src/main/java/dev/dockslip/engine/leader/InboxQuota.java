@@ -42,15 +42,6 @@ final class InboxQuota {
     return getCountedBytes() >= getMinFullBytes();
   }
 
-  /** Returns whether the backlog is far from its quota, and every inbox far from full. */
-  boolean hasSpareCapacity() {
-    return context.journal().getHeader().backlogBytes < context.settings().maxBacklogBytes() / 4;
-  }
-
-  boolean hasHalfOfSpareCapacity() {
-    return context.journal().getHeader().backlogBytes < context.settings().maxBacklogBytes() / 8;
-  }
-
   boolean isFull(KeyRow row) {
     long freeBytes = context.settings().maxBacklogBytes() - getCountedBytes();
     return row.inboxBytes >= Math.max(freeBytes, getMinFullBytes());

@@ -77,16 +77,23 @@ final class LeaderClock {
 
   /**
    * Seals the open entry. If it is the term's last, the inputs that have not been admitted are
-   * lost. Its header therefore holds a grace period from their arrival, which only a successor
-   * uses.
+   * lost. Its header therefore holds a grace period from their arrival or announcement, which only
+   * a successor uses.
    */
   Supplier<byte[]> sealEntry(Journal journal, QueuedArrivals arrivals) {
     long outageStartTime = header.outageStartTime;
     long graceEndTime = header.graceEndTime;
-    long firstLostTime = Math.min(arrivals.getOldestTime(), arrivals.getHandledTime());
+    long oldestTime =
+        Math.min(arrivals.getOldestTime(), arrivals.getAnnouncements().findOldestTime());
+    long queueStartTime = Math.min(arrivals.getOldestTime(), arrivals.getHandledTime());
+    // Earlier timers have stopped waiting for announced inputs. A grace period prolongs that wait.
+    long minLostTime =
+        queueStartTime - maxGraceMillis < graceEndTime
+            ? Math.min(outageStartTime, queueStartTime) - maxGraceMillis
+            : queueStartTime - maxGraceMillis;
+    long firstLostTime = Math.clamp(oldestTime, minLostTime, queueStartTime);
     long resendMillis =
-        Math.min(
-            arrivals.getOldestTime() == Long.MAX_VALUE ? 1 : QUEUE_RESEND_MILLIS, maxGraceMillis);
+        Math.min(oldestTime == Long.MAX_VALUE ? 1 : QUEUE_RESEND_MILLIS, maxGraceMillis);
     if (resendMillis > 0) {
       header.outageStartTime =
           isInGracePeriod(header.time) ? Math.min(outageStartTime, firstLostTime) : firstLostTime;

@@ -108,7 +108,6 @@ class BufferedInputTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "AUDIT-F4", message = "timers that fired")
   void newLeaderKeepsATimerWaitingForAnAnnouncedInput() {
     armTimers("timely");
     submitWork(60_000);
