@@ -79,9 +79,9 @@ public final class BacklogSamples {
     return byteCountsByOwner.getOrDefault(owner, 0L);
   }
 
-  /** Returns the estimate of each key that has a sample. */
-  public Collection<Long> listEstimates() {
-    return byteCountsByOwner.values();
+  /** Returns the keys that have a sample. */
+  public Collection<KeyId> listOwners() {
+    return byteCountsByOwner.keySet();
   }
 
   void removeSamples(byte[] rowKey) {

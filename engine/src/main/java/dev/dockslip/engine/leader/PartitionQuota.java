@@ -8,21 +8,23 @@ import dev.dockslip.engine.limit.PartitionShortage;
 import dev.dockslip.engine.limit.PartitionShortage.Restriction;
 import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.message.ErrorCode;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a partition takes external input, and names what fills it. The backlog never
  * refuses messages, so partitions that message each other cannot deadlock.
  */
 final class PartitionQuota {
-  /**
-   * One key's emits, messages, calls and dead letters take this fraction of the others' quota at
-   * most.
-   */
-  private static final int KEY_SHARE_DIVISOR = 4;
+  /** A key is full once its backlog is this many times the unused part of the quota. */
+  private static final int FULL_KEY_FACTOR = 3;
+
+  /** No key is blamed for less than this fraction of the quota, which has too few samples. */
+  private static final int MIN_FULL_KEY_DIVISOR = 32;
 
   private static final int SAMPLES_PER_QUOTA = 256;
   private static final int MIN_SAMPLE_INTERVAL_BYTES = 4 << 10;
@@ -31,6 +33,7 @@ final class PartitionQuota {
   private final BacklogSamples samples;
   private final InboxQuota inboxQuota;
   private final Streams streams;
+  private final long minFullKeyBytes;
 
   PartitionQuota(LeaderContext context, InboxQuota inboxQuota, Streams streams) {
     this.context = context;
@@ -40,6 +43,8 @@ final class PartitionQuota {
     long intervalBytes =
         Math.max(
             MIN_SAMPLE_INTERVAL_BYTES, context.settings().maxBacklogBytes() / SAMPLES_PER_QUOTA);
+    minFullKeyBytes =
+        Math.max(2 * intervalBytes, context.settings().maxBacklogBytes() / MIN_FULL_KEY_DIVISOR);
     samples.startSampling(
         () ->
             context.host().getPlacement().formatVersion() >= FormatVersions.BACKLOG_SAMPLES
@@ -47,20 +52,17 @@ final class PartitionQuota {
                 : 0);
   }
 
+  /** Throws the refusal that new input for some key would get. */
   void checkCapacity() {
-    checkCapacity(/* isRepeat= */ () -> false, /* addsKey= */ () -> true, List.of());
+    checkCapacity(/* isRepeat= */ () -> false, /* addsKey= */ () -> true, samples.listOwners());
   }
 
   /** A repeated input adds nothing to the backlog, but still needs memory and disk space. */
-  void checkCapacity(BooleanSupplier isRepeat, BooleanSupplier addsKey, List<KeyId> keyIds) {
+  void checkCapacity(BooleanSupplier isRepeat, BooleanSupplier addsKey, Collection<KeyId> keyIds) {
     context.checkUnsentResponses(/* isRead= */ false);
-    long backlogBytes = context.journal().getHeader().backlogBytes;
-    if (backlogBytes >= context.settings().maxBacklogBytes()
-        && !isRepeat.getAsBoolean()
-        && !isFilledByOtherKeys(keyIds)) {
-      throw createRefusal(
-          "holds a backlog of %d bytes, and its quota is %d"
-              .formatted(backlogBytes, context.settings().maxBacklogBytes()));
+    String condition = describeFullBacklog(keyIds);
+    if (condition != null && !isRepeat.getAsBoolean()) {
+      throw createRefusal(condition);
     }
     PartitionShortage shortage = context.host().getShortage();
     if (shortage != null
@@ -73,7 +75,7 @@ final class PartitionQuota {
   /** Refuses messages while no handler runs. Their sender keeps them, and tries again. */
   void checkMessageCapacity() {
     if (areHandlersStopped()) {
-      checkCapacity();
+      checkCapacity(/* isRepeat= */ () -> false, /* addsKey= */ () -> true, List.of());
     }
   }
 
@@ -82,17 +84,31 @@ final class PartitionQuota {
     return shortage != null && shortage.stopsHandlers();
   }
 
-  /** Returns whether the quota is reached only by what other keys hold beyond their shares. */
-  private boolean isFilledByOtherKeys(List<KeyId> keyIds) {
+  /** Returns why the backlog has no room for input to all of {@code keyIds}, or null if it has. */
+  private @Nullable String describeFullBacklog(Collection<KeyId> keyIds) {
+    long backlogBytes = context.journal().getHeader().backlogBytes;
     long maxBytes = context.settings().maxBacklogBytes();
-    long shareBytes = Math.max(MIN_SAMPLE_INTERVAL_BYTES, maxBytes / KEY_SHARE_DIVISOR);
-    long excessBytes =
-        samples.listEstimates().stream()
-            .mapToLong(byteCount -> Math.max(0, byteCount - shareBytes))
-            .sum();
-    return !keyIds.isEmpty()
-        && context.journal().getHeader().backlogBytes - excessBytes < maxBytes
-        && keyIds.stream().allMatch(keyId -> samples.estimateBytes(keyId) < shareBytes);
+    if (backlogBytes >= maxBytes) {
+      return describeBacklog();
+    }
+    long freeBytes = maxBytes - backlogBytes;
+    if (backlogBytes / FULL_KEY_FACTOR < freeBytes) {
+      return null;
+    }
+    for (KeyId keyId : keyIds) {
+      long keyBytes = samples.estimateBytes(keyId);
+      if (keyBytes >= Math.max(minFullKeyBytes, FULL_KEY_FACTOR * freeBytes)) {
+        return "%s; the rest is reserved for other keys than %s, which has about %d bytes of emits, messages, open calls and dead letters"
+            .formatted(describeBacklog(), keyId, keyBytes);
+      }
+    }
+    return null;
+  }
+
+  private String describeBacklog() {
+    return "holds a backlog of %d bytes, and its quota is %d"
+        .formatted(
+            context.journal().getHeader().backlogBytes, context.settings().maxBacklogBytes());
   }
 
   private RequestException createRefusal(String condition) {

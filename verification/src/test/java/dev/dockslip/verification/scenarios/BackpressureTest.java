@@ -19,6 +19,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** At a quota, external input is refused, and everything that frees space continues. */
 class BackpressureTest extends SimulatedScenario {
@@ -26,11 +28,15 @@ class BackpressureTest extends SimulatedScenario {
   private static final Request SINGLE_EVENT =
       new Request.SubmitEvent(0, "item", "refused", "id", new byte[1], 0);
 
-  @Test
-  void laggingSubscriptionRefusesInputByNameAndLosesNoEmit() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laggingSubscriptionRefusesInputByNameAndLosesNoEmit(boolean hasNewestFormat) {
     limitBacklog(QUOTA_BYTES);
     startsConsumer = false;
     startCluster();
+    if (hasNewestFormat) {
+      waitUntilNewestFormat();
+    }
     List<String> events = createNames("x".repeat(1_000), 70);
     awaitProcessed(events.stream().map(event -> submitEvent("key", event)).toList());
 

@@ -16,6 +16,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A repeated input is answered with its current outcome. */
 class RepeatedInputTest extends SimulatedScenario {
@@ -172,11 +174,15 @@ class RepeatedInputTest extends SimulatedScenario {
     assertThat(positions).as("positions after the retention").isEmpty();
   }
 
-  @Test
-  void repeatsAreAnsweredAtTheBacklogQuota() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatsAreAnsweredAtTheBacklogQuota(boolean hasNewestFormat) {
     startsConsumer = false;
     limitBacklog(100_000);
     startCluster();
+    if (hasNewestFormat) {
+      waitUntilNewestFormat();
+    }
     submitSingleEvent();
     submitFirstPosition();
     processEvent("large", createRandomText(200_000));

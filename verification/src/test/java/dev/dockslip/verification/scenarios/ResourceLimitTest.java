@@ -10,7 +10,6 @@ import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
 import dev.dockslip.engine.NodeSettings;
 import dev.dockslip.engine.spi.AttemptResult;
-import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.Placement.MemberState;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Request;
@@ -246,16 +245,19 @@ class ResourceLimitTest extends SimulatedScenario {
             new Request.SubmitEvent(0, ITEMS.name(), "noisy", "id", new byte[1], 0),
             ErrorCode.OVERLOADED,
             "its quota is");
+    assertThat(readPartitionStatus().inputRefusal()).contains("item/noisy");
   }
 
   @Test
-  void keysThatFillTheBacklogInTurnStayBelowTwiceTheQuota() {
+  void keysThatFillTheBacklogInTurnStopAtTheQuota() {
     var _ = fillBacklogWithOneKey("emit");
     for (String key : createNames("noisy", 10)) {
       var _ = submitLargeEvents(key);
     }
 
-    assertThat(readPartitionStatus().backlogBytes()).isBetween(96L << 10, 128L << 10);
+    // The last event that is admitted can exceed the quota by its own emit.
+    assertThat(readPartitionStatus().backlogBytes()).isBetween(64L << 10, (64L << 10) + 1_100);
+    connectToLeader().assertRefused(NEW_KEY_EVENT, ErrorCode.OVERLOADED, "its quota is");
     startConsumer();
     pollUntil("the backlog has drained", () -> readPartitionStatus().backlogBytes() == 0);
   }
@@ -267,6 +269,25 @@ class ResourceLimitTest extends SimulatedScenario {
         fillBacklogWithOneKey("emit")
             .trySubmit(Submission.of(ITEMS, "quiet", "event"))
             .orElseThrow();
+    runFor(Duration.ofSeconds(10));
+
+    assertThat(outcome.isDone()).as("the input of another key is processed").isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "K7", message = "the input of another key is processed")
+  void timersOfOneKeyDoNotBlockAnother() {
+    timerHandler =
+        (context, timer) -> {
+          context.emit(LOG, "x".repeat(1_000));
+          context.timers().set(timer.name(), Duration.ofMillis(50));
+        };
+    var _ = fillBacklogWithOneKey("emit");
+    eventHandler = (context, _) -> context.timers().set("periodic", Duration.ofMillis(50));
+    processEvent("periodic", "event");
+    runFor(Duration.ofSeconds(10));
+
+    var outcome = submitEvent("quiet", "event");
     runFor(Duration.ofSeconds(10));
 
     assertThat(outcome.isDone()).as("the input of another key is processed").isTrue();
@@ -286,10 +307,9 @@ class ResourceLimitTest extends SimulatedScenario {
           }
         };
     startCluster();
-    waitUntil(
-        "the format is raised", () -> client.getPlacement().formatVersion() == FormatVersions.MAX);
+    waitUntilNewestFormat();
     Producer noisyProducer = submitLargeEvents("noisy");
-    assertThat(readPartitionStatus().backlogBytes()).isGreaterThanOrEqualTo(64 << 10);
+    assertThat(readPartitionStatus().backlogBytes()).isBetween(48L << 10, 56L << 10);
     return noisyProducer;
   }
 

@@ -275,6 +275,11 @@ abstract class SimulatedScenario {
         "all nodes are ready", () -> cluster.getNodes().stream().allMatch(SimulatedNode::isReady));
   }
 
+  void waitUntilNewestFormat() {
+    waitUntil(
+        "the format is raised", () -> client.getPlacement().formatVersion() == FormatVersions.MAX);
+  }
+
   <T> T awaitResult(CompletableFuture<T> future) {
     waitUntil("the operation completes", future::isDone);
     return future.join();
