@@ -11,6 +11,9 @@ final class Attempt {
   /** Whether the call was taken from the back of its queue. */
   final boolean wasNewest;
 
+  /** Whether {@link SlotReserve} counts the attempt as one that may time out. */
+  boolean isRestricted;
+
   /** The time at which the request was passed to the transport. */
   long startNanos;
 

@@ -26,8 +26,11 @@ final class LiveCallOrder {
   }
 
   boolean prefersNewest(long nowNanos) {
-    return oldestCount >= maxOldestCount
-        && timeoutTimes.size() == minTimeoutCount
+    return oldestCount >= maxOldestCount && hasManyTimeouts(nowNanos);
+  }
+
+  boolean hasManyTimeouts(long nowNanos) {
+    return timeoutTimes.size() == minTimeoutCount
         && nowNanos - timeoutTimes.element() < windowNanos;
   }
 

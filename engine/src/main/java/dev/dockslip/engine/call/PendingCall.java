@@ -1,5 +1,7 @@
 package dev.dockslip.engine.call;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.api.Application;
 import dev.dockslip.engine.invocation.CallRequest;
 import dev.dockslip.engine.spi.AttemptResult;
@@ -38,6 +40,9 @@ public final class PendingCall {
 
   /** Whether the last attempt has failed after more than half of its timeout. */
   volatile boolean hasFailedSlowly;
+
+  /** Whether the next attempt has {@link Priority#DEFERRED}. */
+  boolean isDeferred;
 
   /** The attempts before the call was evicted from memory. */
   private long earlierAttemptCount;
@@ -133,12 +138,23 @@ public final class PendingCall {
     this.maxProcessingTime = maxProcessingTime;
   }
 
-  /**
-   * Returns whether the call has failed, and awaits neither a refusal nor a quarantine.
-   * Thread-safe.
-   */
+  /** Returns whether the call has failed, and awaits no quarantine. Thread-safe. */
   public boolean isEvictable() {
-    return !lastFailure.isEmpty() && !isSuspect && firstRefusalNanos == null;
+    return !lastFailure.isEmpty() && !isSuspect;
+  }
+
+  /** Returns null if no refusal was deferred. Requires that the attempts have stopped. */
+  public @Nullable RefusalWait getRefusalWait() {
+    Long refusalNanos = firstRefusalNanos;
+    return refusalNanos == null
+        ? null
+        : new RefusalWait(requireNonNull(lastAmbiguityNanos), refusalNanos, nextAttemptNanos);
+  }
+
+  /** Replaces what {@link #markInherited} has assumed, because {@code wait} includes that. */
+  public void restoreRefusalWait(RefusalWait wait) {
+    lastAmbiguityNanos = wait.ambiguityNanos();
+    firstRefusalNanos = wait.firstRefusalNanos();
   }
 
   public boolean hasFailedSlowly() {
@@ -218,6 +234,8 @@ public final class PendingCall {
       return hasFailedSlowly ? Priority.HANGING : Priority.FAILING;
     } else if (hasFailedSlowly) {
       return Priority.TIMED_OUT;
+    } else if (isDeferred) {
+      return Priority.DEFERRED;
     }
     return isBacklog ? Priority.BACKLOG : Priority.LIVE;
   }

@@ -24,6 +24,8 @@ final class ServiceLimiter {
   private final Limit failingLimit;
   private final Limit hangingLimit;
   private int timedOutSlotCount;
+  private int deferredSlotCount;
+  private int restrictedSlotCount;
   private long consecutiveFailureCount;
   private long lastFailureNanos;
 
@@ -35,15 +37,19 @@ final class ServiceLimiter {
     hangingLimit = new Limit(Math.max(1, failingSlotCount - Math.ceilDiv(failingSlotCount, 4)));
   }
 
-  /** Returns how many more attempts of {@code priority} may start. */
-  int countFreeSlots(Priority priority, long nowNanos) {
-    int slowSlotCount = timedOutSlotCount + hangingLimit.usedSlotCount;
+  /** Returns how many more attempts of {@code priority} may start. See {@link SlotReserve}. */
+  int countFreeSlots(Priority priority, boolean isRestricted, long nowNanos) {
+    int slowSlotCount =
+        isRestricted
+            ? timedOutSlotCount + deferredSlotCount + hangingLimit.usedSlotCount
+            : restrictedSlotCount;
     return switch (priority) {
       case LIVE, BACKLOG -> overallLimit.countFreeSlots(slowSlotCount, nowNanos);
       case FAILING ->
           Math.min(
               overallLimit.countFreeSlots(slowSlotCount, nowNanos),
               failingLimit.countFreeSlots(hangingLimit.usedSlotCount, nowNanos));
+      case DEFERRED -> overallLimit.countFreeSlots(0, nowNanos);
       case TIMED_OUT ->
           Math.min(
               overallLimit.countFreeSlots(0, nowNanos),
@@ -57,12 +63,12 @@ final class ServiceLimiter {
     };
   }
 
-  void acquireSlot(Priority priority) {
-    addUsedSlots(priority, 1);
+  void acquireSlot(Attempt attempt) {
+    addUsedSlots(attempt, 1);
   }
 
-  void releaseSlot(Priority priority) {
-    addUsedSlots(priority, -1);
+  void releaseSlot(Attempt attempt) {
+    addUsedSlots(attempt, -1);
   }
 
   /** Returns whether {@code maxConcurrency} consecutive attempts of any priority have failed. */
@@ -91,16 +97,19 @@ final class ServiceLimiter {
     lastFailureNanos = nowNanos;
     Limit limit =
         switch (priority) {
-          case LIVE, BACKLOG, TIMED_OUT -> overallLimit;
+          case LIVE, BACKLOG, DEFERRED, TIMED_OUT -> overallLimit;
           case FAILING -> failingLimit;
           case HANGING -> hangingLimit;
         };
     (isProbing() ? overallLimit : limit).removeSlot(nowNanos);
   }
 
-  private void addUsedSlots(Priority priority, int count) {
+  private void addUsedSlots(Attempt attempt, int count) {
+    Priority priority = attempt.priority;
+    restrictedSlotCount += attempt.isRestricted ? count : 0;
     overallLimit.usedSlotCount += count;
     timedOutSlotCount += priority == Priority.TIMED_OUT ? count : 0;
+    deferredSlotCount += priority == Priority.DEFERRED ? count : 0;
     hangingLimit.usedSlotCount += priority == Priority.HANGING ? count : 0;
     if (priority == Priority.FAILING || priority == Priority.HANGING) {
       failingLimit.usedSlotCount += count;

@@ -62,9 +62,13 @@ final class ServiceQueue {
   /** A shorter {@code Retry-After} is not worth a write: a failover takes about as long. */
   private static final long MIN_STORED_DELAY_MILLIS = 2_000;
 
+  /** Calls that are submitted within this fraction of the timeout count as one burst. */
+  private static final int BURST_TIMEOUT_DIVISOR = 100;
+
   private final Application.ServiceBinding service;
   private final ServiceLimiter limiter;
   private final LiveCallOrder liveOrder;
+  private final SlotReserve slotReserve;
   private final BacklogPacer pacer;
   private final PermitHolder livePermits;
   private final PermitHolder backlogPermits;
@@ -116,6 +120,7 @@ final class ServiceQueue {
     pacer = new BacklogPacer(metrics, MIN_DRAIN_RATE, eventLoop.getNanoTime());
     limiter = new ServiceLimiter(service.policy());
     liveOrder = new LiveCallOrder(service.policy());
+    slotReserve = new SlotReserve(service.policy());
     livePermits = new PermitHolder(service, /* isBacklog= */ false, network);
     backlogPermits = new PermitHolder(service, /* isBacklog= */ true, network);
     this.eventLoop = eventLoop;
@@ -292,7 +297,32 @@ final class ServiceQueue {
 
   /** While the limiter probes, the newest calls are at the front of their queues. */
   private boolean prefersNewest(Priority priority, long nowNanos) {
-    return priority == Priority.LIVE && !limiter.isProbing() && liveOrder.prefersNewest(nowNanos);
+    return priority == Priority.LIVE
+        && !limiter.isProbing()
+        && (liveOrder.prefersNewest(nowNanos)
+            || (liveOrder.hasManyTimeouts(nowNanos) && !slotReserve.allowsRestrictedAttempt()));
+  }
+
+  /**
+   * After many timeouts, calls that have queued up without an attempt are likely to time out too.
+   */
+  private boolean isRestricted(PendingCall call, long nowNanos) {
+    return call.getPriority().isLikelyToTimeOut()
+        || (liveOrder.hasManyTimeouts(nowNanos)
+            && call.getPriority() != Priority.FAILING
+            && call.getAttemptCount() == 0
+            && isOld(call, nowNanos));
+  }
+
+  private boolean mayUseSlot(PendingCall call, long nowNanos) {
+    if (!isRestricted(call, nowNanos)) {
+      return true;
+    }
+    Priority priority = call.getPriority();
+    return slotReserve.allowsRestrictedAttempt()
+        && (!priority.isLikelyToTimeOut()
+            || !liveOrder.hasManyTimeouts(nowNanos)
+            || slotReserve.hasSpareSlot(priority, getDueCalls(Priority.LIVE).size()));
   }
 
   /** Returns the priority whose call starts next, or null if none can. */
@@ -323,13 +353,17 @@ final class ServiceQueue {
         prefersNewest(priority, nowNanos)
             ? getDueCalls(priority).reversed()
             : getDueCalls(priority);
-    int slotCount = limiter.countFreeSlots(priority, nowNanos);
-    while (slotCount > 0 && !calls.isEmpty()) {
+    while (!calls.isEmpty()) {
       PendingCall call = calls.element();
-      if (endIfObsolete(call, nowNanos)) {
+      int slotCount = limiter.countFreeSlots(priority, isRestricted(call, nowNanos), nowNanos);
+      if (slotCount <= 0) {
+        return false;
+      } else if (endIfObsolete(call, nowNanos)) {
         calls.remove();
       } else if (!isSendable(call, nowNanos)) {
         delayCall(calls.remove(), RECHECK_DELAY_MILLIS);
+      } else if (!mayUseSlot(call, nowNanos)) {
+        return false;
       } else if (!responseBudget.allowsAttempt(sentAttempts.size() + countUnsentAttempts())) {
         return false;
       } else if (isOld(call, nowNanos) && !pacer.hasToken(nowNanos)) {
@@ -394,8 +428,10 @@ final class ServiceQueue {
   }
 
   private void startAttempt(Attempt attempt) {
-    limiter.acquireSlot(attempt.priority);
+    attempt.isRestricted = isRestricted(attempt.call, eventLoop.getNanoTime());
+    limiter.acquireSlot(attempt);
     liveOrder.countAttempt(attempt, 1);
+    slotReserve.countAttempt(attempt, 1);
     pacer.takeToken();
     AttemptMarker marker = attempt.call.marker;
     if (marker == null) {
@@ -439,8 +475,9 @@ final class ServiceQueue {
   }
 
   private void releaseSlot(Attempt attempt) {
-    limiter.releaseSlot(attempt.priority);
+    limiter.releaseSlot(attempt);
     liveOrder.countAttempt(attempt, -1);
+    slotReserve.countAttempt(attempt, -1);
   }
 
   private void sendAttempt(Attempt attempt) {
@@ -467,10 +504,16 @@ final class ServiceQueue {
     PendingCall call = attempt.call;
     long nowNanos = eventLoop.getNanoTime();
     call.hasFailedSlowly = nowNanos - attempt.startNanos > call.getTimeout().toNanos() / 2;
+    call.isDeferred = false;
     if (call.hasFailedSlowly
-        && attempt.priority == Priority.LIVE
+        && (attempt.priority == Priority.LIVE
+            || attempt.priority == Priority.BACKLOG
+            || attempt.priority == Priority.DEFERRED)
         && result instanceof AttemptResult.Ambiguous) {
       liveOrder.recordTimeout(nowNanos);
+      if (liveOrder.hasManyTimeouts(nowNanos)) {
+        deferBurst(call);
+      }
     }
     switch (result) {
       case AttemptResult.Definite _, AttemptResult.Refused _ -> limiter.onAnswer();
@@ -509,6 +552,22 @@ final class ServiceQueue {
       }
     }
     responseBudget.endAttempt(attempt);
+  }
+
+  /**
+   * Defers the oldest live calls if they arrived with {@code timedOutCall}. Their order is
+   * reversed, since the last has the least in common with it.
+   */
+  private void deferBurst(PendingCall timedOutCall) {
+    long burstNanos = timedOutCall.getTimeout().toNanos() / BURST_TIMEOUT_DIVISOR;
+    Queue<PendingCall> calls = getDueCalls(Priority.LIVE);
+    List<PendingCall> burst = new ArrayList<>();
+    while (!calls.isEmpty()
+        && Math.abs(calls.element().submitNanos - timedOutCall.submitNanos) <= burstNanos) {
+      calls.element().isDeferred = true;
+      burst.add(calls.remove());
+    }
+    burst.reversed().forEach(this::enqueueCall);
   }
 
   /** The first probe is the newest call, as in {@link #submitCall}. */

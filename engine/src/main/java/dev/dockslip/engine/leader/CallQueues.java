@@ -6,6 +6,7 @@ import dev.dockslip.api.Application;
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.engine.call.CallOrigin;
 import dev.dockslip.engine.call.PendingCall;
+import dev.dockslip.engine.call.RefusalWait;
 import dev.dockslip.engine.invocation.CallRequest;
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.KeyId;
@@ -338,7 +339,7 @@ final class CallQueues {
     }
 
     private void reloadCall(long sequence, StoredCall call) {
-      if (Math.min(call.attempts().retryTime(), call.deadline()) > context.clock().getTime()) {
+      if (isDelayed(call)) {
         evictedCalls.requestAnotherScan();
       } else if (!call.isStopped()) {
         PendingCall pendingCall = addToWindow(sequence, results.addMissingVersion(call));
@@ -348,10 +349,24 @@ final class CallQueues {
       }
     }
 
+    private boolean isDelayed(StoredCall call) {
+      long now = context.clock().getTime();
+      RefusalWait wait = call.attempts().refusalWait();
+      return call.deadline() > now
+          && (call.attempts().retryTime() > now
+              || (wait != null && wait.nextAttemptNanos() - context.clock().getNanoTime() > 0));
+    }
+
     private void resumeCall(long sequence, StoredCall call) {
       submittedSequence = sequence;
       if (!call.isStopped() && !activeCalls.containsKey(sequence)) {
-        PendingCall pendingCall = addToWindow(sequence, results.addMissingVersion(call));
+        // Every inherited call passes here before this leader can evict it.
+        StoredCall.Attempts attempts =
+            sequence <= lastInheritedSequence
+                ? call.attempts().withRefusalWait(null)
+                : call.attempts();
+        PendingCall pendingCall =
+            addToWindow(sequence, results.addMissingVersion(call.withAttempts(attempts)));
         pendingCall.markResumed(spilledCount);
         spilledCount = 0;
         context.host().submitCall(pendingCall);
@@ -401,7 +416,8 @@ final class CallQueues {
       return new StoredCall.Attempts(
           inheritedAttempts.count() + pendingCall.getAttemptCount(),
           lastError.isEmpty() ? inheritedAttempts.lastError() : lastError,
-          pendingCall.getRetryTime());
+          pendingCall.getRetryTime(),
+          /* refusalWait= */ null);
     }
 
     /** Adds the start time and the {@link Table#CALL_BY_KEY} row, which format 1 lacks. */
@@ -485,7 +501,7 @@ final class CallQueues {
       if (sequence <= queue.evictedCalls.getLastSequence() && call.attempts().count() > 0) {
         queue.evictedCalls.restoreCall(
             newCall,
-            call.attempts().count(),
+            call.attempts(),
             context.services().getMaxProcessingTime(call.request().service(), call.origin()));
       } else if (sequence > lastInheritedSequence) {
         newCall.setRenewalCallback(() -> host.post(this::renewDeadline));
@@ -517,7 +533,8 @@ final class CallQueues {
     }
 
     private void finishStop() {
-      updateRow(call -> call.withAttempts(getAttempts()));
+      RefusalWait wait = isEvicting ? pendingCall.getRefusalWait() : null;
+      updateRow(call -> call.withAttempts(getAttempts().withRefusalWait(wait)));
       if (isEvicting) {
         queue.evictedCalls.addCall(sequence, pendingCall);
       }

@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What one stored queue knows of the failing calls that have left its window. Its size is constant,
- * so every call returns with the latest ambiguity of any of them. Cyclic scans find their rows.
+ * so a call returns with the latest ambiguity of any of them, unless its row has its own. Cyclic
+ * scans find their rows.
  */
 final class EvictedCalls {
   private static final long NO_SCAN = 0;
@@ -29,11 +30,14 @@ final class EvictedCalls {
     }
   }
 
-  /** Gives {@code call} the state of its {@code attemptCount} attempts before its eviction. */
-  void restoreCall(PendingCall call, long attemptCount, Duration maxProcessingTime) {
-    call.markReloaded(attemptCount, hasFailedSlowly);
+  /** Gives {@code call} the state of the {@code attempts} before its eviction. */
+  void restoreCall(PendingCall call, StoredCall.Attempts attempts, Duration maxProcessingTime) {
+    call.markReloaded(attempts.count(), hasFailedSlowly);
     if (lastAmbiguityNanos != null && !call.isAtMostOnce()) {
       call.markInherited(lastAmbiguityNanos, maxProcessingTime);
+    }
+    if (attempts.refusalWait() != null) {
+      call.restoreRefusalWait(attempts.refusalWait());
     }
   }
 

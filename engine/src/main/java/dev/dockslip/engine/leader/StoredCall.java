@@ -1,6 +1,7 @@
 package dev.dockslip.engine.leader;
 
 import dev.dockslip.engine.call.CallOrigin;
+import dev.dockslip.engine.call.RefusalWait;
 import dev.dockslip.engine.invocation.CallRequest;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.Table;
@@ -38,14 +39,15 @@ record StoredCall(
    * The attempts that have started, and why the last finished one had no definite result.
    *
    * @param retryTime the epoch milliseconds until which the service has asked to wait, or 0
+   * @param refusalWait set if the call was evicted while its refusal did not count yet
    */
-  record Attempts(long count, String lastError, long retryTime) {
+  record Attempts(long count, String lastError, long retryTime, @Nullable RefusalWait refusalWait) {
     static final Attempts NONE = new Attempts(0, "");
 
     private static final int MAX_ERROR_LENGTH = 500;
 
     Attempts(long count, String lastError) {
-      this(count, lastError, 0);
+      this(count, lastError, 0, null);
     }
 
     Attempts {
@@ -53,6 +55,10 @@ record StoredCall(
           lastError.length() > MAX_ERROR_LENGTH
               ? lastError.substring(0, MAX_ERROR_LENGTH)
               : lastError;
+    }
+
+    Attempts withRefusalWait(@Nullable RefusalWait newWait) {
+      return new Attempts(count, lastError, retryTime, newWait);
     }
   }
 
@@ -73,7 +79,11 @@ record StoredCall(
             reader.hasRemaining() ? CallOrigin.readFrom(reader) : CallOrigin.UNKNOWN);
     return reader.hasRemaining()
         ? call.withAttempts(
-            new Attempts(call.attempts.count(), call.attempts.lastError(), reader.readVarint()))
+            new Attempts(
+                call.attempts.count(),
+                call.attempts.lastError(),
+                reader.readVarint(),
+                reader.hasRemaining() ? RefusalWait.readFrom(reader) : null))
         : call;
   }
 
@@ -84,6 +94,9 @@ record StoredCall(
     writeOptionalTime(waitEndTime, writer);
     writeOptionalTime(stopTime, writer);
     origin.writeTo(writer.writeVarint(attempts.count()).writeString(attempts.lastError()));
+    if (attempts.refusalWait() != null) {
+      return attempts.refusalWait().writeTo(writer.writeVarint(attempts.retryTime()));
+    }
     return attempts.retryTime() == 0 ? writer : writer.writeVarint(attempts.retryTime());
   }
 

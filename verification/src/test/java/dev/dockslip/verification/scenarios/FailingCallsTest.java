@@ -2,8 +2,10 @@ package dev.dockslip.verification.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.api.CallRefusedException;
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -57,7 +59,7 @@ class FailingCallsTest extends SimulatedScenario {
   }
 
   @ParameterizedTest
-  @CsvSource({"256, 64", "1500, 64", "200, 32", "3000, 1024"})
+  @CsvSource({"256, 64", "1500, 64", "200, 8", "200, 32", "3000, 1024"})
   void severalRoundsOfFirstAttemptsDelayHealthyCallsByOneTimeoutAtMost(
       int failingCount, int maxConcurrency) {
     paymentPolicy = ServicePolicy.DEFAULT.withMaxConcurrency(maxConcurrency);
@@ -66,6 +68,43 @@ class FailingCallsTest extends SimulatedScenario {
     assertThat(measureHealthyCalls("first", Duration.ofMillis(300)).getLast())
         .as("longest latency")
         .isLessThan(paymentPolicy.timeout().plusSeconds(1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8, 0", "8, 20", "64, 0", "64, 2"})
+  void burstThatTimesOutDelaysNoCallAfterItsFirstTimeout(int maxConcurrency, int intervalMillis) {
+    paymentPolicy = ServicePolicy.DEFAULT.withMaxConcurrency(maxConcurrency);
+    startFailingCalls(0, null);
+    for (String key : createNames("failing", 25 * maxConcurrency)) {
+      var _ = submitEvent(key, "failing");
+      runFor(Duration.ofMillis(intervalMillis));
+    }
+    runFor(paymentPolicy.timeout().dividedBy(2));
+
+    List<Duration> latencies = measureHealthyCalls("first", Duration.ofMillis(300));
+
+    // At most a tenth of the calls arrive before the first timeout.
+    assertThat(latencies.get(HEALTHY_CALL_COUNT * 85 / 100))
+        .as("85th percentile")
+        .isLessThan(LATENCY.multipliedBy(2));
+    assertThat(latencies.getLast()).isLessThan(paymentPolicy.timeout());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8, 4", "64, 32", "64, 48", "1024, 768"})
+  void steadyTimeoutsWithinMaxConcurrencyDelayNoOtherCalls(
+      int maxConcurrency, int countPerTimeout) {
+    assertThat(measureDuringSteadyTimeouts(maxConcurrency, countPerTimeout))
+        .as("longest latency")
+        .isLessThan(LATENCY.multipliedBy(2));
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "K16", message = "longest latency")
+  void steadyTimeoutsBeyondMaxConcurrencyDelayNoOtherCalls() {
+    assertThat(measureDuringSteadyTimeouts(/* maxConcurrency= */ 64, /* countPerTimeout= */ 70))
+        .as("longest latency")
+        .isLessThan(LATENCY.multipliedBy(2));
   }
 
   @ParameterizedTest
@@ -172,6 +211,52 @@ class FailingCallsTest extends SimulatedScenario {
     assertThat(keys).flatMap(key -> readKey(key).openCalls()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, false", "300, false", "0, true"})
+  void callsThatWaitForARefusalBlockNoOthersAndAreRefused(int failingCount, boolean failsOver) {
+    nodeSettings = nodeSettings.withMaxBufferBytes(1 << 20);
+    startFailingCalls(failingCount, RecordingServices.UNAVAILABLE);
+    Map<String, Instant> failureTimes = new HashMap<>();
+    services.responder =
+        attempt -> {
+          if (attempt.request().equals("healthy")) {
+            return RecordingServices.answerWithIndex(attempt);
+          }
+          return attempt.request().equals("failing")
+                  || failureTimes.putIfAbsent(attempt.request(), getTrueTime()) == null
+              ? RecordingServices.UNAVAILABLE
+              : new AttemptResult.Refused(400, new byte[0]);
+        };
+    List<String> keys = createNames("refused", 600);
+    Map<String, Duration> waits = new HashMap<>();
+    eventHandler =
+        (context, event) -> {
+          try {
+            context.call("hold", PAYMENTS, event);
+          } catch (CallRefusedException _) {
+            waits.put(event, Duration.between(failureTimes.get(event), getTrueTime()));
+          }
+        };
+    for (String key : keys) {
+      var _ = submitEvent(key, key);
+      runFor(Duration.ofMillis(100));
+    }
+
+    var _ = measureHealthyCalls("first", Duration.ofMillis(100));
+    assertThat(measureHealthyCalls("second", Duration.ofMillis(50)).getLast())
+        .isLessThan(LATENCY.multipliedBy(2));
+
+    if (failsOver) {
+      // The successor must assume that each call had an attempt in flight.
+      failureTimes.replaceAll((_, _) -> getTrueTime());
+      findLeader().losePower();
+    }
+    Duration maxProcessingTime = paymentPolicy.maxProcessingTime();
+    simulator.runUntil(() -> waits.size() == keys.size(), maxProcessingTime.multipliedBy(2));
+    assertThat(waits).hasSameSizeAs(keys);
+    assertThat(Collections.min(waits.values())).isGreaterThanOrEqualTo(maxProcessingTime);
+  }
+
   @Test
   void evictedAtMostOnceCallIsSentAgainIfItHadNoEffect() {
     paymentPolicy = ServicePolicy.DEFAULT.withAtMostOnceDelivery();
@@ -218,6 +303,22 @@ class FailingCallsTest extends SimulatedScenario {
     for (String key : createNames("failing", failingCount)) {
       var _ = submitEvent(key, "failing");
     }
+  }
+
+  /** Returns the longest latency of healthy calls, while calls that time out keep arriving. */
+  private Duration measureDuringSteadyTimeouts(int maxConcurrency, int countPerTimeout) {
+    paymentPolicy = ServicePolicy.DEFAULT.withMaxConcurrency(maxConcurrency);
+    startFailingCalls(0, null);
+    long intervalNanos = paymentPolicy.timeout().toNanos() / countPerTimeout;
+    for (int index = 0; index < 6 * countPerTimeout; index++) {
+      String key = "failing" + index;
+      simulator.schedule(
+          index * intervalNanos,
+          () -> {
+            var _ = submitEvent(key, "failing");
+          });
+    }
+    return measureHealthyCalls("first", Duration.ofMillis(300)).getLast();
   }
 
   /** Returns the sorted latencies of calls that start {@code interval} apart. */
