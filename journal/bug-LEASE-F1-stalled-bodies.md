@@ -7,7 +7,13 @@
 **Fix.** An uncompressed response with a `Content-Length` reserves only that. The bytes are counted before the head is parsed, so the
 reservation is lowered afterwards.
 
-**Test.** `ServiceQueueTest.stalledResponsesReserveOnlyTheirAnnouncedSizes`. **Cost.** None measured.
+Chunked and compressed responses, and those that announce a large size, still reserved up to 1 MiB. Each response now reserves in
+doubling steps while a quarter of the pool is free, and its full size only after that. The steps do not count against the service's
+minimum share, so incomplete responses cannot wait for each other.
 
-**Open.** Chunked and compressed responses still reserve 1 MiB: `stalledResponsesOfUnknownSizeDelayNoOthers` is an expected failure.
-Growing reservations were not tried, because incomplete responses could then fill the pool and wait for each other.
+**Rejected.** A second budget for incomplete responses, shared by the JVM, would have added 1/32 of the heap.
+
+**Tests.** `ServiceQueueTest.stalledResponsesReserveOnlyTheirAnnouncedSizes`, `stalledResponsesOfUnknownSizeDelayNoOthers` and
+`partialResponsesThatExhaustTheirMemoryStillFinish`; `PartialResponseTest`.
+
+**Cost.** Stalled bodies whose received bytes really take 3/8 of the pool can still delay other responses above 8 KiB.

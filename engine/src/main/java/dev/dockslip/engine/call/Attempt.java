@@ -32,6 +32,9 @@ final class Attempt {
   /** The size of the reservation. Guarded by this attempt. */
   int maxResponseBytes = Limits.MAX_PAYLOAD_BYTES;
 
+  /** What the pool holds for the response before its full reservation. Guarded by this attempt. */
+  int partialBytes;
+
   volatile boolean isAwaitingMemory;
   volatile boolean hasEnded;
   int chargedBytes;

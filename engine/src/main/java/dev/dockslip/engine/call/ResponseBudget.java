@@ -66,6 +66,23 @@ final class ResponseBudget {
     return attempt.reservation;
   }
 
+  /**
+   * Raises the partial reservation of {@code attempt} to {@code byteCount}, if a quarter of the
+   * pool stays free. That quarter, and the service's minimum share, let incomplete responses
+   * finish. Thread-safe.
+   */
+  boolean tryReservePartially(Attempt attempt, int byteCount) {
+    synchronized (attempt) {
+      int partialBytes = Math.min(byteCount, attempt.maxResponseBytes);
+      long poolBytes = pool.usedBytes().get() + partialBytes - attempt.partialBytes;
+      if (attempt.hasEnded || poolBytes > pool.maxBytes() / 4 * 3) {
+        return false;
+      }
+      setPartialBytes(attempt, partialBytes);
+      return true;
+    }
+  }
+
   /** Lowers the reservation of {@code attempt}, whether or not it is granted. Thread-safe. */
   void limitReservation(Attempt attempt, int byteCount) {
     synchronized (attempt) {
@@ -97,6 +114,7 @@ final class ResponseBudget {
   void endAttempt(Attempt attempt) {
     synchronized (attempt) {
       chargeAttempt(attempt, 0);
+      setPartialBytes(attempt, 0);
       attempt.hasEnded = true;
     }
     if (attempt.isAwaitingMemory) {
@@ -127,12 +145,18 @@ final class ResponseBudget {
   private void completeReservation(Attempt attempt) {
     synchronized (attempt) {
       chargeAttempt(attempt, attempt.maxResponseBytes);
+      setPartialBytes(attempt, 0);
     }
     if (attempt.hasEnded) {
       attempt.reservation.cancel(false);
     } else {
       attempt.reservation.complete(true);
     }
+  }
+
+  private void setPartialBytes(Attempt attempt, int byteCount) {
+    pool.usedBytes().addAndGet((long) byteCount - attempt.partialBytes);
+    attempt.partialBytes = byteCount;
   }
 
   private void addUsedBytes(long byteCount) {

@@ -636,6 +636,11 @@ final class ServiceQueue {
     }
 
     @Override
+    public boolean tryReservePartially(int byteCount) {
+      return responseBudget.tryReservePartially(attempt, byteCount);
+    }
+
+    @Override
     public void limitReservation(int byteCount) {
       responseBudget.limitReservation(attempt, byteCount);
     }

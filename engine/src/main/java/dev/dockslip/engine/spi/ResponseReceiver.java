@@ -14,6 +14,14 @@ public interface ResponseReceiver extends Consumer<AttemptResult> {
     return CompletableFuture.completedFuture(true);
   }
 
+  /**
+   * Reserves {@code byteCount} in all for an incomplete response, if memory is plentiful. After a
+   * result of false, the response needs {@link #reserveMemory}.
+   */
+  default boolean tryReservePartially(int byteCount) {
+    return false;
+  }
+
   /** Lowers the reservation, before or after its request, to the response's announced size. */
   default void limitReservation(int byteCount) {}
 

@@ -14,7 +14,6 @@ import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.protocol.message.PermitMessage;
 import dev.dockslip.protocol.transport.EventLoop;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -111,14 +110,36 @@ class ServiceQueueTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "LEASE-F1", message = "the healthy response may be read")
   void stalledResponsesOfUnknownSizeDelayNoOthers() {
     submitCalls(200, false);
 
-    var reservations =
-        attempts.stream().map(attempt -> attempt.callback().reserveMemory()).toList();
+    assertThat(attempts).allMatch(attempt -> attempt.callback().tryReservePartially(24_000));
 
-    assertThat(reservations.getLast().isDone()).as("the healthy response may be read").isTrue();
+    assertThat(attempts.getLast().callback().reserveMemory().isDone())
+        .as("the healthy response may be read")
+        .isTrue();
+    isLeading = false;
+    advanceClock(1_100);
+    assertThat(responsePool.usedBytes()).hasValue(0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "67108864"})
+  void partialResponsesThatExhaustTheirMemoryStillFinish(long otherServiceBytes) {
+    List<PendingCall> calls =
+        IntStream.range(0, 200).mapToObj(index -> submitCall("live" + index, false)).toList();
+    calls.forEach(PendingCall::markResultCommitted);
+    assertThat(attempts.stream().filter(attempt -> attempt.callback().tryReservePartially(1 << 19)))
+        .hasSize(96);
+    responsePool.usedBytes().addAndGet(otherServiceBytes);
+
+    for (var attempt : attempts) {
+      var _ = attempt.callback().reserveMemory().thenRun(() -> attempt.callback().accept(RESPONSE));
+    }
+    advanceClock(500);
+
+    assertThat(results).hasSize(200);
+    assertThat(responsePool.usedBytes()).hasValue(otherServiceBytes);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.dockslip.api.ResponseClassifier;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.spi.ResponseReceiver;
+import dev.dockslip.protocol.Limits;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -52,6 +53,10 @@ final class HttpServiceConnection extends SimpleChannelInboundHandler<HttpObject
   private @Nullable Future<?> timeoutTask;
   private @Nullable HttpResponseReader response;
   private long receivedBytes;
+
+  /** The bytes that may be received without a further reservation. */
+  private long allowedBytes;
+
   private boolean hasRequestedMemory;
   private boolean isAwaitingMemory;
   private boolean isResponseComplete;
@@ -66,6 +71,7 @@ final class HttpServiceConnection extends SimpleChannelInboundHandler<HttpObject
   void sendRequest(Attempt newAttempt) {
     attempt = newAttempt;
     receivedBytes = 0;
+    allowedBytes = MAX_UNRESERVED_BYTES;
     hasRequestedMemory = false;
     scheduleTimeout(newAttempt, newAttempt.startNanos());
     var _ = channel.writeAndFlush(newAttempt.request(), channel.voidPromise());
@@ -73,7 +79,7 @@ final class HttpServiceConnection extends SimpleChannelInboundHandler<HttpObject
 
   void countReceivedBytes(int byteCount) {
     receivedBytes += byteCount;
-    if (receivedBytes > MAX_UNRESERVED_BYTES) {
+    if (receivedBytes > allowedBytes && !tryReservePartially()) {
       requestMemory();
     }
   }
@@ -135,6 +141,15 @@ final class HttpServiceConnection extends SimpleChannelInboundHandler<HttpObject
         channel
             .eventLoop()
             .schedule(() -> failWithTimeout(current), remainingNanos, TimeUnit.NANOSECONDS);
+  }
+
+  /** Reserves twice the received bytes, so that a response that stalls holds little memory. */
+  private boolean tryReservePartially() {
+    allowedBytes = 2 * receivedBytes;
+    return attempt != null
+        && !hasRequestedMemory
+        && allowedBytes < Limits.MAX_PAYLOAD_BYTES
+        && attempt.callback().tryReservePartially((int) allowedBytes);
   }
 
   /** Stops reading until memory for the response is reserved. */
