@@ -18,7 +18,8 @@ the pool with incomplete responses.
 
 **Tests.** `ServiceQueueTest.uncommittedResponsesDelayFurtherAttempts`, `firstResponsesOfABurstStayWithinTheBudget` and
 `responseThatWaitsForMemoryDoesNotTimeOut`; `ThreadedServiceTransportTest.largeResponseWaitsForItsReservation` and
-`blockedFunctionResumesOnceThereIsMemoryForItsResponse`.
+`blockedFunctionResumesOnceThereIsMemoryForItsResponse`. An independent check found that these pass if the connection keeps
+reading, and added `PartialResponseTest.readingStopsUntilTheReservationIsGranted`.
 
 **Cost and limits.** A service with responses of 1 MiB gets at most 64 concurrent attempts per node. Sockets are read
 16 KiB at a time. A function's timeout continues while it waits, because it could otherwise send its request late.

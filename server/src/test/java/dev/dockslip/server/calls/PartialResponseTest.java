@@ -3,6 +3,7 @@ package dev.dockslip.server.calls;
 import static dev.dockslip.server.Conditions.awaitResult;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.engine.spi.AttemptResult;
@@ -16,6 +17,9 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,6 +46,43 @@ class PartialResponseTest {
             measureReservedBytes(
                 "Content-Length: 60000\r\n\r\n", /* allowsPartialReservation= */ false))
         .isBetween(60_000, 60_200);
+  }
+
+  /** Each response is malformed after its padding, so reading that far would end the attempt. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\nzz\r\n",
+        "Padding: %x%s\r\nContent-Length: zz\r\n\r\n"
+      })
+  void readingStopsUntilTheReservationIsGranted(String template) throws IOException {
+    CompletableFuture<AttemptResult> result = new CompletableFuture<>();
+    CompletableFuture<Boolean> request = new CompletableFuture<>();
+    CompletableFuture<Boolean> grant = new CompletableFuture<>();
+    ResponseReceiver receiver =
+        new ResponseReceiver() {
+          @Override
+          public void accept(AttemptResult attemptResult) {
+            result.complete(attemptResult);
+          }
+
+          @Override
+          public CompletableFuture<?> reserveMemory() {
+            request.complete(true);
+            return grant;
+          }
+        };
+
+    serveResponse(
+        receiver,
+        template.formatted(SENT_BYTES, "x".repeat(SENT_BYTES)),
+        _ -> {
+          awaitResult(request);
+          assertThatThrownBy(() -> result.get(300, TimeUnit.MILLISECONDS))
+              .isInstanceOf(TimeoutException.class);
+          grant.complete(true);
+          assertThat(awaitResult(result)).asString().contains("malformed response");
+        });
   }
 
   private static int measureReservedBytes(String headers, boolean allowsPartialReservation)
@@ -74,6 +115,22 @@ class PartialResponseTest {
             maxBytes = byteCount;
           }
         };
+    serveResponse(
+        receiver,
+        headers + "x".repeat(SENT_BYTES),
+        socket -> {
+          socket.shutdownOutput();
+          awaitResult(reservedBytes);
+        });
+    return reservedBytes.resultNow();
+  }
+
+  /**
+   * Answers an attempt with {@code response} after the status line, and then runs {@code check}.
+   */
+  private static void serveResponse(
+      ResponseReceiver receiver, String response, ThrowingConsumer<Socket> check)
+      throws IOException {
     try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       listener.setSoTimeout(50_000);
       URI uri = URI.create("http://127.0.0.1:" + listener.getLocalPort());
@@ -83,10 +140,8 @@ class PartialResponseTest {
       client.send("id", new byte[0], null, receiver);
       try (Socket socket = listener.accept()) {
         assertThat(socket.getInputStream().read()).isNotNegative();
-        String response = "HTTP/1.1 200 OK\r\n" + headers + "x".repeat(SENT_BYTES);
-        socket.getOutputStream().write(response.getBytes(UTF_8));
-        socket.shutdownOutput();
-        return awaitResult(reservedBytes);
+        socket.getOutputStream().write(("HTTP/1.1 200 OK\r\n" + response).getBytes(UTF_8));
+        check.accept(socket);
       } finally {
         client.close();
       }
