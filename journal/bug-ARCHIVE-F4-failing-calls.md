@@ -13,7 +13,7 @@ handover counts it as attempted.
 
 **Calls that wait for a refusal** first stayed in memory, because the shared time would restart their wait forever. They could
 fill the window for `maxProcessingTime`. Their rows now hold their own times (`RefusalWait`). These are monotonic, so a wrong
-wall clock cannot shorten the wait, and every other leader discards them.
+wall clock cannot shorten the wait, and every other leader ignores them.
 
 **Failed attempt.** Evicting once per second was too slow for a small window. A first failure now triggers it.
 

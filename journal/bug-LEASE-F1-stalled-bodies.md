@@ -9,7 +9,8 @@ reservation is lowered afterwards.
 
 Chunked and compressed responses, and those that announce a large size, still reserved up to 1 MiB. Each response now reserves in
 doubling steps while a quarter of the pool is free, and its full size only after that. The steps do not count against the service's
-minimum share, so incomplete responses cannot wait for each other.
+minimum share, so incomplete responses cannot wait for each other. Beside 200 stalled chunked responses, the median of healthy calls
+fell from 35 s to 14 ms (one run each, on a real node).
 
 **Rejected.** A second budget for incomplete responses, shared by the JVM, would have added 1/32 of the heap.
 

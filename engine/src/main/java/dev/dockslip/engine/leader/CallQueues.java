@@ -343,6 +343,10 @@ final class CallQueues {
         evictedCalls.requestAnotherScan();
       } else if (!call.isStopped()) {
         PendingCall pendingCall = addToWindow(sequence, results.addMissingVersion(call));
+        // This leader has evicted the call, so the times are those of its own clock.
+        if (call.attempts().refusalWait() != null) {
+          pendingCall.restoreRefusalWait(call.attempts().refusalWait());
+        }
         window.markFailing(sequence, call.request().body().length);
         pendingCall.markResumed(/* spilledCount= */ 0);
         context.host().submitCall(pendingCall);
@@ -360,13 +364,7 @@ final class CallQueues {
     private void resumeCall(long sequence, StoredCall call) {
       submittedSequence = sequence;
       if (!call.isStopped() && !activeCalls.containsKey(sequence)) {
-        // Every inherited call passes here before this leader can evict it.
-        StoredCall.Attempts attempts =
-            sequence <= lastInheritedSequence
-                ? call.attempts().withRefusalWait(null)
-                : call.attempts();
-        PendingCall pendingCall =
-            addToWindow(sequence, results.addMissingVersion(call.withAttempts(attempts)));
+        PendingCall pendingCall = addToWindow(sequence, results.addMissingVersion(call));
         pendingCall.markResumed(spilledCount);
         spilledCount = 0;
         context.host().submitCall(pendingCall);
@@ -501,7 +499,7 @@ final class CallQueues {
       if (sequence <= queue.evictedCalls.getLastSequence() && call.attempts().count() > 0) {
         queue.evictedCalls.restoreCall(
             newCall,
-            call.attempts(),
+            call.attempts().count(),
             context.services().getMaxProcessingTime(call.request().service(), call.origin()));
       } else if (sequence > lastInheritedSequence) {
         newCall.setRenewalCallback(() -> host.post(this::renewDeadline));

@@ -30,14 +30,11 @@ final class EvictedCalls {
     }
   }
 
-  /** Gives {@code call} the state of the {@code attempts} before its eviction. */
-  void restoreCall(PendingCall call, StoredCall.Attempts attempts, Duration maxProcessingTime) {
-    call.markReloaded(attempts.count(), hasFailedSlowly);
+  /** Gives {@code call} the state of its {@code attemptCount} attempts before its eviction. */
+  void restoreCall(PendingCall call, long attemptCount, Duration maxProcessingTime) {
+    call.markReloaded(attemptCount, hasFailedSlowly);
     if (lastAmbiguityNanos != null && !call.isAtMostOnce()) {
       call.markInherited(lastAmbiguityNanos, maxProcessingTime);
-    }
-    if (attempts.refusalWait() != null) {
-      call.restoreRefusalWait(attempts.refusalWait());
     }
   }
 
