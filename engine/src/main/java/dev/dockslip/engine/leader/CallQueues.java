@@ -6,6 +6,7 @@ import dev.dockslip.api.Application;
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.engine.call.CallOrigin;
 import dev.dockslip.engine.call.PendingCall;
+import dev.dockslip.engine.call.RefusalWait;
 import dev.dockslip.engine.invocation.CallRequest;
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.KeyId;
@@ -338,14 +339,26 @@ final class CallQueues {
     }
 
     private void reloadCall(long sequence, StoredCall call) {
-      if (Math.min(call.attempts().retryTime(), call.deadline()) > context.clock().getTime()) {
+      if (isDelayed(call)) {
         evictedCalls.requestAnotherScan();
       } else if (!call.isStopped()) {
         PendingCall pendingCall = addToWindow(sequence, results.addMissingVersion(call));
+        // This leader has evicted the call, so the times are those of its own clock.
+        if (call.attempts().refusalWait() != null) {
+          pendingCall.restoreRefusalWait(call.attempts().refusalWait());
+        }
         window.markFailing(sequence, call.request().body().length);
         pendingCall.markResumed(/* spilledCount= */ 0);
         context.host().submitCall(pendingCall);
       }
+    }
+
+    private boolean isDelayed(StoredCall call) {
+      long now = context.clock().getTime();
+      RefusalWait wait = call.attempts().refusalWait();
+      return call.deadline() > now
+          && (call.attempts().retryTime() > now
+              || (wait != null && wait.nextAttemptNanos() - context.clock().getNanoTime() > 0));
     }
 
     private void resumeCall(long sequence, StoredCall call) {
@@ -401,7 +414,8 @@ final class CallQueues {
       return new StoredCall.Attempts(
           inheritedAttempts.count() + pendingCall.getAttemptCount(),
           lastError.isEmpty() ? inheritedAttempts.lastError() : lastError,
-          pendingCall.getRetryTime());
+          pendingCall.getRetryTime(),
+          /* refusalWait= */ null);
     }
 
     /** Adds the start time and the {@link Table#CALL_BY_KEY} row, which format 1 lacks. */
@@ -517,7 +531,8 @@ final class CallQueues {
     }
 
     private void finishStop() {
-      updateRow(call -> call.withAttempts(getAttempts()));
+      RefusalWait wait = isEvicting ? pendingCall.getRefusalWait() : null;
+      updateRow(call -> call.withAttempts(getAttempts().withRefusalWait(wait)));
       if (isEvicting) {
         queue.evictedCalls.addCall(sequence, pendingCall);
       }
