@@ -3,6 +3,7 @@ package dev.dockslip.verification.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import java.time.Duration;
@@ -111,6 +112,85 @@ class FormerReplicaRestoreTest extends RecoveryScenario {
     startNodes(9);
 
     assertMinEventCount(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @ExpectedFailure(bugs = "RECOVER-F5", message = "wait reasons")
+  void newestCopyOutlastsARecoveryWithoutIt(boolean isTrusted) {
+    recoverWithoutNode6();
+    getNode(6).replaceStorage(copies.get(5));
+    if (isTrusted) {
+      getNode(6).trustStorage();
+    }
+    startNodes(6);
+
+    assertThat(readWaitReasons(6)).as("wait reasons").contains("may lack");
+    assertCopyOfNode6Serves();
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "RECOVER-F5", message = "wait reasons")
+  void moveDoesNotOverwriteACopyThatARecoveryHasMissed() {
+    recoverWithoutNode6();
+    restoreNodes(copies, 6);
+    awaitResult(client.getClusterAdmin().setMemberState(6, Placement.MemberState.ACTIVE));
+    awaitResult(client.getClusterAdmin().setMemberState(7, Placement.MemberState.DRAINING));
+    runFor(Duration.ofSeconds(30));
+    getNode(6).losePower();
+    startNodes(6);
+
+    assertThat(readWaitReasons(6)).as("wait reasons").contains("partitions [3, 4, 5]: ", "may lack");
+    assertThat(cluster.findNewestPlacement().listGroups(7)).as("groups on node 7").isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "RECOVER-F5", message = "moving groups")
+  void outdatedResponseOfAnEmptyReplicaStartsNoRecovery() {
+    NodeStorage intactStorage = getNode(7).getStorage();
+    NEW_NODE_IDS.forEach(id -> getNode(id).replaceStorage(NodeStorage.createEmpty(simulator)));
+    startNodes(7);
+    restoreNodes(copies, 4, 5, 6);
+    getNode(7).replaceStorage(intactStorage);
+    runFor(Duration.ofSeconds(10));
+
+    startNodes(8, 9);
+
+    assertThat(cluster.findNewestPlacement().listGroups())
+        .as("moving groups")
+        .noneMatch(Placement.Partition::isMoving);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "RECOVER-F5", message = "wait reasons")
+  void copyOfARemovedNodeReportsTheRemoval() {
+    startNodes(7, 8, 9);
+    awaitResult(client.getClusterAdmin().setMemberState(6, Placement.MemberState.REMOVED));
+
+    restoreNodes(copies, 6);
+
+    assertThat(readWaitReasons(6)).as("wait reasons").contains("node 6 was removed");
+  }
+
+  private void recoverWithoutNode6() {
+    startEmptyNewNodes();
+    restoreNodes(copies, 4, 5);
+    getNode(6).replaceStorage(NodeStorage.createEmpty(simulator));
+    startNodes(6);
+    assertMinEventCount(1);
+  }
+
+  /** Follows "Two histories" in docs/cluster.md. */
+  private void assertCopyOfNode6Serves() {
+    getNode(6).losePower();
+    startEmptyNewNodes();
+    getNode(6).trustStorage();
+    startNodes(6);
+    assertMinEventCount(2);
+  }
+
+  private String readWaitReasons(int nodeId) {
+    return getNode(nodeId).listWaitReasons().toString();
   }
 
   private void startEmptyNewNodes() {

@@ -5,6 +5,7 @@ import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.protocol.Placement.MemberState;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
+import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -45,6 +46,17 @@ abstract class RecoveryScenario extends SimulatedScenario {
     producer = openProducer(ProducerSettings.anonymous());
     processEvent("key", event);
     runFor(Duration.ofSeconds(5));
+  }
+
+  int readCountWithNewClient() {
+    return readCountWithNewClient(cluster.getClientAddresses());
+  }
+
+  int readCountWithNewClient(List<String> addresses) {
+    client =
+        connectClient(
+            new SimulatedClient(cluster, CLIENT_HOST + simulator.getNowNanos()), addresses);
+    return readCount("key");
   }
 
   SimulatedNode getNode(int nodeId) {

@@ -313,6 +313,28 @@ class StaleCopyTest extends RecoveryScenario {
     assertEqualCopiesServe();
   }
 
+  @Test
+  @ExpectedFailure(bugs = "RECOVER-F5", message = "the partition's leader")
+  void formerReplicaThatReturnsKeepsTheLastCopy() {
+    joiningNodeCount = 2;
+    startCluster();
+    processAndWait("event");
+    getNode(3).losePower();
+    drainNodes(3);
+    runFor(Duration.ofSeconds(5));
+    assertThat(cluster.findNewestPlacement().getGroup(0).replicas()).containsOnly(1, 2, 4);
+    List.of(1, 2, 4).forEach(id -> getNode(id).replaceStorage(NodeStorage.createEmpty(simulator)));
+    // Node 5 keeps running, and knows the move.
+    startNodes(1, 2, 3, 4);
+
+    getNode(3).losePower();
+    getNode(3).trustStorage();
+    startNodes(3);
+
+    assertThat(cluster.findLeader(0)).as("the partition's leader").isPresent();
+    assertThat(readCountWithNewClient()).isOne();
+  }
+
   private void assertEqualCopiesServe() {
     processAndWait("event");
     runFor(Duration.ofSeconds(5));
@@ -382,17 +404,6 @@ class StaleCopyTest extends RecoveryScenario {
       assertThat(getNode(nodeId).isRunning()).as("node %d runs", nodeId).isFalse();
       runFor(Duration.ofMinutes(1));
     }
-  }
-
-  private int readCountWithNewClient() {
-    return readCountWithNewClient(cluster.getClientAddresses());
-  }
-
-  private int readCountWithNewClient(List<String> addresses) {
-    client =
-        connectClient(
-            new SimulatedClient(cluster, CLIENT_HOST + simulator.getNowNanos()), addresses);
-    return readCount("key");
   }
 
   /** Returns snapshots from before node 4 replaced node 3. */

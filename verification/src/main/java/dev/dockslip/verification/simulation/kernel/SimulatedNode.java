@@ -233,6 +233,11 @@ public final class SimulatedNode {
     return node == null ? List.of() : node.getReplication().getStatus();
   }
 
+  /** Describes what the replicas wait for, or returns nothing if the node is down. */
+  public List<String> listWaitReasons() {
+    return node == null ? List.of() : node.getReplication().listWaitReasons();
+  }
+
   /** Returns the term in which this node believes it leads {@code partition}, or 0. */
   public long getLeadingTerm(int partition) {
     return getStatus().stream()
