@@ -169,7 +169,9 @@ final class RaftContext {
     }
     boolean hasMoved = replicaGeneration > 0 && replicaGeneration >= membership.generation();
     Predicate<Integer> isPresent =
-        id -> !hardState.lostIds().contains(id) && (!hasMoved || replicaIds.contains(id));
+        excludeEmptyReplicas(
+            membership,
+            id -> !hardState.lostIds().contains(id) && (!hasMoved || replicaIds.contains(id)));
     List<Integer> voters = membership.voters().stream().filter(isPresent).toList();
     if (voters.isEmpty()
         || (hardState.lostIds().isEmpty()
@@ -178,6 +180,16 @@ final class RaftContext {
     }
     // Generation 0 accepts any placement, because the control group may have lost its newest one.
     return new Membership(voters, membership.learners().stream().filter(isPresent).toList());
+  }
+
+  /** Narrows {@code isPresent} if a quorum would need an empty replica, which cannot vote. */
+  private Predicate<Integer> excludeEmptyReplicas(
+      Membership membership, Predicate<Integer> isPresent) {
+    List<Integer> voters = membership.voters().stream().filter(isPresent).toList();
+    long emptyCount = voters.stream().filter(newestLogPoll::isEmptyReplica).count();
+    return log.getLastIndex() > 0 && 2 * emptyCount >= voters.size()
+        ? isPresent.and(id -> !newestLogPoll.isEmptyReplica(id))
+        : isPresent;
   }
 
   /** Returns whether this replica knows a leader, and a commit in that leader's term. */

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -114,9 +115,15 @@ final class Controller {
     commandVersions.put(nodeId, version);
   }
 
-  /** Names the nodes below {@code limits.min-free-disk}, whose new replicas would never vote. */
+  /**
+   * Names the nodes below {@code limits.min-free-disk}, whose new replicas would never vote. Those
+   * that keep a copy from another history count as such nodes too.
+   */
   void setLowDiskIds(Set<Integer> nodeIds) {
-    lowDiskIds = nodeIds;
+    lowDiskIds = new TreeSet<>(nodeIds);
+    reports.getNodeReports().stream()
+        .filter(ReportTable.NodeReport::hasDivergedCopy)
+        .forEach(report -> lowDiskIds.add(report.member().id()));
   }
 
   void handleReport(Response.NodeStatus report) {

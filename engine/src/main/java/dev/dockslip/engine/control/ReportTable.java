@@ -1,5 +1,6 @@
 package dev.dockslip.engine.control;
 
+import dev.dockslip.engine.replication.ReplicationHost;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Response;
 import java.util.ArrayList;
@@ -20,7 +21,11 @@ final class ReportTable {
   private static final double LOAD_SMOOTHING = 0.25;
 
   record NodeReport(
-      Placement.Member member, long placementVersion, int maxFormatVersion, long timeNanos) {}
+      Placement.Member member,
+      long placementVersion,
+      int maxFormatVersion,
+      boolean hasDivergedCopy,
+      long timeNanos) {}
 
   /**
    * The latest report of a group's latest leader.
@@ -43,7 +48,11 @@ final class ReportTable {
     nodes.put(
         nodeId,
         new NodeReport(
-            report.member(), report.placementVersion(), report.maxFormatVersion(), nowNanos));
+            report.member(),
+            report.placementVersion(),
+            report.maxFormatVersion(),
+            report.waitReasons().contains(ReplicationHost.DIVERGED_COPY_REASON),
+            nowNanos));
     for (Response.GroupStatus status : report.ledGroups()) {
       GroupReport previous = groups.get(status.group());
       if (previous == null) {

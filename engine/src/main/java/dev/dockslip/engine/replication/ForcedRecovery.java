@@ -89,6 +89,7 @@ public final class ForcedRecovery {
           group.id(),
           metadata.getHardState(group.id()).withLostIds(lostIds.stream().sorted().toList()));
     }
+    LogTrust.recordCopy(logStore, nodeId, placement, now);
     return new Result(recovered.stream().sorted().toList());
   }
 

@@ -44,12 +44,16 @@ final class LocalReplicas {
   void openStoredReplicas() {
     StateStore stateStore = host.environment.stateStore();
     for (Placement.Partition group : host.placement.listGroups()) {
-      if (group.replicas().contains(host.nodeId)) {
-        createReplica(group, stateStore.openPartition(group.id()));
-      } else if (host.logStore.getLog(group.id()).getLastIndex() > 0 && canRetainCopies()) {
+      boolean isReplica = group.replicas().contains(host.nodeId);
+      if (host.logStore.getLog(group.id()).getLastIndex() > 0
+          && (!isReplica
+              || (group.joining().contains(host.nodeId)
+                  && host.metadata.hasRetainedCopy(group.id())))) {
         try (PartitionStore store = stateStore.openPartition(group.id())) {
           retainCopy(group, store.getCheckpoint(), host.metadata.getHardState(group.id()));
         }
+      } else if (isReplica) {
+        createReplica(group, stateStore.openPartition(group.id()));
       } else if (group.generation() > 0) {
         deleteData(group.id());
       }
@@ -69,10 +73,10 @@ final class LocalReplicas {
     }
     for (Placement.Partition group : host.placement.listGroups(host.nodeId)) {
       if (!host.replicas.containsKey(group.id()) && !openings.containsKey(group.id())) {
-        if (host.retainedCopies.remove(group.id()) == null) {
+        if (!host.retainedCopies.containsKey(group.id())) {
           host.metadata.setRecovering(group.id(), true);
         } else if (group.joining().contains(host.nodeId)) {
-          deleteData(group.id()); // The controller moves only a group that has a leader.
+          continue; // The leader would overwrite the copy.
         }
         openNewReplica(group.id());
       }
@@ -87,6 +91,11 @@ final class LocalReplicas {
         LOGGER.info("Node {} deletes its superseded copy of partition {}", host.nodeId, group);
         host.retainedCopies.remove(group);
         deleteData(group);
+        if (host.placement.getGroup(group).replicas().contains(host.nodeId)) {
+          openNewReplica(group);
+        }
+      } else if (copy.isRequiredForRecovery()) {
+        openNewReplica(group);
       } else {
         copy.pollReplicas();
       }
@@ -103,6 +112,7 @@ final class LocalReplicas {
   }
 
   private void openNewReplica(int group) {
+    host.retainedCopies.remove(group);
     Object opening = new Object();
     openings.put(group, opening);
     getStoreExecutor(group)
@@ -122,6 +132,7 @@ final class LocalReplicas {
   }
 
   private void createReplica(Placement.Partition group, PartitionStore store) {
+    host.metadata.putRetainedCopy(group.id(), false);
     PartitionReplica replica =
         new PartitionReplica(
             host,
@@ -137,10 +148,10 @@ final class LocalReplicas {
     openings.remove(group.id());
     PartitionReplica replica = host.replicas.remove(group.id());
     if (replica != null) {
-      Checkpoint checkpoint = replica.findRestoredCheckpoint();
+      Checkpoint checkpoint = replica.findCheckpointToRetain(group);
       HardState state = host.metadata.getHardState(group.id());
       replica.close();
-      if (checkpoint != null && canRetainCopies()) {
+      if (checkpoint != null) {
         retainCopy(group, checkpoint, state);
         return;
       }
@@ -149,14 +160,11 @@ final class LocalReplicas {
     deleteData(group.id());
   }
 
-  private boolean canRetainCopies() {
-    return host.placement.formatVersion() >= RetainedCopy.MIN_FORMAT_VERSION;
-  }
-
   /** The copy may vote later only if an operator's command has given it a recovery id. */
   private void retainCopy(Placement.Partition group, Checkpoint checkpoint, HardState state) {
     host.metadata.putHardState(
         group.id(), state.withRecovering(state.recovering() || state.restoreId() == 0));
+    host.metadata.putRetainedCopy(group.id(), true);
     host.retainedCopies.put(group.id(), new RetainedCopy(host, group, checkpoint));
   }
 

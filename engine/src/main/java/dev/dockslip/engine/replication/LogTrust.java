@@ -48,25 +48,60 @@ public final class LogTrust {
     if (placement == null) {
       throw new IllegalStateException("the log of node " + nodeId + " holds no placement");
     }
+    clearCopiedLostIds(logStore, nodeId, placement);
     for (Placement.Partition group : listStoredGroups(logStore, nodeId, placement)) {
       startRecoveryTerm(metadata, group.id(), /* checkpointTerm= */ 0, now);
     }
+    adoptFiles(logStore, placement, DataLossCause.NONE, now);
+  }
+
+  /**
+   * If the log of a stopped node is a copy, stores that as a start would. What a command has
+   * written is then not taken for a part of the backup.
+   */
+  static void recordCopy(LogStore logStore, int nodeId, Placement placement, Instant now) {
+    if (logStore.getCondition() == LogStore.Condition.COPIED) {
+      NodeMetadata metadata = new NodeMetadata(logStore);
+      listStoredGroups(logStore, nodeId, placement)
+          .forEach(group -> metadata.setRecovering(group.id(), true));
+      adoptFiles(logStore, placement, DataLossCause.COPIED, now);
+    }
+  }
+
+  private static void adoptFiles(
+      LogStore logStore, Placement placement, DataLossCause cause, Instant now) {
+    NodeMetadata metadata = new NodeMetadata(logStore);
     // A boot number above those of all lost boots outdates the positions that peers remember.
     long bootNumber = BootHistory.createBootNumber(metadata.getBootStarts(), now.toEpochMilli());
     metadata.putBootStarts(List.of(new DiskPosition(bootNumber, 0, logStore.getWrittenPosition())));
     forgetPeerPositions(metadata, placement);
-    metadata.putLossCause(DataLossCause.NONE);
+    metadata.putLossCause(cause);
     logStore.markIntact();
+  }
+
+  /** The nodes that were lost at the time of a backup may have received newer data since. */
+  private static void clearCopiedLostIds(LogStore logStore, int nodeId, Placement placement) {
+    if (logStore.getCondition() == LogStore.Condition.COPIED) {
+      NodeMetadata metadata = new NodeMetadata(logStore);
+      for (Placement.Partition group : listStoredGroups(logStore, nodeId, placement)) {
+        HardState state = metadata.getHardState(group.id());
+        if (!state.lostIds().isEmpty()) {
+          metadata.putHardState(group.id(), state.withLostIds(List.of()));
+        }
+      }
+    }
   }
 
   /** Lets the replica of {@code group} vote, in the first term of a new recovery id. */
   static void startRecoveryTerm(
       NodeMetadata metadata, int group, long checkpointTerm, Instant now) {
-    long lastTerm = Math.max(metadata.getHardState(group).term(), checkpointTerm);
+    HardState state = metadata.getHardState(group);
+    long lastTerm = Math.max(state.term(), checkpointTerm);
     long term = RecoveryIds.createFirstTerm(lastTerm, now);
     metadata.putHardState(
         group,
-        new HardState(term, 0, /* recovering= */ false).withRestoreId(Terms.getRecoveryId(term)));
+        new HardState(
+            term, 0, /* recovering= */ false, Terms.getRecoveryId(term), state.lostIds()));
   }
 
   /**
@@ -80,6 +115,7 @@ public final class LogTrust {
       case CORRUPT -> host.metadata.putLossCause(DataLossCause.CORRUPT);
       case COPIED -> {
         host.metadata.putLossCause(DataLossCause.COPIED);
+        clearCopiedLostIds(host.logStore, host.nodeId, host.placement);
         listStoredGroups(host.logStore, host.nodeId, host.placement)
             .forEach(group -> host.metadata.setRecovering(group.id(), true));
         forgetPeerPositions(host.metadata, host.placement);

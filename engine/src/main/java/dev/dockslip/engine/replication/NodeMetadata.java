@@ -20,6 +20,7 @@ final class NodeMetadata {
   private static final String LOSS_CAUSE = "replication/loss-cause";
   private static final String EXTENDED_LEASE = "replication/extended-lease";
   private static final String HARD_STATE_PREFIX = "replication/partition/";
+  private static final String RETAINED_COPY_PREFIX = "replication/retained-copy/";
   private static final String PEER_PREFIX = "replication/peer/";
 
   private final LogStore logStore;
@@ -94,6 +95,18 @@ final class NodeMetadata {
 
   void putExtendedLease(boolean hasExtendedLease) {
     write(EXTENDED_LEASE, writer -> writer.writeBoolean(hasExtendedLease));
+  }
+
+  /** Returns whether the log of {@code group}, unless empty, is that of a {@link RetainedCopy}. */
+  boolean hasRetainedCopy(int group) {
+    ByteReader stored = read(RETAINED_COPY_PREFIX + group);
+    return stored != null && stored.readBoolean();
+  }
+
+  void putRetainedCopy(int group, boolean isRetained) {
+    if (isRetained != hasRetainedCopy(group)) {
+      write(RETAINED_COPY_PREFIX + group, writer -> writer.writeBoolean(isRetained));
+    }
   }
 
   @Nullable Placement getPlacement(int maxFormatVersion) {

@@ -13,6 +13,7 @@ import dev.dockslip.raft.Message;
 import dev.dockslip.raft.RaftNode;
 import dev.dockslip.raft.RaftStorage;
 import dev.dockslip.raft.RaftTransport;
+import dev.dockslip.raft.Terms;
 import dev.dockslip.storage.log.LogWindow;
 import dev.dockslip.storage.log.PartitionLog;
 import dev.dockslip.storage.state.Checkpoint;
@@ -311,17 +312,14 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
   }
 
   /**
-   * Returns the checkpoint of a restored replica that has followed no leader since it was opened,
-   * so that nothing writes to its rows. Returns null for any other replica.
+   * Returns the checkpoint if the replicas of {@code assignment} may lack this one's entries: it
+   * has followed no leader since it was opened, or has missed a recovery. Otherwise returns null.
    */
-  @Nullable Checkpoint findRestoredCheckpoint() {
-    boolean isRestored =
-        isRecovering()
-            ? host.metadata.getLossCause() == DataLossCause.COPIED && raft.getLeaderId() == 0
-            : isAwaitingFirstElection();
-    return isRestored
-            && log.getLastIndex() > 0
-            && raft.getCommitIndex() == openedIndex
+  @Nullable Checkpoint findCheckpointToRetain(Placement.Partition assignment) {
+    boolean hasMissedRecovery =
+        Terms.getRecoveryId(log.getTerm(log.getLastIndex())) < assignment.getLastRecoveryId();
+    return log.getLastIndex() > 0
+            && (raft.getCommitIndex() == openedIndex || hasMissedRecovery)
             && !snapshots.isInstalling()
         ? store.getCheckpoint()
         : null;

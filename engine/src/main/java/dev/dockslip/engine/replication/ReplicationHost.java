@@ -37,6 +37,10 @@ public final class ReplicationHost {
   /** The size limit of a command or node message. A frame has room for one, besides a batch. */
   public static final int MAX_PAYLOAD_BYTES = 24 << 20;
 
+  /** The wait reason by which the controller knows not to place replicas on a node. */
+  public static final String DIVERGED_COPY_REASON =
+      "it takes no new replica while it keeps a copy from another history";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicationHost.class);
 
   /** One second. These writes also reveal a stalled disk while no entries are appended. */

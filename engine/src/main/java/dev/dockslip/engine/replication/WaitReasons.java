@@ -38,6 +38,9 @@ final class WaitReasons {
     if (host.isDiskSpaceLow) {
       reasons.add(Response.NodeStatus.LOW_DISK_REASON);
     }
+    if (host.retainedCopies.values().stream().anyMatch(RetainedCopy::hasDiverged)) {
+      reasons.add(ReplicationHost.DIVERGED_COPY_REASON);
+    }
     Map<String, List<Integer>> groupsByReason = new LinkedHashMap<>();
     for (Placement.Partition group : host.localGroups) {
       String reason = findReason(group);

@@ -3,7 +3,6 @@ package dev.dockslip.verification.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.protocol.Placement;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import java.time.Duration;
@@ -116,7 +115,6 @@ class FormerReplicaRestoreTest extends RecoveryScenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedFailure(bugs = "RECOVER-F5", message = "wait reasons")
   void newestCopyOutlastsARecoveryWithoutIt(boolean isTrusted) {
     recoverWithoutNode6();
     getNode(6).replaceStorage(copies.get(5));
@@ -130,7 +128,6 @@ class FormerReplicaRestoreTest extends RecoveryScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "RECOVER-F5", message = "wait reasons")
   void moveDoesNotOverwriteACopyThatARecoveryHasMissed() {
     recoverWithoutNode6();
     restoreNodes(copies, 6);
@@ -140,12 +137,15 @@ class FormerReplicaRestoreTest extends RecoveryScenario {
     getNode(6).losePower();
     startNodes(6);
 
-    assertThat(readWaitReasons(6)).as("wait reasons").contains("partitions [3, 4, 5]: ", "may lack");
+    for (int partition = 3; partition <= 5; partition++) {
+      assertThat(readWaitReasons(6))
+          .as("wait reasons")
+          .containsPattern(partition + "[, 0-9]*]: [^:]*may lack");
+    }
     assertThat(cluster.findNewestPlacement().listGroups(7)).as("groups on node 7").isEmpty();
   }
 
   @Test
-  @ExpectedFailure(bugs = "RECOVER-F5", message = "moving groups")
   void outdatedResponseOfAnEmptyReplicaStartsNoRecovery() {
     NodeStorage intactStorage = getNode(7).getStorage();
     NEW_NODE_IDS.forEach(id -> getNode(id).replaceStorage(NodeStorage.createEmpty(simulator)));
@@ -162,7 +162,6 @@ class FormerReplicaRestoreTest extends RecoveryScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "RECOVER-F5", message = "wait reasons")
   void copyOfARemovedNodeReportsTheRemoval() {
     startNodes(7, 8, 9);
     awaitResult(client.getClusterAdmin().setMemberState(6, Placement.MemberState.REMOVED));

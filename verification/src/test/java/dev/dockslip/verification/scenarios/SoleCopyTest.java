@@ -2,7 +2,6 @@ package dev.dockslip.verification.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
@@ -26,7 +25,6 @@ class SoleCopyTest extends RecoveryScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "RECOVER-F10", message = "the partition's leader")
   void trustedCopyBesideEmptyReplicasServes() {
     clearNodes1And2();
 
@@ -58,7 +56,6 @@ class SoleCopyTest extends RecoveryScenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedFailure(bugs = "RECOVER-F9", message = "the partition's leader")
   void trustAfterAForcedRecoveryKeepsTheLostNodes(boolean startsBetweenCommands) {
     clearNodes1And2();
     getNode(3).replaceStorage(copies.get(2));

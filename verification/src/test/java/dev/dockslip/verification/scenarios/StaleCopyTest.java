@@ -7,7 +7,6 @@ import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.Placement.MemberState;
 import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
-import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -305,7 +304,6 @@ class StaleCopyTest extends RecoveryScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "RECOVER-F5", message = "the partition's leader")
   void formerReplicaKeepsItsCopyAtFormat2() {
     joiningNodeCount = 2;
     startCluster(() -> restartWithFormat(FormatVersions.MIN, cluster.getNodes()));
@@ -314,7 +312,6 @@ class StaleCopyTest extends RecoveryScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "RECOVER-F5", message = "the partition's leader")
   void formerReplicaThatReturnsKeepsTheLastCopy() {
     joiningNodeCount = 2;
     startCluster();
