@@ -8,6 +8,7 @@ import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -84,6 +85,24 @@ final class StoreRepairTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, -1", "true, 0", "true, 99", "false, -1", "false, 50"})
+  @ExpectedFailure(bugs = "CORE-F1", message = "expected: 1L")
+  void truncatedOrDeletedManifestCostsNoPartition(boolean isManifest, int remainingPercent)
+      throws IOException {
+    Path file = isManifest ? findManifest() : directory.resolve("rocksdb/CURRENT");
+    byte[] bytes = Files.readAllBytes(file);
+    Files.delete(file);
+    if (remainingPercent >= 0) {
+      Files.write(file, Arrays.copyOf(bytes, bytes.length * remainingPercent / 100));
+    }
+
+    try (RocksDbStateStore store = openStore()) {
+      assertRows(store.openPartition(0));
+      assertRows(store.openPartition(1));
+    }
+  }
+
   @Test
   void repairThatCrashedWhileCopyingIsRepeated() throws IOException {
     Files.writeString(directory.resolve("CORRUPT"), "checksum");
@@ -101,6 +120,11 @@ final class StoreRepairTest {
     try (RocksDbStateStore store = openStore()) {
       assertRows(store.openPartition(1));
     }
+  }
+
+  private Path findManifest() throws IOException {
+    Path database = directory.resolve("rocksdb");
+    return database.resolve(Files.readString(database.resolve("CURRENT")).strip());
   }
 
   private RocksDbStateStore openStore() throws IOException {

@@ -12,6 +12,7 @@ import dev.dockslip.engine.replay.Aspect;
 import dev.dockslip.engine.replay.KeyReplay;
 import dev.dockslip.engine.replay.ReplayResult;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -61,24 +62,27 @@ class MixedDeploymentTest extends SimulatedScenario {
 
   @Test
   void keyTypeOfAFollowersOtherVersionIsNotPurged() {
-    startCluster();
-    SimulatedNode follower = findFollowers().getLast();
-    Application current =
-        Application.builder()
-            .addKeyType(ITEMS, SimulatedScenario::countAndEmit)
-            .build()
-            .withVersion("2");
-    follower.setApplication(
-        current.withOtherVersion(
-            Application.builder()
-                .addKeyType(PARCELS, SimulatedScenario::countAndEmit)
-                .build()
-                .withVersion("1")));
-    follower.kill();
-    follower.start();
-    waitUntilReady();
+    startWithOtherVersionOnOneFollower();
 
     assertPurgeIsRefused();
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "RECOVER-F13", message = "Expecting code to raise a throwable")
+  void purgeWaitsForANodeThatPausesBetweenItsTwoChecks() {
+    SimulatedNode follower = startWithOtherVersionOnOneFollower();
+    runFor(Duration.ofSeconds(5));
+    String otherHost = cluster.findLeader(0).orElseThrow().getHost();
+    cluster.getNetwork().blockLink(CLIENT_HOST, otherHost);
+    var purge = client.getAdmin().purgeKeyType("parcel");
+    runFor(Duration.ofMillis(200));
+
+    follower.pause();
+    cluster.getNetwork().unblockLink(CLIENT_HOST, otherHost);
+    runFor(Duration.ofSeconds(3));
+    follower.resume();
+
+    assertThatThrownBy(() -> awaitResult(purge)).hasMessageContaining("has key type 'parcel'");
   }
 
   @Test
@@ -153,6 +157,26 @@ class MixedDeploymentTest extends SimulatedScenario {
         version,
         new Response.KeyName("item", "key"),
         page.records());
+  }
+
+  private SimulatedNode startWithOtherVersionOnOneFollower() {
+    startCluster();
+    SimulatedNode follower = findFollowers().getLast();
+    Application current =
+        Application.builder()
+            .addKeyType(ITEMS, SimulatedScenario::countAndEmit)
+            .build()
+            .withVersion("2");
+    follower.setApplication(
+        current.withOtherVersion(
+            Application.builder()
+                .addKeyType(PARCELS, SimulatedScenario::countAndEmit)
+                .build()
+                .withVersion("1")));
+    follower.kill();
+    follower.start();
+    waitUntilReady();
+    return follower;
   }
 
   private void assertPurgeIsRefused() {

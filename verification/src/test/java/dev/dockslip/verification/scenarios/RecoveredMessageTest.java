@@ -81,15 +81,15 @@ class RecoveredMessageTest extends RecoveryScenario {
   }
 
   @Test
+  @ExpectedFailure(bugs = "K15", message = "has lost 1 messages")
   void receiverLogsTheMessagesThatItLost() {
     List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
     sendMessage("lost");
-    restoreNodes(copies, 4, 5, 6);
     PrintStream standardError = System.err;
     ByteArrayOutputStream log = new ByteArrayOutputStream();
     System.setErr(new PrintStream(log, true, UTF_8));
     try {
-      sendMessage("new");
+      restoreNodes(copies, 4, 5, 6);
     } finally {
       System.setErr(standardError);
     }
@@ -97,6 +97,8 @@ class RecoveredMessageTest extends RecoveryScenario {
     int senderPartition = cluster.getPlacement().findPartition(senderKey).id();
     assertThat(log.toString(UTF_8))
         .contains("has lost 1 messages from partition " + senderPartition);
+    sendMessage("new");
+    assertThat(receivedMessages).containsExactly("first", "lost", "new");
   }
 
   private void sendMessage(String message) {

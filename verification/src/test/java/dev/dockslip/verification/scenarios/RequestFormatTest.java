@@ -11,6 +11,8 @@ import dev.dockslip.engine.replay.KeyReplay;
 import dev.dockslip.engine.replay.ReplayResult;
 import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.testsupport.ExpectedFailure;
+import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.util.HashSet;
@@ -87,6 +89,22 @@ class RequestFormatTest extends SimulatedScenario {
 
     assertEmits("key", "answer 0");
     assertThat(services.getRequests()).containsExactly(NEW_FORM);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "RECOVER-F11", message = "requests")
+  void nodeWithAnEmptyDiskIsNoFounder() {
+    startAtFormat2();
+    runFor(Duration.ofSeconds(10));
+    SimulatedNode node = cluster.findLeader(0).orElseThrow();
+    node.replaceStorage(NodeStorage.createEmpty(simulator));
+    node.start();
+    runFor(Duration.ofSeconds(30));
+    assertThat(cluster.findLeader(0)).contains(node);
+
+    processEvent("key", "a");
+
+    assertThat(services.getRequests()).as("requests").containsExactly(OLD_FORM);
   }
 
   @Test

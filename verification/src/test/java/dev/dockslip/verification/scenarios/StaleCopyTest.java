@@ -237,6 +237,59 @@ class StaleCopyTest extends RecoveryScenario {
     assertTimerFiresAfterRecoveryWithFastClock(/* startsAlone= */ true);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @ExpectedFailure(bugs = "RECOVER-F8", message = "early timers")
+  void survivorWithAFastClockFiresNoTimerEarly(boolean processesInput) {
+    List<String> firedTimers = startSurvivorWithTimer(Duration.ZERO, Duration.ofHours(3));
+    if (processesInput) {
+      processAndWait("alone");
+    }
+    getNode(3).losePower();
+    startNodes(3);
+    startNodes(1, 2);
+    runFor(Duration.ofSeconds(30));
+
+    assertThat(firedTimers).as("early timers").isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"enable-calls", "start-replicas", "wait"})
+  void survivorWithARightClockFiresItsOverdueTimer(String action) {
+    List<String> firedTimers = startSurvivorWithTimer(Duration.ofMinutes(5), Duration.ZERO);
+
+    switch (action) {
+      case "enable-calls" -> awaitResult(client.getAdmin().enableCalls());
+      case "start-replicas" -> List.of(1, 2).forEach(id -> getNode(id).start());
+      default -> runFor(Duration.ofMinutes(3));
+    }
+    runFor(Duration.ofSeconds(10));
+
+    assertThat(firedTimers).containsExactly("before");
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "K5", message = "leader of a rolled-back partition")
+  void blockLevelRollbackOfOneCopysetWaitsForTheOperator() {
+    foundingNodeCount = 6;
+    partitionCount = 6;
+    startCluster();
+    runFor(Duration.ofSeconds(5));
+    List<NodeStorage> snapshots = copyStorages(NodeStorage::takeSnapshot);
+    processEvents(createNames("key", 20), "lost");
+    runFor(Duration.ofSeconds(5));
+
+    List.of(4, 5, 6).forEach(id -> getNode(id).replaceStorage(snapshots.get(id - 1)));
+    startNodes(4, 5, 6);
+    assertThat(cluster.findLeader(3)).as("leader of a rolled-back partition").isEmpty();
+    assertThat(getNode(4).listWaitReasons().toString()).contains("trust-data-directory");
+
+    List.of(4, 5, 6).forEach(id -> getNode(id).losePower());
+    List.of(4, 5, 6).forEach(id -> getNode(id).trustStorage());
+    startNodes(4, 5, 6);
+    assertThat(readStatus().groups().get(3).status().callsSuspended()).isTrue();
+  }
+
   @Test
   void secondRestoreOfACopysetExceedsTheIdsOfOneWithAFastClock() {
     foundingNodeCount = 6;
@@ -373,6 +426,22 @@ class StaleCopyTest extends RecoveryScenario {
     runFor(Duration.ofMinutes(1));
 
     assertThat(firedTimers).as("fired timers").contains("after");
+  }
+
+  /** Starts node 3 alone, after a timer of 3 min was set. Returns the names of fired timers. */
+  private List<String> startSurvivorWithTimer(Duration outage, Duration clockOffset) {
+    List<String> firedTimers = new ArrayList<>();
+    eventHandler = (context, event) -> context.timers().set(event, Duration.ofMinutes(3));
+    timerHandler = (_, timer) -> firedTimers.add(timer.name());
+    startCluster();
+    processAndWait("before");
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    List.of(1, 2).forEach(id -> getNode(id).replaceStorage(NodeStorage.createEmpty(simulator)));
+    runFor(outage);
+    getNode(3).setClockOffset(clockOffset.toNanos());
+    getNode(3).forceRecover(Set.of(1, 2));
+    startNodes(3);
+    return firedTimers;
   }
 
   private void rollBackAllNodes() {
