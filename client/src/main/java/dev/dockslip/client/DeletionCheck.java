@@ -4,10 +4,12 @@ import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 
 /**
  * Lets the nodes refuse a deletion before any partition applies it. Their applications differ
@@ -36,7 +38,10 @@ final class DeletionCheck {
             nodes -> checkMembers(keyType, nodes))
         .thenCompose(
             nodes ->
-                checkReachableNodes(new Request.PurgeKeyType(NO_PARTITION, keyType, new byte[0])));
+                checkNodes(
+                    new Request.PurgeKeyType(NO_PARTITION, keyType, new byte[0]),
+                    router.getRequestTimeout(),
+                    failures -> checkAllAnswered(keyType, failures)));
   }
 
   /**
@@ -45,8 +50,10 @@ final class DeletionCheck {
    */
   CompletableFuture<Void> checkSubscription(
       List<Integer> partitions, String output, String subscription) {
-    return checkReachableNodes(
-            new Request.DeleteSubscription(NO_PARTITION, output, subscription, UNUSED_EPOCH))
+    return checkNodes(
+            new Request.DeleteSubscription(NO_PARTITION, output, subscription, UNUSED_EPOCH),
+            ClusterAdmin.STATUS_TIMEOUT,
+            TreeMap::new)
         .thenCompose(
             accepted ->
                 Admin.callPartitions(
@@ -61,27 +68,35 @@ final class DeletionCheck {
   /** Also covers the nodes of earlier releases, which check a request only as leaders. */
   private Map<Integer, Response.Metadata> checkMembers(
       String keyType, Map<Integer, Response.Metadata> nodes) {
+    checkAllAnswered(keyType, nodes)
+        .forEach(
+            (nodeId, node) -> {
+              if (node.keyTypes().contains(keyType)) {
+                throw new DockslipException(
+                    DockslipException.Reason.CONFLICT,
+                    "the application of node %d has key type '%s'; only a type that no configured jar has can be purged"
+                        .formatted(nodeId, keyType));
+              }
+            });
+    return nodes;
+  }
+
+  private <R> Map<Integer, R> checkAllAnswered(String keyType, Map<Integer, R> responses) {
     for (int nodeId : router.getLinkedNodeIds()) {
-      Response.Metadata node = nodes.get(nodeId);
-      if (node == null) {
+      if (!responses.containsKey(nodeId)) {
         throw new DockslipException(
             DockslipException.Reason.CONFLICT,
             "node %d does not answer, and its application may have key type '%s'; start the node or run 'dockslip node remove' first: %s"
                 .formatted(nodeId, keyType, router.describeLink(nodeId)));
       }
-      if (node.keyTypes().contains(keyType)) {
-        throw new DockslipException(
-            DockslipException.Reason.CONFLICT,
-            "the application of node %d has key type '%s'; only a type that no configured jar has can be purged"
-                .formatted(nodeId, keyType));
-      }
     }
-    return nodes;
+    return new TreeMap<>(responses);
   }
 
-  private CompletableFuture<Void> checkReachableNodes(Request request) {
+  private CompletableFuture<Void> checkNodes(
+      Request request, Duration timeout, UnaryOperator<Map<Integer, Response.Failure>> combiner) {
     return new ClusterAdmin(router)
-        .queryNodes(request, Response.Failure.class, ClusterAdmin.STATUS_TIMEOUT, TreeMap::new)
+        .queryNodes(request, Response.Failure.class, timeout, combiner)
         .thenAccept(
             failures ->
                 failures.forEach(

@@ -103,7 +103,7 @@ public final class Node {
                 environment.backgroundExecutor(),
                 environment.fatalErrorHandler()),
             new ReplicationListener());
-    isFounder = replication.getPlacement().version() == 0 && configuredPlacement.version() > 0;
+    isFounder = replication.getPlacement().version() == 0 && !replication.isRecovering();
     partitions = new LocalPartitions(nodeId, replication.getPlacement());
     controlPlane =
         new ControlPlane(

@@ -171,6 +171,7 @@ final class DataDirectory {
   }
 
   private RocksDbStateStore openRocksDb() throws IOException {
+    StoreRepair.repairManifest(path.resolve("state"));
     return RocksDbStateStore.open(
         path.resolve("state"), configuration.stateSettings(), getHashSeed());
   }

@@ -57,6 +57,7 @@ class DiskRecoveryTest {
       if (node.getId() == 2) {
         Files.writeString(
             findFile(node.getDataDirectory().resolve("state/rocksdb"), "MANIFEST-"), "damaged");
+        Files.writeString(node.getDataDirectory().resolve("state/MIRROR"), "damaged");
       } else {
         Files.move(node.getDataDirectory(), directory.resolve("lost-" + node.getId()));
       }
@@ -73,6 +74,19 @@ class DiskRecoveryTest {
     cluster.nodes.getNodes().forEach(LocalNode::kill);
     for (LocalNode node : cluster.nodes.getNodes()) {
       Files.writeString(node.getDataDirectory().resolve("state/CORRUPT"), "checksum mismatch");
+    }
+
+    cluster.nodes.start();
+
+    checkAllValues();
+  }
+
+  @Test
+  void dataSurvivesDamageToEveryNodesManifest() throws IOException {
+    cluster.nodes.getNodes().forEach(LocalNode::stop);
+    for (LocalNode node : cluster.nodes.getNodes()) {
+      Files.writeString(
+          findFile(node.getDataDirectory().resolve("state/rocksdb"), "MANIFEST-"), "damaged");
     }
 
     cluster.nodes.start();

@@ -2,7 +2,6 @@ package dev.dockslip.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -17,7 +16,6 @@ class HashSeedFileTest {
   @TempDir Path directory;
 
   @Test
-  @ExpectedFailure(bugs = "RECOVER-F12", message = "hash-seed")
   void linkedStoreWithoutSpaceForARewriteGetsNoNewSeed() throws IOException {
     Path store = Files.createDirectory(directory.resolve("volume"));
     long fileBytes = Files.getFileStore(store).getTotalSpace() / SPARSE_FILE_COUNT + 1;

@@ -6,6 +6,7 @@ import dev.dockslip.engine.replication.ClockBounds;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's time, in epoch milliseconds, read once per round from the majority's clock bounds.
@@ -14,6 +15,11 @@ import java.util.function.Supplier;
  * stands still, at the time at which the outage began, for a <em>grace period</em> as long as the
  * outage, up to a limit. Resent inputs so precede the timers that they would have cancelled. The
  * header stores the period, so that it outlasts a change of leader.
+ *
+ * <p>The sole survivor of a recovery cannot tell a long outage from a fast clock. Until a second
+ * clock answers or an operator enables calls, its timer clock continues from the last entry. So
+ * does the partition's time, which can never be lowered again, until an input or an invocation
+ * needs it.
  */
 final class LeaderClock {
   /** Allows for the time that a follower needs to notice that its leader is gone. */
@@ -37,18 +43,40 @@ final class LeaderClock {
 
   private long pauseGraceEndTime;
 
+  /** Whether the term began with a survivor's unconfirmed clock. */
+  private final boolean hasStartedUnconfirmed;
+
+  private final long initialInvocationId;
+
+  /** The lower bound's offset that continues from the last entry. */
+  private final long logOffsetNanos;
+
+  /** The last bounds that were confirmed in this term. */
+  private @Nullable ClockBounds confirmedBounds;
+
+  private boolean hasReceivedInput;
+
   LeaderClock(LeaderHost host, PartitionHeader header, Duration maxGracePeriod) {
     this.host = host;
     this.header = header;
     maxGraceMillis = maxGracePeriod.toMillis();
     long lastEntryTime = header.time;
+    initialInvocationId = header.lastInvocationId;
+    long lastTimerTime =
+        isInGracePeriod(lastEntryTime)
+            ? Math.min(header.outageStartTime, lastEntryTime)
+            : lastEntryTime;
+    logOffsetNanos = TimeUnit.MILLISECONDS.toNanos(lastTimerTime) - host.getNanoTime();
+    ClockBounds bounds = host.getClockBounds();
+    hasStartedUnconfirmed = lastTimerTime > 0 && !isConfirmed(bounds);
+    confirmedBounds = hasStartedUnconfirmed ? null : bounds;
     readTime();
     // The last entry of an idle partition is older than its outage.
     long outageMillis =
         lastEntryTime == 0
             ? 0
             : Math.min(
-                header.time - lastEntryTime,
+                Math.max(header.time, bounds.getEarliestMillis(nanoTime)) - lastEntryTime,
                 TimeUnit.NANOSECONDS.toMillis(host.getLeaderlessNanos())
                     + MAX_UNNOTICED_OUTAGE_MILLIS);
     startGracePeriod(lastEntryTime, outageMillis);
@@ -61,7 +89,7 @@ final class LeaderClock {
    */
   boolean recordPause(long startNanos, long endNanos) {
     readTime();
-    long startTime = host.getClockBounds().getEarliestMillis(startNanos);
+    long startTime = readBounds().getEarliestMillis(startNanos);
     long pauseMillis = TimeUnit.NANOSECONDS.toMillis(endNanos - startNanos);
     if (pauseMillis >= MIN_OUTAGE_PAUSE_MILLIS) {
       startGracePeriod(getTimerTime(startNanos), pauseMillis);
@@ -70,7 +98,7 @@ final class LeaderClock {
     }
     if (maxGraceMillis > 0) {
       pauseStartTime = startTime;
-      pauseGraceEndTime = header.time + Math.min(pauseMillis, maxGraceMillis);
+      pauseGraceEndTime = getGraceStartTime() + Math.min(pauseMillis, maxGraceMillis);
     }
     return false;
   }
@@ -103,8 +131,16 @@ final class LeaderClock {
     resendDetector.update();
   }
 
+  /** Precedes a request whose time is stored, as for its deduplication. */
+  void recordInput() {
+    hasReceivedInput = true;
+  }
+
   /** Returns a lower bound on the time that never decreases. */
   long getTime() {
+    if (confirmedBounds == null) {
+      advanceTime();
+    }
     return header.time;
   }
 
@@ -137,7 +173,7 @@ final class LeaderClock {
 
   /** Returns what the timer clock showed at monotonic time {@code atNanos}. */
   long getTimerTime(long atNanos) {
-    long earliest = host.getClockBounds().getEarliestMillis(atNanos);
+    long earliest = readBounds().getEarliestMillis(atNanos);
     // The bounds change between readings, and a timer must not see a time before its due time.
     header.time = Math.max(header.time, earliest);
     long time = earliest < pauseGraceEndTime ? Math.min(earliest, pauseStartTime) : earliest;
@@ -150,14 +186,49 @@ final class LeaderClock {
     }
     long graceMillis = Math.min(outageMillis, maxGraceMillis);
     if (graceMillis > 0) {
-      header.graceEndTime = Math.max(header.graceEndTime, header.time + graceMillis);
+      header.graceEndTime = Math.max(header.graceEndTime, getGraceStartTime() + graceMillis);
     }
   }
 
   private void readTime() {
     nanoTime = host.getNanoTime();
-    ClockBounds bounds = host.getClockBounds();
+    advanceTime();
+  }
+
+  private void advanceTime() {
+    ClockBounds bounds = readBounds();
+    if (confirmedBounds == null
+        && (hasReceivedInput || header.lastInvocationId != initialInvocationId)) {
+      // With a right clock, the log's time would be too early by the whole outage.
+      bounds = host.getClockBounds();
+    }
     header.time = Math.max(header.time, bounds.getEarliestMillis(nanoTime));
     uncertainty = Math.max(0, bounds.getLatestMillis(nanoTime) - header.time);
+  }
+
+  /** Returns the bounds for timers. Their first confirmation ends an outage of the timer clock. */
+  private ClockBounds readBounds() {
+    ClockBounds bounds = host.getClockBounds();
+    if (isConfirmed(bounds)) {
+      boolean isFirst = confirmedBounds == null;
+      confirmedBounds = bounds;
+      if (isFirst) {
+        long logTime = TimeUnit.NANOSECONDS.toMillis(nanoTime + logOffsetNanos);
+        startGracePeriod(logTime, bounds.getEarliestMillis(nanoTime) - logTime);
+      }
+    }
+    return confirmedBounds != null
+        ? confirmedBounds
+        : new ClockBounds(
+            Math.min(bounds.earliestOffsetNanos(), logOffsetNanos), bounds.latestOffsetNanos());
+  }
+
+  private boolean isConfirmed(ClockBounds bounds) {
+    return !bounds.isUnconfirmed() || !header.areCallsSuspended;
+  }
+
+  /** An unconfirmed clock may have advanced the partition's time far beyond the timer clock. */
+  private long getGraceStartTime() {
+    return hasStartedUnconfirmed ? readBounds().getEarliestMillis(nanoTime) : header.time;
   }
 }

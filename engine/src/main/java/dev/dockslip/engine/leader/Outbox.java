@@ -59,6 +59,14 @@ final class Outbox {
   /** The unanswered batches since the last acknowledgement. A busy target can miss one. */
   private int unansweredCount;
 
+  /** The target's last recovery id when the last batch was sent, and when the last answered was. */
+  private int sentRecoveryId;
+
+  private int answeredRecoveryId;
+
+  /** Whether the last batch was empty. It shows a recovered target which messages it has lost. */
+  private boolean isProbing;
+
   Outbox(LeaderContext context, long id, EmitStream stream, Collection<Outbox> allOutboxes) {
     this.allOutboxes = allOutboxes;
     this.context = context;
@@ -122,15 +130,18 @@ final class Outbox {
   /** Sends the next batch, unless one is in flight. */
   void sendMessages() {
     long acknowledgedSequence = getAcknowledgedSequence();
-    if (isWaiting || acknowledgedSequence == stream.getCommittedSequence()) {
+    boolean isEmpty = acknowledgedSequence == stream.getCommittedSequence();
+    if (isWaiting || (isEmpty && !isProbeDue())) {
       return;
     }
     isWaiting = true;
-    if (isBlockedByRecovery() || context.host().getResponseMemory().isExhausted()) {
+    if ((!isEmpty && isBlockedByRecovery()) || context.host().getResponseMemory().isExhausted()) {
       isTargetUnresponsive = false;
       retryNanos = context.host().getNanoTime() + RETRY_DELAY_NANOS;
       return;
     }
+    isProbing = isEmpty;
+    sentRecoveryId = getTargetRecoveryId();
     List<Input> inputs = new ArrayList<>();
     ByteReader reader =
         new ByteReader(stream.readEmits(acknowledgedSequence, context.limits().maxBlockBytes()));
@@ -165,9 +176,14 @@ final class Outbox {
     if (response instanceof Response.Produced produced) {
       long sequence =
           Math.min(produced.results().getFirst().position(), stream.getCommittedSequence());
-      if (sequence > getAcknowledgedSequence()) {
+      boolean hasAdvanced = sequence > getAcknowledgedSequence();
+      if (hasAdvanced) {
         stream.advanceCursor(SUBSCRIBER, sequence);
         senders.removeMessagesUpTo(sequence);
+      }
+      if (hasAdvanced || isProbing) {
+        isProbing = false;
+        answeredRecoveryId = sentRecoveryId;
         unansweredCount = 0;
         targetNodeId = nodeId;
         isWaiting = false;
@@ -193,7 +209,17 @@ final class Outbox {
       }
       isWaiting = false;
       sendMessages();
+    } else if (isProbeDue()) {
+      sendMessages();
     }
+  }
+
+  private boolean isProbeDue() {
+    return getTargetRecoveryId() > answeredRecoveryId && getAcknowledgedSequence() > 0;
+  }
+
+  private int getTargetRecoveryId() {
+    return context.host().getPlacement().getGroup(targetPartition).getLastRecoveryId();
   }
 
   private boolean isBlockedByRecovery() {

@@ -52,8 +52,10 @@ final class RequestRouter {
         case Request.Produce _,
             Request.SubmitEvent _,
             Request.OpenProducer _,
-            Request.OpenNamedProducer _ ->
-            admission.enqueueRequest(caller, request, arrivalNanos, byteCount);
+            Request.OpenNamedProducer _ -> {
+          context.clock().recordInput();
+          admission.enqueueRequest(caller, request, arrivalNanos, byteCount);
+        }
         case Request.AnnounceInputs announcement ->
             admission.announceInputs(caller, announcement, arrivalNanos);
         case Request.Fetch fetch -> subscriptions.fetchEmits(caller, fetch);

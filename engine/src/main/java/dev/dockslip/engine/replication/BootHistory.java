@@ -55,6 +55,14 @@ final class BootHistory {
     metadata.putBootStarts(starts);
   }
 
+  /**
+   * Returns whether {@code seen} is at most a few boots after the current one. Each loss restarts
+   * the numbers from the clock, so a far higher one may be from before a loss with a slow clock.
+   */
+  boolean isNearCurrentBoot(DiskPosition seen) {
+    return seen.bootNumber() - getCurrentBoot().bootNumber() <= MAX_BOOT_COUNT;
+  }
+
   /** Returns whether a peer that remembers {@code seen} has seen writes that this store lacks. */
   boolean isRolledBack(DiskPosition seen) {
     long offset = seen.bootNumber() - starts.getFirst().bootNumber();

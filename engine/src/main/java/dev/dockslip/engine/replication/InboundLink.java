@@ -10,6 +10,7 @@ import dev.dockslip.engine.replication.PeerMessage.PlacementUpdate;
 import dev.dockslip.engine.replication.PeerMessage.Pong;
 import dev.dockslip.engine.replication.PeerMessage.Progress;
 import dev.dockslip.engine.replication.PeerMessage.Raft;
+import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.transport.Connection;
 import dev.dockslip.raft.Message;
 import java.util.LinkedHashMap;
@@ -18,9 +19,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Receives one peer's messages, and remembers how far that peer's disk has come. It remembers that
- * only while the two share a group: any other node is not told of the peer's recoveries, and would
- * later take its memory for evidence of a rollback.
+ * Receives one peer's messages, and remembers how far that peer's disk has come. Unless the two
+ * share a group, that memory can predate a recovery of the peer; see {@link
+ * BootHistory#isNearCurrentBoot}.
  */
 final class InboundLink implements PeerConnections.Handler {
   /** Without a ping for this long, the peer's heartbeats are late too. */
@@ -215,7 +216,8 @@ final class InboundLink implements PeerConnections.Handler {
   }
 
   private void handleProgress(DiskPosition position) {
-    if (!host.isReplicationPeer(peerId)) {
+    if (!host.isReplicationPeer(peerId)
+        && host.placement.formatVersion() < FormatVersions.RECOVERY_LISTS) {
       return;
     }
     peerPosition = position;

@@ -11,6 +11,7 @@ import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.transport.Connection;
 import dev.dockslip.raft.Timeouts;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -302,9 +303,15 @@ final class OutboundLink implements PeerConnections.Handler {
   }
 
   private void handleRollback(DiskPosition seen) {
+    boolean isReplicating = host.isReplicationPeer(peerId);
+    if (!isReplicating && !host.bootHistory.isNearCurrentBoot(seen)) {
+      return;
+    }
+    Collection<PartitionReplica> replicas =
+        isReplicating ? host.getSharedReplicas(peerId) : host.replicas.values();
     // A recovery cannot end without a response from every replica, which replaces what that peer
     // remembers. So if all shared partitions are recovering, the evidence has been acted on.
-    if (!host.getSharedReplicas(peerId).stream().allMatch(PartitionReplica::isRecovering)) {
+    if (!replicas.stream().allMatch(PartitionReplica::isRecovering)) {
       LOGGER.warn(
           "The log of node {} was rolled back: it started at {}, but node {} has seen {}. Rejoining as a non-voter",
           host.nodeId,

@@ -432,7 +432,14 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     List<Integer> voters = raft.getMembership().voters();
     ClockBounds bounds =
         voters.size() < target.size() ? host.clockEstimator.estimateBounds(target, now) : null;
-    return bounds != null ? bounds : host.clockEstimator.estimateBounds(voters, now);
+    if (bounds != null) {
+      return bounds;
+    }
+    bounds = host.clockEstimator.estimateBounds(voters, now);
+    return bounds != null && voters.size() == 1 && target.size() > 1
+        ? new ClockBounds(
+            bounds.earliestOffsetNanos(), bounds.latestOffsetNanos(), /* isUnconfirmed= */ true)
+        : bounds;
   }
 
   private boolean isRunning() {

@@ -1,6 +1,7 @@
 package dev.dockslip.storage.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -51,6 +52,7 @@ final class Database implements AutoCloseable {
   final List<ColumnFamilyHandle> initialColumnFamilies = new ArrayList<>();
 
   private final RocksDB rocksDb;
+  private final @Nullable ManifestMirror manifestMirror;
   private final ReentrantReadWriteLock lifecycleLock = new ReentrantReadWriteLock();
   private final Set<AbstractNativeReference> resources = ConcurrentHashMap.newKeySet();
   private volatile boolean isClosing;
@@ -69,6 +71,7 @@ final class Database implements AutoCloseable {
     keyHasher = new KeyHasher(hashSeed);
     segments = new SegmentDirectory(directory.segments);
     collectionBudget = new CollectionBudget(directory.freeDiskBytes);
+    manifestMirror = readOnlyFamily == null ? new ManifestMirror(directory) : null;
     String path = directory.database.toString();
     List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
     descriptors.add(describeColumnFamily(RocksDB.DEFAULT_COLUMN_FAMILY));
@@ -167,6 +170,7 @@ final class Database implements AutoCloseable {
       checkTableFiles(rocksDb, directory);
       directory.clearScratch();
       directory.writeFormatVersion();
+      requireNonNull(manifestMirror).startPolling(this);
     } catch (IOException | RocksDBException | RuntimeException e) {
       close();
       throw e;
@@ -262,6 +266,9 @@ final class Database implements AutoCloseable {
       if (!closed) {
         closed = true;
         resources.forEach(AbstractNativeReference::close);
+        if (manifestMirror != null) {
+          manifestMirror.copyNewBytes();
+        }
         rocksDb.close();
         options.close();
         segments.close();

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * FORMAT    the format version, written once the database exists
  * CORRUPT   present if the running store has found corruption, which it describes
+ * MIRROR    a copy of the database's manifest; see {@link ManifestMirror}
  * rocksdb/  the database
  * segments/ the point rows
  * scratch/  table files being written and the extracted native library; emptied on opening.
@@ -33,6 +34,8 @@ public final class StoreDirectory {
 
   final Path root;
   final Path database;
+  final Path currentFile;
+  final Path manifestMirror;
   final Path segments;
   final Path scratch;
   final LongSupplier freeDiskBytes;
@@ -49,6 +52,8 @@ public final class StoreDirectory {
     this.freeDiskBytes = freeDiskBytes;
     this.root = root.toAbsolutePath();
     database = this.root.resolve("rocksdb");
+    currentFile = database.resolve("CURRENT");
+    manifestMirror = this.root.resolve("MIRROR");
     segments = this.root.resolve("segments");
     scratch = this.root.resolve("scratch");
     formatFile = this.root.resolve("FORMAT");
@@ -75,7 +80,7 @@ public final class StoreDirectory {
       return true;
     }
     checkFormatVersion();
-    if (Files.notExists(database.resolve("CURRENT"))) {
+    if (Files.notExists(currentFile)) {
       throw createCorruptionException("rocksdb/CURRENT is missing", null);
     }
     return false;
@@ -96,10 +101,13 @@ public final class StoreDirectory {
 
   /**
    * Deletes the corruption marker of the closed store in {@code root}, whose files were replaced.
-   * If they are corrupt too, the read that finds it writes the marker again.
+   * If they are corrupt too, the read that finds it writes the marker again. Also deletes the
+   * {@link ManifestMirror}, which may be from another time than the other files.
    */
   public static void deleteCorruptionMarker(Path root) throws IOException {
-    if (Files.deleteIfExists(new StoreDirectory(root).corruptionFile)) {
+    StoreDirectory directory = new StoreDirectory(root);
+    boolean hadMirror = Files.deleteIfExists(directory.manifestMirror);
+    if (Files.deleteIfExists(directory.corruptionFile) || hadMirror) {
       DurableFiles.syncPath(root);
     }
   }

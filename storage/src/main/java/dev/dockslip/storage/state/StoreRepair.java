@@ -42,6 +42,7 @@ public final class StoreRepair {
     if (Files.notExists(directory) && Files.exists(repair.replacementDirectory)) {
       repair.installReplacement();
     }
+    repairManifest(directory);
     try {
       return RocksDbStateStore.open(directory, settings, hashSeed);
     } catch (CorruptStateStoreException exception) {
@@ -49,6 +50,11 @@ public final class StoreRepair {
       repair.replaceStore();
       return RocksDbStateStore.open(directory, settings, hashSeed);
     }
+  }
+
+  /** Restores RocksDB's manifest in the closed store from its mirror, if it is damaged. */
+  public static void repairManifest(Path directory) throws IOException {
+    ManifestMirror.repairManifest(new StoreDirectory(directory));
   }
 
   private void replaceStore() throws IOException {

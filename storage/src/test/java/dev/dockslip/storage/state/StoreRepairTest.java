@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,7 +67,6 @@ final class StoreRepairTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CORE-F1", message = "checkpoint of the undamaged partition")
   void damagedManifestCostsNoPartitionWithIntactFiles() throws IOException {
     Path database = directory.resolve("rocksdb");
     Path manifest = database.resolve(Files.readString(database.resolve("CURRENT")).strip());
@@ -87,7 +85,6 @@ final class StoreRepairTest {
 
   @ParameterizedTest
   @CsvSource({"true, -1", "true, 0", "true, 99", "false, -1", "false, 50"})
-  @ExpectedFailure(bugs = "CORE-F1", message = "expected: 1L")
   void truncatedOrDeletedManifestCostsNoPartition(boolean isManifest, int remainingPercent)
       throws IOException {
     Path file = isManifest ? findManifest() : directory.resolve("rocksdb/CURRENT");
@@ -100,6 +97,38 @@ final class StoreRepairTest {
     try (RocksDbStateStore store = openStore()) {
       assertRows(store.openPartition(0));
       assertRows(store.openPartition(1));
+    }
+  }
+
+  @Test
+  void damagedMirrorChangesNoManifest() throws IOException {
+    byte[] manifest = Files.readAllBytes(findManifest());
+    Path mirror = directory.resolve("MIRROR");
+    byte[] bytes = Files.readAllBytes(mirror);
+    for (int index = 0; index < bytes.length; index++) {
+      byte[] damagedBytes = bytes.clone();
+      damagedBytes[index] ^= (byte) 0xFF;
+      for (byte[] content : List.of(damagedBytes, Arrays.copyOf(bytes, index))) {
+        Files.write(mirror, content);
+
+        StoreRepair.repairManifest(directory);
+
+        assertThat(findManifest()).hasBinaryContent(manifest);
+      }
+    }
+  }
+
+  @Test
+  void mirrorFromBeforeTheLastOpeningIsIgnored() throws IOException {
+    Path mirror = directory.resolve("MIRROR");
+    byte[] outdatedBytes = Files.readAllBytes(mirror);
+    try (RocksDbStateStore store = openStore()) {
+      writeRows(store.openPartition(2));
+    }
+    Files.write(mirror, outdatedBytes);
+
+    try (RocksDbStateStore store = openStore()) {
+      assertRows(store.openPartition(2));
     }
   }
 

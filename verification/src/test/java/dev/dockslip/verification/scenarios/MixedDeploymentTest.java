@@ -12,7 +12,6 @@ import dev.dockslip.engine.replay.Aspect;
 import dev.dockslip.engine.replay.KeyReplay;
 import dev.dockslip.engine.replay.ReplayResult;
 import dev.dockslip.protocol.message.Response;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -68,7 +67,6 @@ class MixedDeploymentTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "RECOVER-F13", message = "Expecting code to raise a throwable")
   void purgeWaitsForANodeThatPausesBetweenItsTwoChecks() {
     SimulatedNode follower = startWithOtherVersionOnOneFollower();
     runFor(Duration.ofSeconds(5));

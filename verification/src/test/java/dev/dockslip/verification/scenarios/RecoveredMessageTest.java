@@ -81,7 +81,6 @@ class RecoveredMessageTest extends RecoveryScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "K15", message = "has lost 1 messages")
   void receiverLogsTheMessagesThatItLost() {
     List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
     sendMessage("lost");

@@ -11,7 +11,6 @@ import dev.dockslip.engine.replay.KeyReplay;
 import dev.dockslip.engine.replay.ReplayResult;
 import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.message.Response;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
@@ -92,7 +91,6 @@ class RequestFormatTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "RECOVER-F11", message = "requests")
   void nodeWithAnEmptyDiskIsNoFounder() {
     startAtFormat2();
     runFor(Duration.ofSeconds(10));

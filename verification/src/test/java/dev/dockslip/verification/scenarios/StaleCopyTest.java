@@ -228,18 +228,26 @@ class StaleCopyTest extends RecoveryScenario {
 
   @Test
   void timersFireAfterAForcedRecoveryOnANodeWithAFastClock() {
-    assertTimerFiresAfterRecoveryWithFastClock(/* startsAlone= */ false);
+    assertTimerFiresAfterRecoveryWithFastClock(() -> {});
+  }
+
+  @Test
+  void timersFireAfterASurvivorWithAFastClockHasRunAlone() {
+    assertTimerFiresAfterRecoveryWithFastClock(() -> startNodes(3));
   }
 
   @Test
   @ExpectedFailure(bugs = "RECOVER-F8", message = "fired timers")
-  void timersFireAfterASurvivorWithAFastClockHasRunAlone() {
-    assertTimerFiresAfterRecoveryWithFastClock(/* startsAlone= */ true);
+  void timersFireAfterASurvivorWithAFastClockHasProcessedInputAlone() {
+    assertTimerFiresAfterRecoveryWithFastClock(
+        () -> {
+          startNodes(3);
+          processAndWait("alone");
+        });
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedFailure(bugs = "RECOVER-F8", message = "early timers")
   void survivorWithAFastClockFiresNoTimerEarly(boolean processesInput) {
     List<String> firedTimers = startSurvivorWithTimer(Duration.ZERO, Duration.ofHours(3));
     if (processesInput) {
@@ -269,7 +277,6 @@ class StaleCopyTest extends RecoveryScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "K5", message = "leader of a rolled-back partition")
   void blockLevelRollbackOfOneCopysetWaitsForTheOperator() {
     foundingNodeCount = 6;
     partitionCount = 6;
@@ -405,7 +412,7 @@ class StaleCopyTest extends RecoveryScenario {
     assertThat(readCountWithNewClient()).isOne();
   }
 
-  private void assertTimerFiresAfterRecoveryWithFastClock(boolean startsAlone) {
+  private void assertTimerFiresAfterRecoveryWithFastClock(Runnable stepsAlone) {
     List<String> firedTimers = new ArrayList<>();
     eventHandler = (context, event) -> context.timers().set(event, Duration.ofSeconds(1));
     timerHandler = (_, timer) -> firedTimers.add(timer.name());
@@ -415,9 +422,7 @@ class StaleCopyTest extends RecoveryScenario {
     List.of(1, 2).forEach(id -> getNode(id).replaceStorage(NodeStorage.createEmpty(simulator)));
     getNode(3).setClockOffset(Duration.ofHours(3).toNanos());
     getNode(3).forceRecover(Set.of(1, 2));
-    if (startsAlone) {
-      startNodes(3);
-    }
+    stepsAlone.run();
     startNodes(1, 2, 3);
     waitUntilReady();
     runFor(Duration.ofSeconds(30));
