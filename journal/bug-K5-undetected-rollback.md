@@ -7,3 +7,10 @@
 - **What cannot be fixed:** snapshots of all disks at one instant are bit for bit what a power loss at that instant leaves, and after a power loss the cluster must serve without an operator. The same holds for a directory that was moved back, since `mv` must leave it intact. Only a witness outside the rolled-back disks can tell: a peer, or a producer or consumer with a later position, and those already fail.
 - **Tests:** `WriteAheadLogFileTest.detectsABackupOfAnOpenLogThatIsRestoredAfterACrash` and `StaleCopyTest.blockLevelRollbackOfAllNodesReusesNoCallId`. `blockLevelRollbackOfAllNodesSuspendsCalls` is the expected failure for the rest.
 - **Cost:** one `utimensat` per batch, without a sync; not measured.
+
+## Witnesses outside the partition
+
+- **Found by** a second reading of the argument above. It names peers as witnesses, but only nodes that shared a group remembered a position. One rolled-back copyset of a larger cluster served with calls enabled, although the controller had seen its newer data.
+- **Fix:** at format 3, every node remembers the position of each node that sends to it. Such a memory can predate a later loss, so it counts only if its boot number is at most 64 above the current one. A loss restarts those numbers from the clock in milliseconds.
+- **Test:** `StaleCopyTest.blockLevelRollbackOfOneCopysetWaitsForTheOperator`.
+- **Cost and limits:** up to one small metadata write per second and sender. A rollback to before the node's last loss or restore is still left to the peers. The argument above holds if all witnesses are rolled back or unreachable.

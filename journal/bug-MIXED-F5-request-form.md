@@ -13,6 +13,4 @@ its founders use the new form at once.
 
 **Test.** `RequestFormatTest`.
 
-**Cost and limits.** Until the format rises, requests have the old form with its omissions. A founder cannot be
-told from a replaced disk while the placement has never changed; in a mixed cluster, its calls pause on old
-nodes until a retry.
+**Cost and limits.** Until the format rises, requests have the old form with its omissions.
