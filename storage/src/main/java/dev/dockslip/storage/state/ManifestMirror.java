@@ -106,7 +106,8 @@ final class ManifestMirror {
         writeChunk(mirror, currentName.getBytes(ISO_8859_1));
         manifestName = currentName;
       }
-      for (byte[] bytes; (bytes = readManifest(manifest, MAX_CHUNK_BYTES)).length > 0; ) {
+      while (manifestOffset < manifest.length()) {
+        byte[] bytes = readManifest(manifest, MAX_CHUNK_BYTES);
         writeChunk(mirror, bytes);
         manifestOffset += bytes.length;
       }
