@@ -7,18 +7,24 @@ final class RunCostMeter {
   /** A spill costs a few recordings. Preemption on busy cores can multiply the measured ratio. */
   private static final int MIN_SLOW_HANDLER_RATIO = 16;
 
+  /** A handler this slow needs no ratio. Its few runs leave the code that records them cold. */
+  private static final long MIN_SLOW_HANDLER_NANOS = TimeUnit.MICROSECONDS.toNanos(150);
+
   /** Both sums are halved whenever they reach this total. */
   private static final long MAX_TOTAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private long handlerNanos;
   private long recordingNanos;
+  private double runCount;
 
   void addRun(long runHandlerNanos, long runRecordingNanos) {
     handlerNanos += runHandlerNanos;
     recordingNanos += runRecordingNanos;
+    runCount++;
     while (handlerNanos + recordingNanos >= MAX_TOTAL_NANOS) {
       handlerNanos /= 2;
       recordingNanos /= 2;
+      runCount /= 2;
     }
   }
 
@@ -27,6 +33,8 @@ final class RunCostMeter {
    * returns true before the first run.
    */
   boolean areHandlersSlow(int speedFactor) {
-    return handlerNanos / speedFactor >= MIN_SLOW_HANDLER_RATIO * recordingNanos;
+    return handlerNanos / speedFactor
+        >= Math.min(
+            MIN_SLOW_HANDLER_RATIO * recordingNanos, (long) (MIN_SLOW_HANDLER_NANOS * runCount));
   }
 }
