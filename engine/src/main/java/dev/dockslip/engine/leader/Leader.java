@@ -455,6 +455,11 @@ public final class Leader {
     if (nowNanos - nextSampleNanos >= 0) {
       nextSampleNanos = nowNanos + SAMPLE_INTERVAL_NANOS;
       calls.queues().saveAttempts();
+      // A successor dates an outage from the last entry, and a blocked key's later timers write
+      // none.
+      if (timers.hasBlockedTimer() && !areHandlersStopped && !journal.isCongested()) {
+        journal.markHeaderDirty();
+      }
       context
           .host()
           .getMetrics()

@@ -38,7 +38,7 @@ record RunBackoffs(LeaderContext context, RunQueue runQueue) {
   }
 
   private void holdKey(KeyId keyId, long millis) {
-    runQueue.startBackoff(
+    runQueue.startFailureBackoff(
         keyId, context.clock().getNanoTime() + TimeUnit.MILLISECONDS.toNanos(millis));
   }
 

@@ -33,7 +33,7 @@ final class RunQueue {
   /** The approximate size of a blocked thread's stack and of a run, apart from its input. */
   private static final int RUN_OVERHEAD_BYTES = 8 << 10;
 
-  private record Backoff(KeyId keyId, long endNanos) {}
+  private record Backoff(KeyId keyId, long endNanos, boolean followsFailure) {}
 
   private final RowReader rows;
   private final EngineLimits limits;
@@ -171,10 +171,18 @@ final class RunQueue {
   }
 
   void startBackoff(KeyId keyId, long endNanos) {
-    Backoff backoff = new Backoff(keyId, endNanos);
-    backoffs.put(keyId, backoff);
+    addBackoff(new Backoff(keyId, endNanos, /* followsFailure= */ false));
+  }
+
+  /** Starts a backoff whose end {@link #takeEndedBackoff} reports. */
+  void startFailureBackoff(KeyId keyId, long endNanos) {
+    addBackoff(new Backoff(keyId, endNanos, /* followsFailure= */ true));
+  }
+
+  private void addBackoff(Backoff backoff) {
+    backoffs.put(backoff.keyId(), backoff);
     backoffsByEnd.add(backoff);
-    dequeueKey(keyId);
+    dequeueKey(backoff.keyId());
   }
 
   /** Abandons the key's detached run, if it has one, and ends its backoff. */
@@ -191,7 +199,7 @@ final class RunQueue {
     keysAfterBackoff.remove(keyId);
   }
 
-  /** Returns true once after each backoff of the key that has ended in this term. */
+  /** Returns true once after each failure backoff of the key that has ended in this term. */
   boolean takeEndedBackoff(KeyId keyId) {
     return keysAfterBackoff.remove(keyId);
   }
@@ -208,7 +216,9 @@ final class RunQueue {
     while (!backoffsByEnd.isEmpty() && nowNanos - backoffsByEnd.element().endNanos() >= 0) {
       Backoff backoff = backoffsByEnd.remove();
       if (backoffs.remove(backoff.keyId(), backoff)) {
-        markBackoffEnded(backoff.keyId());
+        if (backoff.followsFailure()) {
+          markBackoffEnded(backoff.keyId());
+        }
         add(backoff.keyId());
       }
     }

@@ -89,6 +89,10 @@ final class TimerIndex {
         0, journal.getHeader().time - Math.min(getFirstHintTime(), blockedTimers.getFirstTime()));
   }
 
+  boolean hasBlockedTimer() {
+    return blockedTimers.getFirstTime() != TimeIndex.NO_TIME;
+  }
+
   /** Continues to index the timers that were already blocked in format 1. */
   void backfillBlockedTimers() {
     backfill.indexNextPage();

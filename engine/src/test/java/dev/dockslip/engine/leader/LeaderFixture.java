@@ -138,6 +138,24 @@ final class LeaderFixture {
         journal);
   }
 
+  /** Creates the context for testing one part of a leader. */
+  LeaderContext createContext() {
+    Placement placement = createPlacement();
+    Host host = new Host();
+    Application application =
+        Application.builder()
+            .addKeyType(new KeyType<>("item", Codec.bytes()), (_, _) -> {})
+            .build();
+    return new LeaderContext(
+        0,
+        placement,
+        NodeSettings.DEFAULT,
+        new InvocationEnvironment(placement.clusterId(), application, host),
+        host,
+        journal,
+        new LeaderClock(host, journal.getHeader(), NodeSettings.DEFAULT.timerGracePeriod()));
+  }
+
   private static final class ClosedSession implements Session {
     @Override
     public void sendFrame(byte[] frame) {}

@@ -3,7 +3,6 @@ package dev.dockslip.verification.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.client.Submission;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -12,7 +11,6 @@ import org.junit.jupiter.api.Test;
 /** The outage of a partition that had no work for a long time before it. */
 class QuietPartitionTest extends SimulatedScenario {
   @Test
-  @ExpectedFailure(bugs = "AUDIT-F6", message = "timers that fired")
   void inputDoesNotCancelABlockedTimerThatWasDueLongBeforeTheOutage() {
     Set<String> firedTimerNames = new LinkedHashSet<>();
     timerHandler = (_, timer) -> firedTimerNames.add(timer.name());
