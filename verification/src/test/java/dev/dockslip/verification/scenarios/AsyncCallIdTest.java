@@ -1,0 +1,117 @@
+package dev.dockslip.verification.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.api.TerminalException;
+import dev.dockslip.engine.replay.KeyReplay;
+import dev.dockslip.engine.replay.ReplayResult;
+import dev.dockslip.protocol.message.Response;
+import dev.dockslip.testsupport.ExpectedFailure;
+import dev.dockslip.verification.simulation.kernel.NodeStorage;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** An asynchronous call precedes a synchronous one, and its request changes between the runs. */
+class AsyncCallIdTest extends RecoveryScenario {
+  private boolean passesCallId = true;
+  private boolean isFailing = true;
+  private long invocationId;
+
+  AsyncCallIdTest() {
+    startsConsumer = false;
+    eventHandler =
+        (context, event) -> {
+          countAndEmit(context, event);
+          if (event.equals("book")) {
+            invocationId = context.invocationId();
+            String callId =
+                context.callAsync("text", TEXTS, "count " + context.state(COUNT).orElse(0));
+            context.call("pay", PAYMENTS, passesCallId ? callId : "payment");
+            if (isFailing) {
+              throw new TerminalException("handler failure");
+            }
+          }
+        };
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "RECOVER-F4", message = "processed events")
+  void redriveKeepsTheIdThatAJournaledRequestContains() {
+    createDeadLetter();
+    changeStateAndRedrive();
+    failOver();
+    isFailing = false;
+
+    changeStateAndRedrive();
+
+    assertThat(readCount("key")).as("processed events").isEqualTo(3);
+    assertThat(services.getRequests()).containsExactly(services.getCallIds().getLast(), "count 3");
+    assertThat(replayNewestRecords(6)).isEqualTo(new ReplayResult(6, 0, 0, null));
+    // The second failure cannot be replayed without the first.
+    assertThat(replayNewestRecords(5)).isEqualTo(new ReplayResult(3, 2, 0, null));
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "RECOVER-F4", message = "processed events")
+  void requestThatReadsTheClockKeepsTheIdThatAJournaledRequestContains() {
+    eventHandler =
+        (context, event) -> {
+          context.call("pay", PAYMENTS, context.callAsync("text", TEXTS, "at " + getTrueTime()));
+          countAndEmit(context, event);
+        };
+    startCluster();
+
+    var _ = submitEvent("key", "book");
+    runFor(Duration.ofSeconds(1));
+
+    assertThat(readCount("key")).as("processed events").isOne();
+    assertThat(services.getRequests()).hasSize(2).startsWith(services.getCallIds().getLast());
+  }
+
+  @Test
+  void idThatNoRequestContainsIsNotReusedAfterARestore() {
+    passesCallId = false;
+    createDeadLetter();
+    List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
+    isFailing = false;
+    changeStateAndRedrive();
+
+    restoreNodes(copies, 1, 2, 3);
+    awaitResult(client.getAdmin().enableCalls());
+    redriveDeadLetter();
+
+    assertThat(services.getRequests()).containsExactly("payment", "count 2", "count 1");
+    assertThat(services.getCallIds()).hasSize(3);
+  }
+
+  private void createDeadLetter() {
+    startCluster();
+    processEvent("key", "book");
+    runFor(Duration.ofSeconds(1));
+  }
+
+  private void changeStateAndRedrive() {
+    processEvent("key", "other");
+    redriveDeadLetter();
+  }
+
+  private void redriveDeadLetter() {
+    awaitResult(client.getAdmin().redriveDeadLetter(ITEMS.name(), "key", invocationId));
+    runFor(Duration.ofSeconds(2));
+  }
+
+  private ReplayResult replayNewestRecords(int recordCount) {
+    Response.ReplayPage page =
+        awaitResult(
+            client
+                .getJournalReader()
+                .readReplayPage(ITEMS.name(), "key", new byte[0], recordCount));
+    return KeyReplay.replayRecords(
+        client.getPlacement().clusterId(),
+        page.firstInvocationTime(),
+        application.build(),
+        new Response.KeyName(ITEMS.name(), "key"),
+        page.records());
+  }
+}
