@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param redriven whether it comes from the dead letters, so that its input is already consumed
  * @param redrivenCallCount the calls that it had in the dead letters. Its key has already continued
  *     without their results. A record does not have it
+ * @param asyncCallIds those of the run that made the last of {@code calls}. A record does not have
+ *     them
  */
 public record Invocation(
     long id,
@@ -28,7 +30,32 @@ public record Invocation(
     VersionPin pin,
     int failureCount,
     boolean redriven,
-    int redrivenCallCount) {
+    int redrivenCallCount,
+    List<AsyncCallId> asyncCallIds) {
+  /** Creates an invocation without {@code asyncCallIds}. */
+  public Invocation(
+      long id,
+      long time,
+      long clockUncertainty,
+      Trigger trigger,
+      List<JournaledCall> calls,
+      VersionPin pin,
+      int failureCount,
+      boolean redriven,
+      int redrivenCallCount) {
+    this(
+        id,
+        time,
+        clockUncertainty,
+        trigger,
+        calls,
+        pin,
+        failureCount,
+        redriven,
+        redrivenCallCount,
+        List.of());
+  }
+
   /** Returns an invocation that has not started. */
   public static Invocation createUnstarted(Trigger trigger) {
     return createUnstarted(trigger, VersionPin.NONE);
@@ -54,7 +81,8 @@ public record Invocation(
             VersionPin.readFrom(reader),
             body.failureCount,
             body.redriven,
-            reader.readVarintAsInt())
+            reader.readVarintAsInt(),
+            reader.hasRemaining() ? reader.readList(AsyncCallId::readFrom) : List.of())
         : body;
   }
 
@@ -88,9 +116,14 @@ public record Invocation(
   /** Like {@link #writeTo}, with an optional trailer of the fields that only further runs need. */
   public ByteWriter writeRowTo(ByteWriter writer) {
     writeTo(writer);
-    if (redrivenCallCount > 0 || (calls.isEmpty() && !pin.equals(VersionPin.NONE))) {
+    if (redrivenCallCount > 0
+        || !asyncCallIds.isEmpty()
+        || (calls.isEmpty() && !pin.equals(VersionPin.NONE))) {
       pin.writeTo(writer);
       writer.writeVarint(redrivenCallCount);
+    }
+    if (!asyncCallIds.isEmpty()) {
+      writer.writeList(asyncCallIds, AsyncCallId::writeTo);
     }
     return writer;
   }
@@ -108,7 +141,8 @@ public record Invocation(
         new VersionPin(version, false),
         failureCount,
         redriven,
-        redrivenCallCount);
+        redrivenCallCount,
+        asyncCallIds);
   }
 
   /** Returns this invocation with the result of its open call, which must be {@code callId}. */
@@ -138,7 +172,22 @@ public record Invocation(
         pin,
         failureCount,
         redriven,
-        redrivenCallCount);
+        redrivenCallCount,
+        asyncCallIds);
+  }
+
+  public Invocation withAsyncCallIds(List<AsyncCallId> newAsyncCallIds) {
+    return new Invocation(
+        id,
+        time,
+        clockUncertainty,
+        trigger,
+        calls,
+        pin,
+        failureCount,
+        redriven,
+        redrivenCallCount,
+        newAsyncCallIds);
   }
 
   public Invocation withFailureCount(int newFailureCount) {
@@ -151,7 +200,8 @@ public record Invocation(
         pin,
         newFailureCount,
         redriven,
-        redrivenCallCount);
+        redrivenCallCount,
+        asyncCallIds);
   }
 
   /** Returns this invocation after application {@code version} has given it up to an operator. */
@@ -165,10 +215,12 @@ public record Invocation(
         pin.afterFailureOf(version),
         failureCount,
         redriven,
-        redrivenCallCount);
+        redrivenCallCount,
+        asyncCallIds);
   }
 
   public Invocation toRedriven() {
-    return new Invocation(id, time, clockUncertainty, trigger, calls, pin, 0, true, calls.size());
+    return new Invocation(
+        id, time, clockUncertainty, trigger, calls, pin, 0, true, calls.size(), asyncCallIds);
   }
 }

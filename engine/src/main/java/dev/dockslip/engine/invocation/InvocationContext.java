@@ -54,6 +54,9 @@ public final class InvocationContext implements Context {
   private long effectBytes;
   private int newIdCount;
   private boolean usesFormat2CallIds;
+  private InvocationContext finalRun = this;
+  private boolean hasChangedAsyncCallId;
+  private boolean usesJournaledAsyncCallIds;
   private RecordedEffects recordedEffects = RecordedEffects.NONE;
   private @Nullable RandomGenerator random;
   private StateListener stateListener = (_, _, _) -> {};
@@ -116,7 +119,49 @@ public final class InvocationContext implements Context {
   public RunResult runHandler(@Nullable Object decodedEvent) {
     return usesFormat2CallIds
         ? RepeatedProperties.runLikeFormat2(() -> runLikeEarlierFormat(decodedEvent))
-        : runOnce(decodedEvent);
+        : runWithMatchingCallIds(decodedEvent);
+  }
+
+  /** Returns the ids that {@link #callAsync} has returned in the run whose result counts. */
+  public List<AsyncCallId> getAsyncCallIds() {
+    return AsyncCallId.fromRequests(finalRun.effects.asyncCalls);
+  }
+
+  /** Returns whether that run has made every journaled call. */
+  public boolean hasReplayedAllCalls() {
+    return !finalRun.calls.isReplaying();
+  }
+
+  /**
+   * A changed asynchronous request gets a new id, so that no restore sends two requests under one.
+   * It keeps the journaled id only if the run cannot repeat the journaled calls otherwise.
+   */
+  private RunResult runWithMatchingCallIds(@Nullable Object decodedEvent) {
+    if (invocation.asyncCallIds().isEmpty()) {
+      return runOnce(decodedEvent);
+    }
+    Runnable rollback = data.createRollback();
+    RunResult result = runOnce(decodedEvent);
+    if (!hasChangedAsyncCallId || !hasDiverged(result)) {
+      return result;
+    }
+    rollback.run();
+    finalRun = createRetry();
+    finalRun.usesJournaledAsyncCallIds = true;
+    return finalRun.runOnce(/* decodedEvent= */ null);
+  }
+
+  private boolean hasDiverged(RunResult result) {
+    return result instanceof RunResult.Failed failure
+        && failure.cause() == null
+        && calls.isReplaying();
+  }
+
+  private InvocationContext createRetry() {
+    InvocationContext retry = new InvocationContext(environment, keyId, invocation, data);
+    retry.stateListener = stateListener;
+    retry.recordedEffects = recordedEffects;
+    return retry;
   }
 
   /**
@@ -132,16 +177,11 @@ public final class InvocationContext implements Context {
     WrittenState writtenState = new WrittenState(/* usesFormat1= */ false);
     guard.writtenState = writtenState;
     RunResult result = runOnce(decodedEvent);
-    if (!(result instanceof RunResult.Failed failure)
-        || failure.cause() != null
-        || !calls.isReplaying()
-        || !writtenState.hasReadAfterWrite()) {
+    if (!hasDiverged(result) || !writtenState.hasReadAfterWrite()) {
       return result;
     }
     rollback.run();
-    InvocationContext retry = new InvocationContext(environment, keyId, invocation, data);
-    retry.stateListener = stateListener;
-    retry.recordedEffects = recordedEffects;
+    InvocationContext retry = createRetry();
     retry.guard.writtenState = new WrittenState(/* usesFormat1= */ true);
     RunResult retryResult = retry.runOnce(/* decodedEvent= */ null);
     return retry.calls.isReplaying() ? result : retryResult;
@@ -290,9 +330,22 @@ public final class InvocationContext implements Context {
     String callId =
         usesFormat2CallIds
             ? deriveFormat2CallId(name, index)
-            : ids.deriveCallId(StableIds.Purpose.ASYNC_CALL, name, index, service.name(), body);
+            : selectAsyncCallId(name, index, service.name(), body);
     effects.asyncCalls.add(new CallRequest(callId, name, service.name(), body));
     return callId;
+  }
+
+  private String selectAsyncCallId(String name, int index, String service, byte[] body) {
+    String callId = ids.deriveCallId(StableIds.Purpose.ASYNC_CALL, name, index, service, body);
+    if (index >= invocation.asyncCallIds().size()) {
+      return callId;
+    }
+    AsyncCallId journaled = invocation.asyncCallIds().get(index);
+    if (!journaled.name().equals(name) || !journaled.service().equals(service)) {
+      return callId;
+    }
+    hasChangedAsyncCallId |= !journaled.callId().equals(callId);
+    return usesJournaledAsyncCallIds ? journaled.callId() : callId;
   }
 
   @Override

@@ -114,9 +114,10 @@ final class CallAttemptRows {
       call.markAtMostOnce(new Marker(createMarkerKey(sequence)));
     }
     boolean mayHaveAttempt =
-        marker == null
-            ? sequence <= lastAttemptedSequence
-            : !Arrays.equals(marker, encodeMarker(/* isSet= */ false));
+        storedCall.mayHaveLostAttempt()
+            || (marker == null
+                ? sequence <= lastAttemptedSequence
+                : !Arrays.equals(marker, encodeMarker(/* isSet= */ false)));
     RetryState state = retryStates.remove(sequence);
     call.postponeUntil(
         Math.max(storedCall.attempts().retryTime(), state == null ? 0 : state.retryTime()));

@@ -8,7 +8,6 @@ import dev.dockslip.engine.call.CallOrigin;
 import dev.dockslip.engine.call.PendingCall;
 import dev.dockslip.engine.invocation.CallRequest;
 import dev.dockslip.engine.journal.Journal;
-import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.protocol.ByteReader;
@@ -109,21 +108,21 @@ final class CallQueues {
   /**
    * Adds a call, which is sent after the commit.
    *
-   * @param application the version that makes the call
+   * @param run the run that makes the call
    * @param maxWait the bound on the handler's wait for a synchronous call, if any
    */
   void add(
-      KeyId keyId,
-      Application application,
+      Execution run,
       CallRequest request,
       boolean isAsync,
       @Nullable Duration maxWait,
       boolean isBacklog,
       @Nullable TraceContext traceContext) {
+    Application application = run.getApplication();
     ServicePolicy policy = requireNonNull(application.services().get(request.service())).policy();
     StoredCall call =
         new StoredCall(
-            keyId,
+            run.keyId,
             request,
             isAsync,
             computeDeadline(policy),
@@ -132,7 +131,8 @@ final class CallQueues {
             maxWait == null ? TimeIndex.NO_TIME : context.clock().computeEndTime(maxWait),
             /* stopTime= */ TimeIndex.NO_TIME,
             StoredCall.Attempts.NONE,
-            CallOrigin.of(application, policy));
+            CallOrigin.of(application, policy),
+            /* mayHaveLostAttempt= */ run.invocation.id() <= journal.getHeader().getIdRangeStart());
     CallQueue queue = requireNonNull(queues.get(new QueueId(request.service(), isBacklog)));
     long sequence = ++journal.getHeader().lastCallSequence;
 

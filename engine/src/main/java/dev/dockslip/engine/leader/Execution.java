@@ -3,6 +3,7 @@ package dev.dockslip.engine.leader;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.api.Application;
+import dev.dockslip.engine.invocation.AsyncCallId;
 import dev.dockslip.engine.invocation.Invocation;
 import dev.dockslip.engine.invocation.InvocationContext;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
@@ -12,6 +13,7 @@ import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.spi.HandlerRun;
 import dev.dockslip.engine.spi.Violation;
 import dev.dockslip.protocol.TraceContext;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +58,9 @@ public final class Execution implements HandlerRun {
 
   /** Whether {@link Quarantine} has counted this run as unfinished. */
   boolean isCounted;
+
+  /** Those that precede the call at which the run has suspended. */
+  List<AsyncCallId> asyncCallIds = List.of();
 
   private final InvocationEnvironment environment;
   private @Nullable RunResult result;
@@ -108,10 +113,12 @@ public final class Execution implements HandlerRun {
   public void execute() {
     isStarted = true;
     if (!isAbandoned && violation == null) {
-      result =
-          new InvocationContext(environment, keyId, invocation, row.data).runHandler(decodedEvent);
+      InvocationContext context = new InvocationContext(environment, keyId, invocation, row.data);
+      result = context.runHandler(decodedEvent);
       if (result instanceof RunResult.Failed failure) {
         describeFailure(failure);
+      } else if (result instanceof RunResult.Suspended) {
+        asyncCallIds = context.getAsyncCallIds();
       }
     }
   }

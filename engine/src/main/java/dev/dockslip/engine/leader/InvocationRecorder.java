@@ -217,8 +217,7 @@ final class InvocationRecorder {
     messageSender.sendMessages(row, invocation, effects.messages);
     for (CallRequest request : effects.asyncCalls) {
       calls.add(
-          row.id,
-          run.getApplication(),
+          run,
           request,
           /* isAsync= */ true,
           /* maxWait= */ null,
@@ -237,11 +236,14 @@ final class InvocationRecorder {
 
   private void recordIntent(Execution run, CallRequest request, @Nullable Duration maxWait) {
     KeyRow row =
-        pinInvocation(run, run.invocation.withOpenCall(request, run.getApplication().version()));
+        pinInvocation(
+            run,
+            run.invocation
+                .withOpenCall(request, run.getApplication().version())
+                .withAsyncCallIds(run.asyncCallIds));
     row.isWaitingForCall = true;
     calls.add(
-        row.id,
-        run.getApplication(),
+        run,
         request,
         /* isAsync= */ false,
         maxWait,

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param waitEndTime when the handler's bounded wait for it ends, or {@link TimeIndex#NO_TIME}
  * @param stopTime if an operator has stopped it, when to check that its attempts have ended, and
  *     otherwise {@link TimeIndex#NO_TIME}
+ * @param mayHaveLostAttempt whether its invocation precedes a recovery, whose lost history may have
+ *     sent the same call
  */
 record StoredCall(
     KeyId keyId,
@@ -29,7 +31,8 @@ record StoredCall(
     long waitEndTime,
     long stopTime,
     Attempts attempts,
-    CallOrigin origin) {
+    CallOrigin origin,
+    boolean mayHaveLostAttempt) {
 
   /** The {@code startTime} of a row of format 1, which ends after its trace context. */
   static final long UNKNOWN_START_TIME = 0;
@@ -57,24 +60,35 @@ record StoredCall(
   }
 
   static StoredCall readFrom(ByteReader reader) {
-    StoredCall call =
-        new StoredCall(
-            KeyId.readFrom(reader),
-            CallRequest.readFrom(reader),
-            reader.readBoolean(),
-            reader.readVarint(),
-            TraceContext.readNullable(reader),
-            reader.hasRemaining() ? reader.readVarint() : UNKNOWN_START_TIME,
-            readOptionalTime(reader),
-            readOptionalTime(reader),
-            reader.hasRemaining()
-                ? new Attempts(reader.readVarint(), reader.readString())
-                : Attempts.NONE,
-            reader.hasRemaining() ? CallOrigin.readFrom(reader) : CallOrigin.UNKNOWN);
-    return reader.hasRemaining()
-        ? call.withAttempts(
-            new Attempts(call.attempts.count(), call.attempts.lastError(), reader.readVarint()))
-        : call;
+    KeyId keyId = KeyId.readFrom(reader);
+    CallRequest request = CallRequest.readFrom(reader);
+    boolean isAsync = reader.readBoolean();
+    long deadline = reader.readVarint();
+    TraceContext traceContext = TraceContext.readNullable(reader);
+    long startTime = reader.hasRemaining() ? reader.readVarint() : UNKNOWN_START_TIME;
+    long waitEndTime = readOptionalTime(reader);
+    long stopTime = readOptionalTime(reader);
+    Attempts attempts =
+        reader.hasRemaining()
+            ? new Attempts(reader.readVarint(), reader.readString())
+            : Attempts.NONE;
+    CallOrigin origin = reader.hasRemaining() ? CallOrigin.readFrom(reader) : CallOrigin.UNKNOWN;
+    if (reader.hasRemaining()) {
+      attempts = new Attempts(attempts.count(), attempts.lastError(), reader.readVarint());
+    }
+    boolean mayHaveLostAttempt = reader.hasRemaining() && reader.readBoolean();
+    return new StoredCall(
+        keyId,
+        request,
+        isAsync,
+        deadline,
+        traceContext,
+        startTime,
+        waitEndTime,
+        stopTime,
+        attempts,
+        origin,
+        mayHaveLostAttempt);
   }
 
   ByteWriter writeTo(ByteWriter writer) {
@@ -84,7 +98,9 @@ record StoredCall(
     writeOptionalTime(waitEndTime, writer);
     writeOptionalTime(stopTime, writer);
     origin.writeTo(writer.writeVarint(attempts.count()).writeString(attempts.lastError()));
-    return attempts.retryTime() == 0 ? writer : writer.writeVarint(attempts.retryTime());
+    return attempts.retryTime() == 0 && !mayHaveLostAttempt
+        ? writer
+        : writer.writeVarint(attempts.retryTime()).writeBoolean(mayHaveLostAttempt);
   }
 
   boolean hasOrigin() {
@@ -116,7 +132,8 @@ record StoredCall(
         waitEndTime,
         stopTime,
         attempts,
-        origin);
+        origin,
+        mayHaveLostAttempt);
   }
 
   StoredCall withStartTime(long newStartTime) {
@@ -130,7 +147,8 @@ record StoredCall(
         waitEndTime,
         stopTime,
         attempts,
-        origin);
+        origin,
+        mayHaveLostAttempt);
   }
 
   StoredCall withStopTime(long newStopTime) {
@@ -144,7 +162,8 @@ record StoredCall(
         waitEndTime,
         newStopTime,
         attempts,
-        origin);
+        origin,
+        mayHaveLostAttempt);
   }
 
   StoredCall withAttempts(Attempts newAttempts) {
@@ -158,7 +177,8 @@ record StoredCall(
         waitEndTime,
         stopTime,
         newAttempts,
-        origin);
+        origin,
+        mayHaveLostAttempt);
   }
 
   StoredCall withOrigin(CallOrigin newOrigin) {
@@ -172,7 +192,8 @@ record StoredCall(
         waitEndTime,
         stopTime,
         attempts,
-        newOrigin);
+        newOrigin,
+        mayHaveLostAttempt);
   }
 
   StoredCall toAsync() {
@@ -186,7 +207,8 @@ record StoredCall(
         TimeIndex.NO_TIME,
         stopTime,
         attempts,
-        origin);
+        origin,
+        mayHaveLostAttempt);
   }
 
   private static long readOptionalTime(ByteReader reader) {

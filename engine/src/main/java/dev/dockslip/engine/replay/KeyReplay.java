@@ -2,6 +2,7 @@ package dev.dockslip.engine.replay;
 
 import dev.dockslip.api.Application;
 import dev.dockslip.api.codec.VersionedCodec;
+import dev.dockslip.engine.invocation.AsyncCallId;
 import dev.dockslip.engine.invocation.CallRequest;
 import dev.dockslip.engine.invocation.Effects;
 import dev.dockslip.engine.invocation.Invocation;
@@ -20,8 +21,10 @@ import dev.dockslip.protocol.message.StateValues;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +50,12 @@ public final class KeyReplay {
   private final KeyId keyId;
   private final KnownRows rows = new KnownRows();
   private final StateMigrations migrations = new StateMigrations();
+
+  /**
+   * By invocation id. A failure's record has no asynchronous calls, so its replay supplies them.
+   */
+  private final Map<Long, List<AsyncCallId>> asyncCallIdsByDeadLetter = new HashMap<>();
+
   private @Nullable StoredRecord previous;
   private int matchedCount;
   private int unknownStateCount;
@@ -98,7 +107,12 @@ public final class KeyReplay {
     // A record does not say which calls its redrive has added, so all count as the dead letter's.
     Invocation invocation =
         record.invocation().redriven() ? record.invocation().toRedriven() : record.invocation();
-    InvocationContext context = new InvocationContext(environment, keyId, invocation, data);
+    List<AsyncCallId> asyncCallIds =
+        record.error().isEmpty()
+            ? AsyncCallId.fromRequests(record.effects().asyncCalls)
+            : asyncCallIdsByDeadLetter.getOrDefault(invocation.id(), List.of());
+    InvocationContext context =
+        new InvocationContext(environment, keyId, invocation.withAsyncCallIds(asyncCallIds), data);
     context.matchCallIdFormat(record.effects().asyncCalls);
     context.setRecordedEffects(record.effects());
     context.setStateListener(migrations);
@@ -108,6 +122,21 @@ public final class KeyReplay {
       return null;
     }
     ReplayResult.Difference difference = compareRun(record, result, data);
+    if (!record.error().isEmpty()
+        && !invocation.calls().isEmpty()
+        && !context.getAsyncCallIds().isEmpty()) {
+      if (difference != null
+          && difference.aspect() == Aspect.CALLS
+          && invocation.redriven()
+          && asyncCallIds.isEmpty()) {
+        // The journaled requests may contain ids of a run that was not replayed.
+        unknownStateCount++;
+        return null;
+      }
+      if (context.hasReplayedAllCalls()) {
+        asyncCallIdsByDeadLetter.put(invocation.id(), context.getAsyncCallIds());
+      }
+    }
     matchedCount += difference == null ? 1 : 0;
     return difference;
   }

@@ -15,9 +15,7 @@ import dev.dockslip.engine.replay.ReplayResult;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.storage.state.InMemoryStateStore;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.net.URI;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -103,38 +101,6 @@ class CallIdReplayTest {
     UUID expectedId =
         new StableIds(CLUSTER_ID, 1, KEY, 1).deriveId(StableIds.Purpose.CALL, "call", 0);
     assertThat(result).asString().contains(expectedId.toString());
-  }
-
-  @Test
-  @ExpectedFailure(bugs = "RECOVER-F4", message = "ids of the asynchronous call")
-  void asynchronousCallBeforeAJournaledOneKeepsItsIdInARedrive() {
-    List<String> asyncCallIds = new ArrayList<>();
-    Application application =
-        createApplication(
-            (context, event) -> {
-              // The request differs between the runs, as one from the key's state does.
-              asyncCallIds.add(context.callAsync("text", SERVICE, new byte[asyncCallIds.size()]));
-              context.call("call", SERVICE, event);
-            });
-    InvocationEnvironment environment =
-        new InvocationEnvironment(CLUSTER_ID, 1, application, NO_WATCHERS);
-    String callId =
-        new StableIds(CLUSTER_ID, 1, KEY, 1)
-            .deriveCallId(StableIds.Purpose.CALL, "call", 0, SERVICE.name(), BODY);
-    Invocation redriven =
-        createInvocation()
-            .withOpenCall(new CallRequest(callId, "call", SERVICE.name(), BODY), "1")
-            .withCallResult(callId, new AttemptResult.Definite(0, BODY))
-            .toRedriven();
-
-    for (Invocation invocation : List.of(createInvocation(), redriven)) {
-      var _ = new InvocationContext(environment, KEY, invocation, createKeyData()).runHandler(null);
-    }
-
-    assertThat(asyncCallIds).hasSize(2);
-    assertThat(asyncCallIds)
-        .as("ids of the asynchronous call")
-        .containsOnly(asyncCallIds.getFirst());
   }
 
   private static Application createApplication(KeyedHandler<byte[]> handler) {

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 /** An asynchronous call precedes a synchronous one, and its request changes between the runs. */
 class AsyncCallIdTest extends RecoveryScenario {
   private boolean passesCallId = true;
-  private boolean isFailing = true;
+  private int minSuccessfulCount = 3;
   private long invocationId;
 
   AsyncCallIdTest() {
@@ -25,10 +25,10 @@ class AsyncCallIdTest extends RecoveryScenario {
           countAndEmit(context, event);
           if (event.equals("book")) {
             invocationId = context.invocationId();
-            String callId =
-                context.callAsync("text", TEXTS, "count " + context.state(COUNT).orElse(0));
+            int count = context.state(COUNT).orElse(0);
+            String callId = context.callAsync("text", TEXTS, "count " + count);
             context.call("pay", PAYMENTS, passesCallId ? callId : "payment");
-            if (isFailing) {
+            if (count < minSuccessfulCount) {
               throw new TerminalException("handler failure");
             }
           }
@@ -36,12 +36,10 @@ class AsyncCallIdTest extends RecoveryScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "RECOVER-F4", message = "processed events")
   void redriveKeepsTheIdThatAJournaledRequestContains() {
     createDeadLetter();
     changeStateAndRedrive();
     failOver();
-    isFailing = false;
 
     changeStateAndRedrive();
 
@@ -53,7 +51,6 @@ class AsyncCallIdTest extends RecoveryScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "RECOVER-F4", message = "processed events")
   void requestThatReadsTheClockKeepsTheIdThatAJournaledRequestContains() {
     eventHandler =
         (context, event) -> {
@@ -72,17 +69,31 @@ class AsyncCallIdTest extends RecoveryScenario {
   @Test
   void idThatNoRequestContainsIsNotReusedAfterARestore() {
     passesCallId = false;
+
+    redriveBeforeAndAfterRestore();
+
+    assertThat(services.getCallIds()).hasSize(3);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CORE-F3", message = "distinct call ids")
+  void idThatARequestContainsIsNotReusedAfterARestore() {
+    redriveBeforeAndAfterRestore();
+
+    assertThat(services.getCallIds()).as("distinct call ids").hasSize(3);
+  }
+
+  private void redriveBeforeAndAfterRestore() {
     createDeadLetter();
     List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
-    isFailing = false;
+    minSuccessfulCount = 0;
     changeStateAndRedrive();
 
     restoreNodes(copies, 1, 2, 3);
     awaitResult(client.getAdmin().enableCalls());
     redriveDeadLetter();
 
-    assertThat(services.getRequests()).containsExactly("payment", "count 2", "count 1");
-    assertThat(services.getCallIds()).hasSize(3);
+    assertThat(services.getRequests()).hasSize(3).endsWith("count 2", "count 1");
   }
 
   private void createDeadLetter() {

@@ -8,7 +8,6 @@ import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.api.TerminalException;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.engine.spi.AttemptResult;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,7 +46,6 @@ class RestoredInvocationTest extends RecoveryScenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedFailure(bugs = "RESTORE-L1", message = "outcomes")
   void refusalWaitsForTheAttemptOfTheLostHistory(boolean isDeadLetter) {
     this.isDeadLetter = isDeadLetter;
     repeatCallAfterRestore();
@@ -61,7 +59,6 @@ class RestoredInvocationTest extends RecoveryScenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedFailure(bugs = "RESTORE-L1", message = "attempts")
   void atMostOnceCallOfTheLostHistoryIsNotSentAgain(boolean isDeadLetter) {
     this.isDeadLetter = isDeadLetter;
     paymentPolicy = ServicePolicy.DEFAULT.withAtMostOnceDelivery();
@@ -73,7 +70,6 @@ class RestoredInvocationTest extends RecoveryScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "RESTORE-L1", message = "outcomes")
   void onlyTheRestoredInvocationWaitsForItsRefusal() {
     paymentPolicy = ServicePolicy.DEFAULT.withMaxProcessingTime(Duration.ofSeconds(20));
     repeatCallAfterRestore();
