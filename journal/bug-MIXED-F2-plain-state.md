@@ -1,4 +1,4 @@
-# MIXED-F2, MIXED-F1: plain JSON was read as if the wrong writer had written it
+# MIXED-F2: plain JSON was read as if the wrong writer had written it
 
 **Found by** the independent upgrade tester. A class held cents, and its accessors used dollars. After its state changed from
 `Codec.json` to the default codec, 125000 became 12500000. The fix of [LEADS-F7](bug-LEADS-F7-shadowed-field.md) caused that.
@@ -14,13 +14,6 @@ the key pauses with its state intact. The error names the remedy: a migration fr
 **Test.** `StoredDataTest.plainJsonWhoseMeaningDependsOnItsWriterCannotBeDecoded` and `plainJsonIsNotChangedByASetter`. The first
 replaces a test that asserted the guess.
 
-**Open: MIXED-F1.** Events, timer payloads and `Codec.json` state of format 1 have the same ambiguity, and are read into
-the fields. Refusing them would also refuse every such payload that format 2 wrote, and every new event of that class.
-Format 2 migrated these rows without recording their origin, so no later release can tell them apart.
-`StoredDataTest.payloadOfFormat1KeepsTheValueOfItsGetter` shows it, and is expected to fail.
-
-A direct upgrade from format 1 could record the origin, but that was only examined, and not built. Headers, inboxes, timers and map
-entries have the same rows in both formats. Only a key's main row differs, until its first rewrite, which a new input or a retry causes before
-any handler runs. The origin would need a marker in each of those rows, in dead letters and in messages between partitions.
+Other payloads of format 1 have the same ambiguity, which is [MIXED-F1](bug-MIXED-F1-payloads-of-format-1.md).
 
 **Cost.** Plain JSON is decoded twice and written twice, until the state's next write. Not measured.

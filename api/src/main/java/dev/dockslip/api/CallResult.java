@@ -1,5 +1,7 @@
 package dev.dockslip.api;
 
+import dev.dockslip.api.codec.OriginScope;
+
 /**
  * The result of {@link Context#callAsync}.
  *
@@ -20,7 +22,7 @@ public record CallResult(String name, String callId, int refusalStatus, byte[] b
   public <R> R decodeResponse(Service<?, R> service) {
     throwIfRefused();
     try {
-      return service.responseCodec().decode(body);
+      return OriginScope.decodePayload(service.responseCodec(), body);
     } catch (RuntimeException exception) {
       throw new IllegalStateException(
           "call '%s' to service '%s' with id %s succeeded, but its response cannot be decoded: %s"

@@ -82,7 +82,7 @@ public final class JsonCodec<T> implements Codec<T> {
 
   @Override
   public byte[] encode(T value) {
-    return encodeValue(value, /* getterCounts= */ null);
+    return OriginScope.addMarkerIfNeeded(encodeValue(value, /* getterCounts= */ null));
   }
 
   /** Returns the text of a {@link MarkedJson}. */
@@ -162,6 +162,12 @@ public final class JsonCodec<T> implements Codec<T> {
 
   @Override
   public T decode(byte[] bytes) {
+    OriginScope.Source source = OriginScope.findSource(bytes);
+    T value = source == null ? null : PlainState.readWithSetters(bytes, type, usage, source);
+    return value == null ? decodeFields(bytes) : value;
+  }
+
+  private T decodeFields(byte[] bytes) {
     // Only messages come from other programs.
     if (usage != Usage.MESSAGE) {
       return readValue(() -> reader.readValue(bytes));
@@ -185,12 +191,19 @@ public final class JsonCodec<T> implements Codec<T> {
   }
 
   /** Decodes state with the order of sets in which a handler may have made journaled calls. */
-  T decodeFormat1(byte[] bytes) {
-    return readValue(() -> PlainState.readValue(bytes, type));
+  T decodeFormat1(byte[] bytes, ValueOrigin origin) {
+    // Plain JSON is unexpected in a key of the current format, so it proves no writer.
+    OriginScope.Source source =
+        OriginScope.Source.forState(origin == ValueOrigin.CURRENT ? ValueOrigin.UNKNOWN : origin);
+    T value = PlainState.readWithSetters(bytes, type, usage, source);
+    return value == null
+        ? readValue(() -> Mappers.getFormat1StateMapper().readValue(bytes, type))
+        : value;
   }
 
   byte[] encodeFormat1(T value) {
-    return writeValue(writer.withAttribute(ContainerOrder.UNSORTED_SETS, true), value);
+    return OriginScope.addMarker(
+        writeValue(writer.withAttribute(ContainerOrder.UNSORTED_SETS, true), value));
   }
 
   boolean isForState() {

@@ -1,6 +1,7 @@
 package dev.dockslip.engine.replay;
 
 import dev.dockslip.api.Codec;
+import dev.dockslip.api.codec.ValueOrigin;
 import dev.dockslip.api.codec.VersionedCodec;
 import dev.dockslip.engine.invocation.InvocationContext;
 import dev.dockslip.protocol.Limits;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * a migrated state would differ, whether or not the migration is right.
  */
 final class StateMigrations implements InvocationContext.StateListener {
+  ValueOrigin origin = ValueOrigin.CURRENT;
+
   private record StateId(String name, boolean isMap) {}
 
   private final Map<StateId, Codec<?>> codecs = new HashMap<>();
@@ -37,12 +40,12 @@ final class StateMigrations implements InvocationContext.StateListener {
         migrateValue(codec, change.value()));
   }
 
-  private static <T> byte @Nullable [] migrateValue(
-      VersionedCodec<T> codec, byte @Nullable [] stored) {
+  private <T> byte @Nullable [] migrateValue(VersionedCodec<T> codec, byte @Nullable [] stored) {
     try {
       return stored == null || !codec.needsMigration(stored)
           ? stored
-          : codec.encodeStored(codec.decodeStored(stored), Limits.MAX_PAYLOAD_BYTES);
+          : codec.encodeStored(
+              codec.decodeStored(stored, origin), Limits.MAX_PAYLOAD_BYTES, origin);
     } catch (RuntimeException | LinkageError _) {
       return stored; // It is then reported as a difference, in its recorded form.
     }
