@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OriginScope {
   /**
+   * Where a payload comes from.
+   *
    * @param isInput whether another program has written the JSON, so that a space is no marker
    * @param ambiguityListener runs before the codec throws its argument
    */
