@@ -1,5 +1,8 @@
 package dev.dockslip.api.codec;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import com.fasterxml.jackson.annotation.ObjectIdGenerators;
+import com.fasterxml.jackson.annotation.JsonIdentityInfo;
 import static dev.dockslip.api.codec.StoredState.copyState;
 import static dev.dockslip.api.codec.StoredState.readFormat1State;
 import static dev.dockslip.api.codec.StoredState.readState;
@@ -197,6 +200,73 @@ class MovedFieldTest {
     for (byte[] stored : List.of(packed, VersionedCodec.unpackValue(packed))) {
       assertThat(readState(Zone.class, stored).children.get(0).getPath()).isEqualTo("yard/dock");
     }
+  }
+
+  @JsonIdentityInfo(generator = ObjectIdGenerators.IntSequenceGenerator.class)
+  static final class Bay {
+    List<Bay> children = new ArrayList<>();
+    String name = "";
+    Bay parent;
+    private transient String cachedPath;
+
+    @JsonProperty
+    String getPath() {
+      if (cachedPath == null) {
+        cachedPath = parent == null ? name : parent.getPath() + "/" + name;
+      }
+      return cachedPath;
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CODEC-F5", message = "yard/dock")
+  void readingCallsNoGetterOfAValueWithAnObjectId() {
+    String json =
+        """
+        {"@id":1,"children":[{"@id":2,"children":[],"name":"dock","parent":1,"path":"yard/dock"}],\
+        "name":"yard","parent":null,"path":"yard"}""";
+
+    assertThat(readState(Bay.class, json.getBytes(UTF_8)).children.get(0).getPath()).isEqualTo("yard/dock");
+  }
+
+  record StoredChild(String name, String path, List<String> children) {}
+
+  record StoredZone(String name, String path, List<StoredChild> children) {}
+
+  @Test
+  @ExpectedFailure(bugs = "CODEC-F2", message = "its getter does not return the stored value")
+  void fieldCanBecomeAGetterThatUsesABackReference() {
+    assertThatCode(() -> readState(Zone.class, writeZone("yard/dock"))).doesNotThrowAnyException();
+    assertThatThrownBy(() -> readState(Zone.class, writeZone("dock"))).hasMessageContaining("\"path\"");
+  }
+
+  private static byte[] writeZone(String childPath) {
+    return writeState(StoredZone.class, new StoredZone("yard", "yard", List.of(new StoredChild("dock", childPath, List.of()))));
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record Visit(String dock, Long endMillis) {
+    @JsonProperty
+    long lastMillis() {
+      return endMillis == null ? System.currentTimeMillis() : endMillis;
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "MIXED-F14", message = "is not stored")
+  void unmarkedJsonIsReadIfAGetterReplacesAnOmittedFieldWithTheTime() {
+    byte[] stored = "{\"dock\":\"a\",\"lastMillis\":5}".getBytes(UTF_8);
+
+    assertThatCode(() -> readState(Visit.class, stored)).doesNotThrowAnyException();
+  }
+
+  record StoredVisit(String dock, long lastMillis) {}
+
+  @Test
+  void packedFieldDoesNotBecomeAGetterOfTheTime() {
+    byte[] stored = writeState(StoredVisit.class, new StoredVisit("a", 5));
+
+    assertThatThrownBy(() -> readState(Visit.class, stored)).hasMessageContaining("\"lastMillis\"");
   }
 
   @SuppressWarnings("ArrayRecordComponent")

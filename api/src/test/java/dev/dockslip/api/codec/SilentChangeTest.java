@@ -1,5 +1,8 @@
 package dev.dockslip.api.codec;
 
+import java.util.function.UnaryOperator;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.NavigableMap;
 import static dev.dockslip.api.codec.StoredState.copyState;
 import static dev.dockslip.api.codec.StoredState.writeState;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -205,6 +208,42 @@ class SilentChangeTest {
     assertRefused(index, "Index.view");
   }
 
+  static final class Schedule {
+    NavigableMap<String, String> all;
+    Map<String, String> due;
+    String[] docks = {"a"};
+    List<String> dockList;
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CLIENT-F6", message = "Expecting code to raise a throwable")
+  void rangeOfAMapIsRefusedOnlyIfAnotherFieldHoldsThatMap() {
+    for (NavigableMap<String, String> map : List.<NavigableMap<String, String>>of(new TreeMap<>(), new ConcurrentSkipListMap<>())) {
+      Schedule schedule = new Schedule();
+      schedule.all = map;
+      schedule.due = map.headMap("c");
+      assertRefused(schedule, "Schedule.due");
+
+      map.put("a", "b");
+      schedule.due = Collections.unmodifiableMap(map.tailMap("a").headMap("c"));
+      assertRefused(schedule, "Schedule.due");
+
+      schedule.due = new TreeMap<>(map).headMap("c");
+      assertThat(copyState(Schedule.class, schedule).due).isEqualTo(map);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CLIENT-F6", message = "Expecting code to raise a throwable")
+  void listOfAnArrayIsRefusedOnlyIfAnotherFieldHoldsThatArray() {
+    Schedule schedule = new Schedule();
+    schedule.dockList = Arrays.asList(schedule.docks);
+    assertRefused(schedule, "Schedule.dockList");
+
+    schedule.dockList = Arrays.asList(schedule.docks.clone());
+    assertThat(copyState(Schedule.class, schedule).dockList).containsExactly("a");
+  }
+
   record Scans(AtomicInteger count) {}
 
   record Trip(List<Scans> stops, Scans current) {}
@@ -299,6 +338,46 @@ class SilentChangeTest {
   @ExpectedFailure(bugs = "K11", message = "Expecting code to raise a throwable")
   void collectionOfALibraryThatSortsItselfIsRefused() {
     assertRefused(new Names(null, null, new SortedList()), "Names.list");
+  }
+
+  static final class TrimmedList extends ImmutableList {
+    @Override
+    public boolean add(String element) {
+      return elements.add(element.strip());
+    }
+  }
+
+  static final class UniqueList extends ImmutableList {
+    @Override
+    public boolean add(String element) {
+      return !elements.contains(element) && elements.add(element);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "K11", message = "Expecting code to raise a throwable")
+  void listOfALibraryThatConvertsOrDeduplicatesIsRefused() {
+    assertRefused(new Names(null, null, new TrimmedList()), "Names.list");
+    assertRefused(new Names(null, null, new UniqueList()), "Names.list");
+  }
+
+  static final class TransformedList extends ImmutableList {
+    private final UnaryOperator<String> transformer;
+
+    TransformedList(UnaryOperator<String> transformer) {
+      this.transformer = transformer;
+    }
+
+    @Override
+    public boolean add(String element) {
+      return elements.add(transformer.apply(element));
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "K11", message = "Expecting code to raise a throwable")
+  void listOfALibraryWhoseBehaviorIsAnArgumentIsRefused() {
+    assertRefused(new Names(null, null, new TransformedList(String::strip)), "Names.list");
   }
 
   record Reversed(List<String> stops) {
