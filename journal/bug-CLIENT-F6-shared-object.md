@@ -13,9 +13,11 @@ A `ConcurrentMap` of enums is decoded as a skip list, whose order is the same in
 **Views.** `subList` and `keySet` are not serializable, and refusing them all would pause programs that store a trimmed list.
 `CollectionViews` refuses only a view of another container of the same value. A map returns the same view each time. For a list,
 an element is replaced for a moment. Comparing contents was rejected, because it refuses a `subList` of a copy.
+A map's range and `Arrays.asList` name their container in their serialized form, and a set's range does not. Inserting a probe was rejected: it invalidates the
+handler's iterators, and corrupts a set that threads share.
 
 **A library's collections.** Refusing every modifiable one would refuse ordinary lists of other libraries. `LibraryContainers` fills
-a new instance and counts what it keeps, and tries a set's or map's lookups with variants of its keys. Of Guava's classes, it refuses
+a new instance and compares what it keeps, for a list also in which order, and tries a set's or map's lookups with variants of its keys. Of Guava's classes, it refuses
 `EvictingQueue`, and accepts the immutable lists, sets and maps, `HashBiMap` and the filtered views.
 
 **A repeated property.** `RepeatedProperties` refuses a message only if its first and last occurrences decode to different values.

@@ -8,6 +8,7 @@ With `@JsonInclude(NON_NULL)`, a field that had moved behind a getter was gone a
 **Fix.** A stored field pauses its key if its property has a writer and the getter does not return the stored value. An omitted result is
 compared without `@JsonInclude`, so an empty list may still become a getter.
 
-**Test.** `MovedFieldTest.fieldIsNotDroppedIfItsGetterIsOmittedOrThrows`.
+**Second fix.** A field that became a getter which needs a `@JsonBackReference` paused too, because the check preceded that reference.
+It now runs [on the complete value](bug-CODEC-F5-early-getter-call.md).
 
-**Cost.** A field that becomes a getter which needs a `@JsonBackReference` pauses too, because the check precedes that reference.
+**Test.** `MovedFieldTest.fieldIsNotDroppedIfItsGetterIsOmittedOrThrows` and `fieldCanBecomeAGetterThatUsesABackReference`.

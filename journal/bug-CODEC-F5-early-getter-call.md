@@ -5,9 +5,11 @@ A getter cached its result before its `@JsonBackReference` was set, so the handl
 
 **Cause.** The check of CLIENT-F3, which `3f50a6f` lacks, called the getters of the object that it returned.
 
-**Fix.** No getter is called for a property that a getter is known to have written. The others are checked on a second instance.
+**Fix.** No getter is called for a property that a getter is known to have written. The others are checked on a second decoding of the
+whole value, once that is complete.
 
-**Test.** `MovedFieldTest.readingCallsNoGetterOfTheReturnedValue`.
+**Failed attempt.** Copying only the checked object. One that refers to a `@JsonIdentityInfo` id outside itself could not be copied, and still cached a wrong result.
 
-**Cost.** One more decoding per checked object, also in a write's round trip; not measured. An object that refers to a
-`@JsonIdentityInfo` id outside itself cannot be copied, and is still checked directly.
+**Test.** `MovedFieldTest.readingCallsNoGetterOfTheReturnedValue` and `readingCallsNoGetterOfAValueWithAnObjectId`.
+
+**Cost.** One more decoding per value with a checked object, also in a write's round trip; not measured.

@@ -22,8 +22,13 @@ of a packed value has always held fields alone.
 **Also rejected.** Probing existing fields: with `remaining = bonus + max(0, due - now)`, an unchanged class would pause. A marker on
 those parts, which changed the bytes that `PackedStateTest.formatIsFixed` pins.
 
+**Third fix.** Unmarked JSON still paused that unchanged class. A getter whose result changes within 2 ms now counts as derived. A rename behind
+such a getter is therefore missed, as in `3f50a6f`, and a getter of the date or of seconds still pauses.
+
+**Why the rest cannot be fixed.** Take one class with a field `balance`, and one with a getter `balance` whose formula a deployment changes. Both store the same unmarked
+JSON, and both can be followed by the same new class. The first must pause, and the second must not.
+
 **Test.** `MovedFieldTest`.
 
 **Cost and limits.** One byte per value that is stored as JSON, and one more parse if it has getters. Unmarked JSON keeps the probes, with
-up to four decodings per new field, and both of their errors: its bytes are the same whether a field or a time-dependent getter
-wrote them. A test of that is expected to fail. The time was not measured.
+up to four decodings per new field. Tests of their two errors are expected to fail. The time was not measured.

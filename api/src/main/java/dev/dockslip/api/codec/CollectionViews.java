@@ -23,12 +23,19 @@ final class CollectionViews {
                   .matches(
                       "java\\.util\\.(?!Immutable).*(SubList|ReverseOrderListView.*|KeySet|Values|ValuesView|KeySetView)"));
 
+  /** The views whose serialized form holds their container. */
+  private static final ClassValue<Boolean> IS_SERIALIZABLE_VIEW =
+      Classes.memoize(
+          type -> type.getName().matches("java\\.util\\.(.*SubMap|Arrays\\$ArrayList)"));
+
   private record Probe(Object element) {}
 
   private CollectionViews() {}
 
   static boolean isView(Object container) {
-    return IS_VIEW.get(container.getClass()) || CollectionWrappers.wrapsEnumSet(container);
+    return IS_VIEW.get(container.getClass())
+        || IS_SERIALIZABLE_VIEW.get(container.getClass())
+        || CollectionWrappers.wrapsEnumSet(container);
   }
 
   /** Returns one of {@code views} that shows one of {@code containers}, or null. */
@@ -41,6 +48,14 @@ final class CollectionViews {
             return view;
           }
         }
+      }
+    }
+    Set<Object> instances = Collections.newSetFromMap(new IdentityHashMap<>());
+    instances.addAll(containers);
+    for (Object view : views) {
+      if (IS_SERIALIZABLE_VIEW.get(view.getClass())
+          && instances.contains(CollectionWrappers.findViewedContainer(view))) {
+        return view;
       }
     }
     Object view = findEnumSetView(views, containers);
@@ -62,7 +77,7 @@ final class CollectionViews {
     List<List<?>> listViews = new ArrayList<>();
     Set<Object> firstElements = Collections.newSetFromMap(new IdentityHashMap<>());
     for (Object view : views) {
-      if (view instanceof List<?> list && !list.isEmpty()) {
+      if (view instanceof List<?> list && IS_VIEW.get(view.getClass()) && !list.isEmpty()) {
         listViews.add(list);
         firstElements.add(list.get(0));
       }

@@ -36,6 +36,11 @@ final class CollectionWrappers {
     return container == null ? value : container;
   }
 
+  /** Returns the map or array that the serializable {@code view} shows, or null. */
+  static @Nullable Object findViewedContainer(Object view) {
+    return visitValues(List.of(view), view).container;
+  }
+
   /** An {@link EnumSet} is serialized as a proxy, so {@link #unwrapContainer} cannot return it. */
   static boolean wrapsEnumSet(Object value) {
     return IS_WRAPPER.get(value.getClass()) && visitValues(List.of(value)).enumSetCount == 1;
@@ -72,7 +77,11 @@ final class CollectionWrappers {
   }
 
   private static FieldVisitor visitValues(List<Object> values) {
-    try (FieldVisitor visitor = new FieldVisitor()) {
+    return visitValues(values, /* view= */ null);
+  }
+
+  private static FieldVisitor visitValues(List<Object> values, @Nullable Object view) {
+    try (FieldVisitor visitor = new FieldVisitor(view)) {
       for (Object value : values) {
         visitor.writeObject(value);
       }
@@ -84,23 +93,29 @@ final class CollectionWrappers {
 
   /** A wrapper's serialized form holds its container. Replacing that with null ends the walk. */
   private static final class FieldVisitor extends ObjectOutputStream {
+    private final @Nullable Object view;
     private @Nullable Object container;
     private int enumSetCount;
 
-    FieldVisitor() throws IOException {
+    FieldVisitor(@Nullable Object view) throws IOException {
       super(OutputStream.nullOutputStream());
+      this.view = view;
       enableReplaceObject(true);
     }
 
     @Override
+    @SuppressWarnings("ReferenceEquality")
     protected @Nullable Object replaceObject(Object object) {
-      if (IS_WRAPPER.get(object.getClass())) {
+      if (object == view || IS_WRAPPER.get(object.getClass())) {
         return object;
       }
       if (object.getClass().getEnclosingClass() == EnumSet.class) {
         enumSetCount++;
       }
-      if (container == null && (object instanceof Collection || object instanceof Map)) {
+      if (container == null
+          && (object instanceof Collection
+              || object instanceof Map
+              || (view != null && object instanceof Object[]))) {
         container = object;
       }
       return null;

@@ -1,7 +1,5 @@
 package dev.dockslip.api.codec;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.dockslip.api.codec.AbsentFields.AbsentField;
 import dev.dockslip.api.codec.MarkedJson.Origin;
@@ -11,6 +9,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
@@ -23,10 +23,10 @@ import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.JacksonSerializable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectMapper;
+import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.ValueSerializer;
-import tools.jackson.databind.deser.DeserializationContextExt;
 import tools.jackson.databind.deser.SettableBeanProperty;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
 import tools.jackson.databind.deser.bean.BeanDeserializer;
@@ -42,10 +42,11 @@ import tools.jackson.databind.util.TokenBuffer;
 /**
  * Reading state ignores a property that has only a getter. If its stored value is not what the
  * getter returns, and a field is absent from the JSON, that field was renamed and decoding fails. A
- * field that writing omits anyway counts only if the getter returns whatever that field holds, and
- * a field of a nested class only if the getter uses it. Those rules are for a property of unknown
- * {@link Origin}. For one that was a field, any difference fails, and for a getter none. The origin
- * is the native object id of the name's token, or comes from {@link MarkedJson}.
+ * field that writing omits anyway counts only if the getter returns whatever that field holds and
+ * otherwise not the time, and a field of a nested class only if the getter uses it. Those rules are
+ * for a property of unknown {@link Origin}. For one that was a field, any difference fails, and for
+ * a getter none. The origin is the native object id of the name's token, or comes from {@link
+ * MarkedJson}.
  */
 final class DerivedProperties extends ValueDeserializerModifier {
   /**
@@ -53,14 +54,49 @@ final class DerivedProperties extends ValueDeserializerModifier {
    */
   record GetterCounts(Map<String, Integer> byName) {}
 
+  /**
+   * A context attribute, with this class as its key. Getters may need a back reference, or cache
+   * their results. So the checks run on a second decoding of the whole value, once that is
+   * complete.
+   */
+  static final class Checks {
+    private boolean isNeeded;
+    private @Nullable List<Runnable> deferredChecks;
+
+    ObjectReader attachTo(ObjectReader reader) {
+      return reader.withAttribute(Checks.class, this);
+    }
+
+    /** {@code decoder} repeats the decoding that this object was attached to. */
+    void runIfNeeded(ObjectReader reader, Function<ObjectReader, ?> decoder) {
+      if (isNeeded) {
+        deferredChecks = new ArrayList<>();
+        var unused = decoder.apply(attachTo(reader));
+        deferredChecks.forEach(Runnable::run);
+      }
+    }
+  }
+
   private static final long serialVersionUID = 1;
 
   /** The context attribute that is set while altered JSON is decoded, which needs no check. */
   private static final Object PROBING = new Object();
 
+  /** Long enough for a clock with milliseconds to advance. */
+  private static final long CLOCK_PROBE_NANOS = 2_000_000;
+
   /** Values to give a field, to see whether a getter uses it. The number survives a division. */
   private static final List<JsonNode> SAMPLES =
       List.of(IntNode.valueOf(1_000_000_007), BooleanNode.TRUE, StringNode.valueOf("sample"));
+
+  /** Returns what {@code decoder} reads with {@code reader}, if it passes the checks. */
+  static <T> @Nullable T readChecked(
+      ObjectReader reader, Function<ObjectReader, @Nullable T> decoder) {
+    Checks checks = new Checks();
+    T value = decoder.apply(checks.attachTo(reader));
+    checks.runIfNeeded(reader, decoder);
+    return value;
+  }
 
   /** Returns {@code deserializer} without the check, which passes for an unchanged class. */
   static ValueDeserializer<?> removeCheck(ValueDeserializer<?> deserializer) {
@@ -98,6 +134,7 @@ final class DerivedProperties extends ValueDeserializerModifier {
 
   private static final class CheckingDeserializer extends DelegatingDeserializer {
     private final Set<String> derivedNames;
+    private final Set<String> timeGetterNames = ConcurrentHashMap.newKeySet();
 
     CheckingDeserializer(ValueDeserializer<?> delegate, Set<String> derivedNames) {
       super(delegate);
@@ -134,27 +171,13 @@ final class DerivedProperties extends ValueDeserializerModifier {
         }
       }
       origins.values().removeIf(Origin.GETTER::equals);
-      if (!origins.isEmpty()) {
-        checkProperties(
-            bean, origins, stored, requireNonNullElse(decodeCopy(tokens), value), context);
+      if (!origins.isEmpty() && context.getAttribute(Checks.class) instanceof Checks checks) {
+        checks.isNeeded = true;
+        if (checks.deferredChecks != null) {
+          checks.deferredChecks.add(() -> checkProperties(bean, origins, stored, value, context));
+        }
       }
       return value;
-    }
-
-    /**
-     * Returns an instance whose getters may be called, although they may cache a result before a
-     * back reference is set. Returns null if {@code tokens} refer to an object id outside them.
-     */
-    private @Nullable Object decodeCopy(TokenBuffer tokens) {
-      DeserializationContextExt context = Mappers.getMapper(Usage.STATE)._deserializationContext();
-      context.setAttribute(PROBING, true);
-      try (JsonParser parser = tokens.asParserOnFirstToken(context)) {
-        Object copy = super.deserialize(parser, context.assignParser(parser));
-        context.checkUnresolvedObjectId();
-        return copy;
-      } catch (JacksonException unresolvedReference) {
-        return null;
-      }
     }
 
     private void checkProperties(
@@ -251,7 +274,7 @@ final class DerivedProperties extends ValueDeserializerModifier {
         DeserializationContext context) {
       for (String name : changedNames) {
         if (writeProperty(value, absentName) != null
-            || exposesField(stored, name, absentName, context)) {
+            || (exposesField(stored, name, absentName, context) && !returnsTime(value, name))) {
           context.reportInputMismatch(
               this,
               "stored property \"%s\" has no field, and field \"%s\" is not stored; add @JsonAlias to a renamed field, or drop the property with @JsonIgnoreProperties",
@@ -259,6 +282,23 @@ final class DerivedProperties extends ValueDeserializerModifier {
               absentName);
         }
       }
+    }
+
+    /**
+     * Returns whether the getter's result changes with the clock. It waits once per such getter.
+     */
+    private boolean returnsTime(Object value, String getterName) {
+      JsonNode result = writeProperty(value, getterName);
+      if (result != null && !timeGetterNames.contains(getterName)) {
+        long startNanos = System.nanoTime();
+        while (System.nanoTime() - startNanos < CLOCK_PROBE_NANOS) {
+          Thread.onSpinWait();
+        }
+        if (!result.equals(writeProperty(value, getterName))) {
+          timeGetterNames.add(getterName);
+        }
+      }
+      return result != null && timeGetterNames.contains(getterName);
     }
 
     /** Returns whether the getter returns its stored value once {@code fieldName} holds that. */

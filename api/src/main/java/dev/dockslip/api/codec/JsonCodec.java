@@ -170,7 +170,7 @@ public final class JsonCodec<T> implements Codec<T> {
   private T decodeFields(byte[] bytes) {
     // Only messages come from other programs.
     if (usage != Usage.MESSAGE) {
-      return readValue(() -> reader.readValue(bytes));
+      return readBytes(reader, bytes);
     }
     try {
       return readValue(() -> uniqueNameReader.readValue(bytes));
@@ -187,7 +187,8 @@ public final class JsonCodec<T> implements Codec<T> {
   }
 
   T decodeTokens(TokenBuffer tokens) {
-    return readValue(() -> reader.readValue(tokens));
+    return readValue(
+        () -> DerivedProperties.readChecked(reader, source -> source.readValue(tokens)));
   }
 
   /** Decodes state with the order of sets in which a handler may have made journaled calls. */
@@ -197,7 +198,7 @@ public final class JsonCodec<T> implements Codec<T> {
         OriginScope.Source.forState(origin == ValueOrigin.CURRENT ? ValueOrigin.UNKNOWN : origin);
     T value = PlainState.readWithSetters(bytes, type, usage, source);
     return value == null
-        ? readValue(() -> Mappers.getFormat1StateMapper().readValue(bytes, type))
+        ? readBytes(Mappers.getFormat1StateMapper().readerFor(type), bytes)
         : value;
   }
 
@@ -218,6 +219,11 @@ public final class JsonCodec<T> implements Codec<T> {
       packedCodec = codec;
     }
     return codec;
+  }
+
+  private T readBytes(ObjectReader valueReader, byte[] bytes) {
+    return readValue(
+        () -> DerivedProperties.readChecked(valueReader, source -> source.readValue(bytes)));
   }
 
   private T readValue(Supplier<@Nullable T> reading) {
@@ -244,15 +250,17 @@ public final class JsonCodec<T> implements Codec<T> {
   }
 
   private void checkRoundTrip(T value, byte[] bytes, @Nullable GetterCounts getterCounts) {
-    ObjectReader countingReader = reader;
+    DerivedProperties.Checks checks = new DerivedProperties.Checks();
+    ObjectReader countingReader = checks.attachTo(reader);
     if (getterCounts != null) {
       getterCounts.byName().clear();
-      countingReader = reader.withAttribute(GetterCounts.class, getterCounts);
+      countingReader = countingReader.withAttribute(GetterCounts.class, getterCounts);
     }
     T decoded;
     JsonParser parser = countingReader.createParser(bytes);
     try (parser) {
       decoded = countingReader.readValue(parser);
+      checks.runIfNeeded(reader, source -> source.readValue(bytes));
     } catch (StreamConstraintsException exception) {
       // The parser reads a number along with its name, so the exception's path lacks that name.
       throw new InexactValueException(

@@ -4,6 +4,7 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -13,8 +14,9 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Recognizes a collection or map outside the JDK that is bounded, or compares its keys by identity
- * or without case. Immutable and ordinary ones are stored as their contents.
+ * Recognizes a collection or map outside the JDK that is bounded, converts its elements, or
+ * compares its keys by identity or without case, and a list that reorders or deduplicates.
+ * Immutable and ordinary ones are stored as their contents.
  */
 final class LibraryContainers {
   /** An ordinary container takes this argument as its initial capacity. */
@@ -62,11 +64,17 @@ final class LibraryContainers {
         elements.remove("a");
         return false;
       }
-      addElement(container, "A");
-      for (int index = 2; index < SAMPLE_COUNT; index++) {
-        addElement(container, Integer.toString(index));
+      List<String> samples = new ArrayList<>(List.of("a", "A", " b "));
+      while (samples.size() < SAMPLE_COUNT) {
+        samples.add(Integer.toString(samples.size()));
       }
-      return getElements(container).size() < SAMPLE_COUNT;
+      if (container instanceof List) {
+        samples.add("a");
+      }
+      samples.stream().skip(1).forEach(sample -> addElement(container, sample));
+      return container instanceof List<?> list
+          ? !samples.equals(new ArrayList<>(list))
+          : !new HashSet<>(getElements(container)).containsAll(samples);
     } catch (ReflectiveOperationException | RuntimeException | LinkageError cannotBeProbed) {
       return false;
     }

@@ -75,7 +75,9 @@ final class MarkedJson {
 
   /** Decodes the JSON, with this object as the context attribute {@code MarkedJson.class}. */
   @Nullable Object readValue(ObjectReader reader) {
-    return reader.withAttribute(MarkedJson.class, this).readValue(text.getBytes(ISO_8859_1));
+    return DerivedProperties.readChecked(
+        reader.withAttribute(MarkedJson.class, this),
+        source -> source.readValue(text.getBytes(ISO_8859_1)));
   }
 
   /** Returns {@link Origin#UNKNOWN} for any name in the unmarked JSON of earlier releases. */

@@ -68,7 +68,8 @@ final class PlainState {
     }
     if (isFormat1) {
       // The comparison has called the getters of the first instance.
-      return accessorMapper.readValue(bytes, type);
+      return DerivedProperties.readChecked(
+          accessorMapper.readerFor(type), reader -> reader.readValue(bytes));
     }
     IllegalArgumentException ambiguity =
         new IllegalArgumentException(

@@ -1,12 +1,10 @@
 package dev.dockslip.api.codec;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import com.fasterxml.jackson.annotation.ObjectIdGenerators;
-import com.fasterxml.jackson.annotation.JsonIdentityInfo;
 import static dev.dockslip.api.codec.StoredState.copyState;
 import static dev.dockslip.api.codec.StoredState.readFormat1State;
 import static dev.dockslip.api.codec.StoredState.readState;
 import static dev.dockslip.api.codec.StoredState.writeState;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,11 +12,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonBackReference;
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonIdentityInfo;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonManagedReference;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import com.fasterxml.jackson.annotation.ObjectIdGenerators;
 import dev.dockslip.testsupport.ExpectedFailure;
 import java.math.BigDecimal;
 import java.time.LocalDate;
@@ -219,14 +219,14 @@ class MovedFieldTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CODEC-F5", message = "yard/dock")
   void readingCallsNoGetterOfAValueWithAnObjectId() {
     String json =
         """
         {"@id":1,"children":[{"@id":2,"children":[],"name":"dock","parent":1,"path":"yard/dock"}],\
         "name":"yard","parent":null,"path":"yard"}""";
 
-    assertThat(readState(Bay.class, json.getBytes(UTF_8)).children.get(0).getPath()).isEqualTo("yard/dock");
+    assertThat(readState(Bay.class, json.getBytes(UTF_8)).children.get(0).getPath())
+        .isEqualTo("yard/dock");
   }
 
   record StoredChild(String name, String path, List<String> children) {}
@@ -234,14 +234,16 @@ class MovedFieldTest {
   record StoredZone(String name, String path, List<StoredChild> children) {}
 
   @Test
-  @ExpectedFailure(bugs = "CODEC-F2", message = "its getter does not return the stored value")
   void fieldCanBecomeAGetterThatUsesABackReference() {
     assertThatCode(() -> readState(Zone.class, writeZone("yard/dock"))).doesNotThrowAnyException();
-    assertThatThrownBy(() -> readState(Zone.class, writeZone("dock"))).hasMessageContaining("\"path\"");
+    assertThatThrownBy(() -> readState(Zone.class, writeZone("dock")))
+        .hasMessageContaining("\"path\"");
   }
 
   private static byte[] writeZone(String childPath) {
-    return writeState(StoredZone.class, new StoredZone("yard", "yard", List.of(new StoredChild("dock", childPath, List.of()))));
+    return writeState(
+        StoredZone.class,
+        new StoredZone("yard", "yard", List.of(new StoredChild("dock", childPath, List.of()))));
   }
 
   @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -253,11 +255,29 @@ class MovedFieldTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "MIXED-F14", message = "is not stored")
   void unmarkedJsonIsReadIfAGetterReplacesAnOmittedFieldWithTheTime() {
     byte[] stored = "{\"dock\":\"a\",\"lastMillis\":5}".getBytes(UTF_8);
 
     assertThatCode(() -> readState(Visit.class, stored)).doesNotThrowAnyException();
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record Lease(String dock, Long endSeconds) {
+    /** Stands for a clock that does not advance during the read. */
+    private static final long NOW_SECONDS = 6;
+
+    @JsonProperty
+    long lastSeconds() {
+      return endSeconds == null ? NOW_SECONDS : endSeconds;
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "MIXED-F3", message = "is not stored")
+  void unmarkedJsonIsReadIfAGetterReplacesAnOmittedFieldWithACoarseTime() {
+    byte[] stored = "{\"dock\":\"a\",\"lastSeconds\":5}".getBytes(UTF_8);
+
+    assertThatCode(() -> readState(Lease.class, stored)).doesNotThrowAnyException();
   }
 
   record StoredVisit(String dock, long lastMillis) {}

@@ -1,8 +1,5 @@
 package dev.dockslip.api.codec;
 
-import java.util.function.UnaryOperator;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.NavigableMap;
 import static dev.dockslip.api.codec.StoredState.copyState;
 import static dev.dockslip.api.codec.StoredState.writeState;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -26,14 +23,17 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -216,9 +216,9 @@ class SilentChangeTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CLIENT-F6", message = "Expecting code to raise a throwable")
   void rangeOfAMapIsRefusedOnlyIfAnotherFieldHoldsThatMap() {
-    for (NavigableMap<String, String> map : List.<NavigableMap<String, String>>of(new TreeMap<>(), new ConcurrentSkipListMap<>())) {
+    for (NavigableMap<String, String> map :
+        List.<NavigableMap<String, String>>of(new TreeMap<>(), new ConcurrentSkipListMap<>())) {
       Schedule schedule = new Schedule();
       schedule.all = map;
       schedule.due = map.headMap("c");
@@ -234,7 +234,6 @@ class SilentChangeTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CLIENT-F6", message = "Expecting code to raise a throwable")
   void listOfAnArrayIsRefusedOnlyIfAnotherFieldHoldsThatArray() {
     Schedule schedule = new Schedule();
     schedule.dockList = Arrays.asList(schedule.docks);
@@ -335,7 +334,6 @@ class SilentChangeTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "K11", message = "Expecting code to raise a throwable")
   void collectionOfALibraryThatSortsItselfIsRefused() {
     assertRefused(new Names(null, null, new SortedList()), "Names.list");
   }
@@ -355,7 +353,6 @@ class SilentChangeTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "K11", message = "Expecting code to raise a throwable")
   void listOfALibraryThatConvertsOrDeduplicatesIsRefused() {
     assertRefused(new Names(null, null, new TrimmedList()), "Names.list");
     assertRefused(new Names(null, null, new UniqueList()), "Names.list");
