@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What one stored queue knows of the failing calls that have left its window. Its size is constant,
- * so every call returns with the latest ambiguity of any of them. Cyclic scans find their rows.
+ * so a call returns with the latest ambiguity of any of them, unless its row has its own. Cyclic
+ * scans find their rows.
  */
 final class EvictedCalls {
   private static final long NO_SCAN = 0;

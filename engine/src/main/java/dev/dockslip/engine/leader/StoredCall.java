@@ -1,6 +1,7 @@
 package dev.dockslip.engine.leader;
 
 import dev.dockslip.engine.call.CallOrigin;
+import dev.dockslip.engine.call.RefusalWait;
 import dev.dockslip.engine.invocation.CallRequest;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.Table;
@@ -41,14 +42,15 @@ record StoredCall(
    * The attempts that have started, and why the last finished one had no definite result.
    *
    * @param retryTime the epoch milliseconds until which the service has asked to wait, or 0
+   * @param refusalWait set if the call was evicted while its refusal did not count yet
    */
-  record Attempts(long count, String lastError, long retryTime) {
+  record Attempts(long count, String lastError, long retryTime, @Nullable RefusalWait refusalWait) {
     static final Attempts NONE = new Attempts(0, "");
 
     private static final int MAX_ERROR_LENGTH = 500;
 
     Attempts(long count, String lastError) {
-      this(count, lastError, 0);
+      this(count, lastError, 0, null);
     }
 
     Attempts {
@@ -56,6 +58,10 @@ record StoredCall(
           lastError.length() > MAX_ERROR_LENGTH
               ? lastError.substring(0, MAX_ERROR_LENGTH)
               : lastError;
+    }
+
+    Attempts withRefusalWait(@Nullable RefusalWait newWait) {
+      return new Attempts(count, lastError, retryTime, newWait);
     }
   }
 
@@ -74,9 +80,12 @@ record StoredCall(
             : Attempts.NONE;
     CallOrigin origin = reader.hasRemaining() ? CallOrigin.readFrom(reader) : CallOrigin.UNKNOWN;
     if (reader.hasRemaining()) {
-      attempts = new Attempts(attempts.count(), attempts.lastError(), reader.readVarint());
+      attempts = new Attempts(attempts.count(), attempts.lastError(), reader.readVarint(), null);
     }
     boolean mayHaveLostAttempt = reader.hasRemaining() && reader.readBoolean();
+    if (reader.hasRemaining()) {
+      attempts = attempts.withRefusalWait(RefusalWait.readFrom(reader));
+    }
     return new StoredCall(
         keyId,
         request,
@@ -98,9 +107,11 @@ record StoredCall(
     writeOptionalTime(waitEndTime, writer);
     writeOptionalTime(stopTime, writer);
     origin.writeTo(writer.writeVarint(attempts.count()).writeString(attempts.lastError()));
-    return attempts.retryTime() == 0 && !mayHaveLostAttempt
-        ? writer
-        : writer.writeVarint(attempts.retryTime()).writeBoolean(mayHaveLostAttempt);
+    RefusalWait refusalWait = attempts.refusalWait();
+    if (attempts.retryTime() != 0 || mayHaveLostAttempt || refusalWait != null) {
+      writer.writeVarint(attempts.retryTime()).writeBoolean(mayHaveLostAttempt);
+    }
+    return refusalWait == null ? writer : refusalWait.writeTo(writer);
   }
 
   boolean hasOrigin() {

@@ -7,7 +7,9 @@ import dev.dockslip.client.Outcome;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.engine.limit.EngineLimits;
+import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
 import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
 import dev.dockslip.verification.simulation.kernel.SimulatedWorkerScheduler;
@@ -17,11 +19,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 /** Timers and calls of a partition whose producer has over 10 s of input in its buffer. */
 class BufferedInputTest extends SimulatedScenario {
   private static final Duration MAX_LATENESS = Duration.ofSeconds(5);
+  private static final int EMIT_BYTES = 256 << 10;
+  private static final int MAX_BACKLOG_BYTES = 32 << 20;
 
   private final Map<String, Duration> latenessByKey = new HashMap<>();
   private Instant dueTime = Instant.EPOCH;
@@ -49,6 +54,8 @@ class BufferedInputTest extends SimulatedScenario {
             case "cancel" -> context.timers().cancel("check-in");
             case "call" -> context.call("text", TEXTS, event);
             case "call async" -> context.callAsync("text", TEXTS, event);
+            case "emit" -> context.emit(LOG, createRandomText(EMIT_BYTES));
+            case "fail" -> throw new IllegalStateException("scripted failure");
             default -> workCount++;
           }
         };
@@ -101,6 +108,22 @@ class BufferedInputTest extends SimulatedScenario {
   }
 
   @Test
+  void newLeaderKeepsATimerWaitingForAnAnnouncedInput() {
+    armTimers("timely");
+    submitWork(60_000);
+    CompletableFuture<Outcome> outcome = submitEvent("timely", "cancel");
+    // By then, every batch that was queued before the due time has been spilled.
+    while (readPartitionStatus().backlogBytes() < 1 << 20) {
+      assertThat(outcome).isNotDone();
+    }
+
+    failOver();
+    awaitProcessed(List.of(outcome));
+
+    assertThat(latenessByKey).as("timers that fired").isEmpty();
+  }
+
+  @Test
   void callResultDoesNotLetATimerOvertakeBufferedInput() {
     services.latency = Duration.ofMillis(2_100);
     armTimers("timely", "idle");
@@ -150,6 +173,97 @@ class BufferedInputTest extends SimulatedScenario {
   }
 
   @Test
+  void bufferedInputCancelsItsTimerBesideUnacknowledgedEmits() {
+    startClusterWithUnacknowledgedEmits();
+    setTimers("timely", "busy");
+    submitBacklog();
+    var _ = submitEvent("busy", "work");
+
+    processEvent("timely", "cancel");
+    runFor(MAX_LATENESS);
+
+    assertTimelyFirings("busy");
+  }
+
+  @Test
+  void bufferedInputCancelsItsTimerBesideTheInboxOfAPausedKey() {
+    limitBacklog(MAX_BACKLOG_BYTES);
+    startCluster();
+    var _ = submitEvent("paused", "fail");
+    waitUntilPaused("paused");
+    fillThirdOfBacklog(_ -> submitEvent("paused", createRandomText(EMIT_BYTES)));
+    setTimers("timely", "busy");
+    submitBacklog();
+    var _ = submitEvent("busy", "work");
+
+    processEvent("timely", "cancel");
+    runFor(MAX_LATENESS);
+
+    assertTimelyFirings("busy");
+  }
+
+  @Test
+  void timerBehindAQueuedInputIsTimelyBesideUnacknowledgedEmits() {
+    startClusterWithUnacknowledgedEmits();
+    setTimers("busy");
+    submitBacklog();
+    runFor(Duration.ofMillis(100));
+
+    connectToLeader()
+        .sendRequest(new Request.SubmitEvent(0, "item", "busy", "id", "work".getBytes(UTF_8), 0));
+    waitUntil("the timer fires", () -> !latenessByKey.isEmpty());
+
+    assertThat(latenessByKey.get("busy")).as("lateness of the timer").isLessThan(MAX_LATENESS);
+  }
+
+  @Test
+  void announcedInputThatIsQueuedAtTheDeadlineCancelsItsTimer() {
+    limitBacklog(1 << 18);
+    armTimers("timely");
+    submitWork(14_000);
+
+    processEvent("timely", "cancel");
+
+    assertThat(latenessByKey).as("timers that fired").isEmpty();
+  }
+
+  @Test
+  void fullQueueTakesASingleEventOnlyIfItsTimerIsDueSoon() {
+    startCluster();
+    dueTime = getTrueTime().plusSeconds(3600);
+    processEvent("distant", "arm");
+    setTimers("timely", "idle");
+    RawConnection connection = fillQueueWithSingleEvents();
+
+    long pingId = connection.sendRequest(createSingleEvent("timely", "id", "cancel"));
+    long distantId = connection.sendRequest(createSingleEvent("distant", "id", "cancel"));
+    connection.assertRefused(createSingleEvent("new", "id", "work"), ErrorCode.OVERLOADED, "queue");
+
+    assertThat(connection.awaitResponse(distantId)).isInstanceOf(Response.Failure.class);
+    assertThat(connection.awaitResponse(pingId))
+        .as("answer to the ping")
+        .isInstanceOf(Response.Submitted.class);
+    runFor(MAX_LATENESS);
+    assertTimelyFirings("idle");
+  }
+
+  @Test
+  void hotKeyWithAnImminentTimerLeavesRoomForAnotherPing() {
+    armTimers("hot", "timely");
+    RawConnection connection = fillQueueWithSingleEvents();
+
+    for (String id : createNames("id", 600)) {
+      connection.sendRequest(createSingleEvent("hot", id, "x".repeat(4 << 10)));
+      runFor(Duration.ofNanos(100_000));
+    }
+    refillQueue(connection, "second");
+
+    assertThat(connection.exchangeRequest(createSingleEvent("timely", "id", "cancel")))
+        .as("answer to the ping")
+        .isInstanceOf(Response.Submitted.class);
+  }
+
+  @Test
   void timerIsTimelyIfTheProducerIsCutOffAfterItsAnnouncement() {
     armTimersAndSubmitBacklog("busy");
     var _ = submitEvent("busy", "work");
@@ -185,12 +299,59 @@ class BufferedInputTest extends SimulatedScenario {
 
   private void armTimers(String... keys) {
     startCluster();
+    setTimers(keys);
+  }
+
+  private void startClusterWithUnacknowledgedEmits() {
+    limitBacklog(MAX_BACKLOG_BYTES);
+    startsConsumer = false;
+    startCluster();
+    fillThirdOfBacklog(index -> submitEvent("emitter" + index, "emit"));
+  }
+
+  private void fillThirdOfBacklog(IntFunction<CompletableFuture<Outcome>> inputSubmitter) {
+    for (int index = 0; readPartitionStatus().backlogBytes() < MAX_BACKLOG_BYTES / 3; index++) {
+      var _ = inputSubmitter.apply(index);
+      runFor(Duration.ofMillis(100));
+    }
+  }
+
+  private void setTimers(String... keys) {
     dueTime = getTrueTime().plusSeconds(2);
     processEvents(List.of(keys), "arm");
   }
 
+  private RawConnection fillQueueWithSingleEvents() {
+    RawConnection connection = connectToLeader();
+    for (int index = 0;
+        connection.getUnreadResponses().stream().noneMatch(Response.Failure.class::isInstance);
+        index++) {
+      for (String key : createNames("other" + index + "-", 100)) {
+        connection.sendRequest(createSingleEvent(key, "id", "x".repeat(1 << 10)));
+      }
+      runFor(Duration.ofMillis(5));
+    }
+    refillQueue(connection, "first");
+    return connection;
+  }
+
+  /** Replaces the events that have just run, so that the next request finds the queue full. */
+  private static void refillQueue(RawConnection connection, String id) {
+    for (String key : createNames("filler", 10)) {
+      connection.sendRequest(createSingleEvent(key, id, "x".repeat(12 << 10)));
+    }
+  }
+
+  private static Request.SubmitEvent createSingleEvent(String key, String id, String event) {
+    return new Request.SubmitEvent(0, "item", key, id, event.getBytes(UTF_8), 0);
+  }
+
   private void submitBacklog() {
-    for (String key : createNames("other", 20_000)) {
+    submitWork(20_000);
+  }
+
+  private void submitWork(int inputCount) {
+    for (String key : createNames("other", inputCount)) {
       var _ = submitEvent(key, "work");
     }
   }

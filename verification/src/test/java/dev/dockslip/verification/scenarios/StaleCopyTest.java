@@ -7,7 +7,6 @@ import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.Placement.MemberState;
 import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
-import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -229,13 +228,73 @@ class StaleCopyTest extends RecoveryScenario {
 
   @Test
   void timersFireAfterAForcedRecoveryOnANodeWithAFastClock() {
-    assertTimerFiresAfterRecoveryWithFastClock(/* startsAlone= */ false);
+    assertTimerFiresAfterRecoveryWithFastClock(() -> {});
+  }
+
+  @Test
+  void timersFireAfterASurvivorWithAFastClockHasRunAlone() {
+    assertTimerFiresAfterRecoveryWithFastClock(() -> startNodes(3));
   }
 
   @Test
   @ExpectedFailure(bugs = "RECOVER-F8", message = "fired timers")
-  void timersFireAfterASurvivorWithAFastClockHasRunAlone() {
-    assertTimerFiresAfterRecoveryWithFastClock(/* startsAlone= */ true);
+  void timersFireAfterASurvivorWithAFastClockHasProcessedInputAlone() {
+    assertTimerFiresAfterRecoveryWithFastClock(
+        () -> {
+          startNodes(3);
+          processAndWait("alone");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void survivorWithAFastClockFiresNoTimerEarly(boolean processesInput) {
+    List<String> firedTimers = startSurvivorWithTimer(Duration.ZERO, Duration.ofHours(3));
+    if (processesInput) {
+      processAndWait("alone");
+    }
+    getNode(3).losePower();
+    startNodes(3);
+    startNodes(1, 2);
+    runFor(Duration.ofSeconds(30));
+
+    assertThat(firedTimers).as("early timers").isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"enable-calls", "start-replicas", "wait"})
+  void survivorWithARightClockFiresItsOverdueTimer(String action) {
+    List<String> firedTimers = startSurvivorWithTimer(Duration.ofMinutes(5), Duration.ZERO);
+
+    switch (action) {
+      case "enable-calls" -> awaitResult(client.getAdmin().enableCalls());
+      case "start-replicas" -> List.of(1, 2).forEach(id -> getNode(id).start());
+      default -> runFor(Duration.ofMinutes(3));
+    }
+    runFor(Duration.ofSeconds(10));
+
+    assertThat(firedTimers).containsExactly("before");
+  }
+
+  @Test
+  void blockLevelRollbackOfOneCopysetWaitsForTheOperator() {
+    foundingNodeCount = 6;
+    partitionCount = 6;
+    startCluster();
+    runFor(Duration.ofSeconds(5));
+    List<NodeStorage> snapshots = copyStorages(NodeStorage::takeSnapshot);
+    processEvents(createNames("key", 20), "lost");
+    runFor(Duration.ofSeconds(5));
+
+    List.of(4, 5, 6).forEach(id -> getNode(id).replaceStorage(snapshots.get(id - 1)));
+    startNodes(4, 5, 6);
+    assertThat(cluster.findLeader(3)).as("leader of a rolled-back partition").isEmpty();
+    assertThat(getNode(4).listWaitReasons().toString()).contains("trust-data-directory");
+
+    List.of(4, 5, 6).forEach(id -> getNode(id).losePower());
+    List.of(4, 5, 6).forEach(id -> getNode(id).trustStorage());
+    startNodes(4, 5, 6);
+    assertThat(readStatus().groups().get(3).status().callsSuspended()).isTrue();
   }
 
   @Test
@@ -305,12 +364,32 @@ class StaleCopyTest extends RecoveryScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "RECOVER-F5", message = "the partition's leader")
   void formerReplicaKeepsItsCopyAtFormat2() {
     joiningNodeCount = 2;
     startCluster(() -> restartWithFormat(FormatVersions.MIN, cluster.getNodes()));
 
     assertEqualCopiesServe();
+  }
+
+  @Test
+  void formerReplicaThatReturnsKeepsTheLastCopy() {
+    joiningNodeCount = 2;
+    startCluster();
+    processAndWait("event");
+    getNode(3).losePower();
+    drainNodes(3);
+    runFor(Duration.ofSeconds(5));
+    assertThat(cluster.findNewestPlacement().getGroup(0).replicas()).containsOnly(1, 2, 4);
+    List.of(1, 2, 4).forEach(id -> getNode(id).replaceStorage(NodeStorage.createEmpty(simulator)));
+    // Node 5 keeps running, and knows the move.
+    startNodes(1, 2, 3, 4);
+
+    getNode(3).losePower();
+    getNode(3).trustStorage();
+    startNodes(3);
+
+    assertThat(cluster.findLeader(0)).as("the partition's leader").isPresent();
+    assertThat(readCountWithNewClient()).isOne();
   }
 
   private void assertEqualCopiesServe() {
@@ -333,7 +412,7 @@ class StaleCopyTest extends RecoveryScenario {
     assertThat(readCountWithNewClient()).isOne();
   }
 
-  private void assertTimerFiresAfterRecoveryWithFastClock(boolean startsAlone) {
+  private void assertTimerFiresAfterRecoveryWithFastClock(Runnable stepsAlone) {
     List<String> firedTimers = new ArrayList<>();
     eventHandler = (context, event) -> context.timers().set(event, Duration.ofSeconds(1));
     timerHandler = (_, timer) -> firedTimers.add(timer.name());
@@ -343,9 +422,7 @@ class StaleCopyTest extends RecoveryScenario {
     List.of(1, 2).forEach(id -> getNode(id).replaceStorage(NodeStorage.createEmpty(simulator)));
     getNode(3).setClockOffset(Duration.ofHours(3).toNanos());
     getNode(3).forceRecover(Set.of(1, 2));
-    if (startsAlone) {
-      startNodes(3);
-    }
+    stepsAlone.run();
     startNodes(1, 2, 3);
     waitUntilReady();
     runFor(Duration.ofSeconds(30));
@@ -354,6 +431,22 @@ class StaleCopyTest extends RecoveryScenario {
     runFor(Duration.ofMinutes(1));
 
     assertThat(firedTimers).as("fired timers").contains("after");
+  }
+
+  /** Starts node 3 alone, after a timer of 3 min was set. Returns the names of fired timers. */
+  private List<String> startSurvivorWithTimer(Duration outage, Duration clockOffset) {
+    List<String> firedTimers = new ArrayList<>();
+    eventHandler = (context, event) -> context.timers().set(event, Duration.ofMinutes(3));
+    timerHandler = (_, timer) -> firedTimers.add(timer.name());
+    startCluster();
+    processAndWait("before");
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    List.of(1, 2).forEach(id -> getNode(id).replaceStorage(NodeStorage.createEmpty(simulator)));
+    runFor(outage);
+    getNode(3).setClockOffset(clockOffset.toNanos());
+    getNode(3).forceRecover(Set.of(1, 2));
+    startNodes(3);
+    return firedTimers;
   }
 
   private void rollBackAllNodes() {
@@ -382,17 +475,6 @@ class StaleCopyTest extends RecoveryScenario {
       assertThat(getNode(nodeId).isRunning()).as("node %d runs", nodeId).isFalse();
       runFor(Duration.ofMinutes(1));
     }
-  }
-
-  private int readCountWithNewClient() {
-    return readCountWithNewClient(cluster.getClientAddresses());
-  }
-
-  private int readCountWithNewClient(List<String> addresses) {
-    client =
-        connectClient(
-            new SimulatedClient(cluster, CLIENT_HOST + simulator.getNowNanos()), addresses);
-    return readCount("key");
   }
 
   /** Returns snapshots from before node 4 replaced node 3. */
