@@ -14,12 +14,15 @@ import dev.dockslip.api.KeyedHandler;
 import dev.dockslip.api.MapState;
 import dev.dockslip.api.Output;
 import dev.dockslip.api.Service;
+import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.api.StoredMap;
 import dev.dockslip.api.StoredValue;
 import dev.dockslip.api.TerminalException;
 import dev.dockslip.api.Timers;
 import dev.dockslip.api.ValueState;
+import dev.dockslip.api.codec.OriginScope;
 import dev.dockslip.api.codec.RepeatedProperties;
+import dev.dockslip.api.codec.ValueOrigin;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.protocol.Limits;
 import dev.dockslip.protocol.TraceContext;
@@ -51,9 +54,17 @@ public final class InvocationContext implements Context {
   private final CallReplay calls;
   private final RunGuard guard;
   private final Effects effects = new Effects();
+
+  /** Null if the key's origin is current. */
+  private final @Nullable PayloadSources payloadSources;
+
+  private ValueOrigin inputOrigin = ValueOrigin.CURRENT;
   private long effectBytes;
   private int newIdCount;
   private boolean usesFormat2CallIds;
+  private InvocationContext finalRun = this;
+  private boolean hasChangedAsyncCallId;
+  private boolean usesJournaledAsyncCallIds;
   private RecordedEffects recordedEffects = RecordedEffects.NONE;
   private @Nullable RandomGenerator random;
   private StateListener stateListener = (_, _, _) -> {};
@@ -71,6 +82,7 @@ public final class InvocationContext implements Context {
     this.invocation = invocation;
     this.data = data;
     guard = new RunGuard(keyId);
+    payloadSources = data.origin == ValueOrigin.CURRENT ? null : new PayloadSources(guard);
     // Unlike an invocation that waits for a call, this one can follow runs of a later version.
     guard.canChangeVersion =
         invocation.trigger() instanceof Trigger.AsyncResult
@@ -88,6 +100,11 @@ public final class InvocationContext implements Context {
 
   public void setStateListener(StateListener listener) {
     stateListener = listener;
+  }
+
+  /** Declares whether the input was stored before the key's origin was, and so has that origin. */
+  public void setEarlierInput(boolean isEarlierInput) {
+    inputOrigin = isEarlierInput ? data.origin : ValueOrigin.CURRENT;
   }
 
   /** Makes a replay derive call ids without the request, if the release of its record did. */
@@ -116,7 +133,50 @@ public final class InvocationContext implements Context {
   public RunResult runHandler(@Nullable Object decodedEvent) {
     return usesFormat2CallIds
         ? RepeatedProperties.runLikeFormat2(() -> runLikeEarlierFormat(decodedEvent))
-        : runOnce(decodedEvent);
+        : runWithMatchingCallIds(decodedEvent);
+  }
+
+  /** Returns the ids that {@link #callAsync} has returned in the run whose result counts. */
+  public List<AsyncCallId> getAsyncCallIds() {
+    return AsyncCallId.fromRequests(finalRun.effects.asyncCalls);
+  }
+
+  /** Returns whether that run has made every journaled call. */
+  public boolean hasReplayedAllCalls() {
+    return !finalRun.calls.isReplaying();
+  }
+
+  /**
+   * A changed asynchronous request gets a new id, so that no restore sends two requests under one.
+   * It keeps the journaled id only if the run cannot repeat the journaled calls otherwise.
+   */
+  private RunResult runWithMatchingCallIds(@Nullable Object decodedEvent) {
+    if (invocation.asyncCallIds().isEmpty()) {
+      return runOnce(decodedEvent);
+    }
+    Runnable rollback = data.createRollback();
+    RunResult result = runOnce(decodedEvent);
+    if (!hasChangedAsyncCallId || !hasDiverged(result)) {
+      return result;
+    }
+    rollback.run();
+    finalRun = createRetry();
+    finalRun.usesJournaledAsyncCallIds = true;
+    return finalRun.runOnce(/* decodedEvent= */ null);
+  }
+
+  private boolean hasDiverged(RunResult result) {
+    return result instanceof RunResult.Failed failure
+        && failure.cause() == null
+        && calls.isReplaying();
+  }
+
+  private InvocationContext createRetry() {
+    InvocationContext retry = new InvocationContext(environment, keyId, invocation, data);
+    retry.inputOrigin = inputOrigin;
+    retry.stateListener = stateListener;
+    retry.recordedEffects = recordedEffects;
+    return retry;
   }
 
   /**
@@ -132,22 +192,23 @@ public final class InvocationContext implements Context {
     WrittenState writtenState = new WrittenState(/* usesFormat1= */ false);
     guard.writtenState = writtenState;
     RunResult result = runOnce(decodedEvent);
-    if (!(result instanceof RunResult.Failed failure)
-        || failure.cause() != null
-        || !calls.isReplaying()
-        || !writtenState.hasReadAfterWrite()) {
+    if (!hasDiverged(result) || !writtenState.hasReadAfterWrite()) {
       return result;
     }
     rollback.run();
-    InvocationContext retry = new InvocationContext(environment, keyId, invocation, data);
-    retry.stateListener = stateListener;
-    retry.recordedEffects = recordedEffects;
+    InvocationContext retry = createRetry();
     retry.guard.writtenState = new WrittenState(/* usesFormat1= */ true);
     RunResult retryResult = retry.runOnce(/* decodedEvent= */ null);
     return retry.calls.isReplaying() ? result : retryResult;
   }
 
   private RunResult runOnce(@Nullable Object decodedEvent) {
+    return payloadSources == null
+        ? invokeHandler(decodedEvent)
+        : payloadSources.runInScope(() -> invokeHandler(decodedEvent));
+  }
+
+  private RunResult invokeHandler(@Nullable Object decodedEvent) {
     RunResult result;
     try {
       Application.KeyTypeBinding<?> binding = application.keyTypes().get(keyId.getKeyType());
@@ -178,7 +239,9 @@ public final class InvocationContext implements Context {
               this,
               decodedEvent != null
                   ? (E) decodedEvent
-                  : decodeEvent(binding.keyType(), event.payload()));
+                  : decodeEvent(
+                      binding.keyType(),
+                      registerPayload(event.payload(), inputOrigin, /* isInput= */ true)));
       case Trigger.Timer timer -> {
         if (!invocation.redriven()) {
           data.removeTimer(timer.name());
@@ -186,7 +249,9 @@ public final class InvocationContext implements Context {
         handler.onTimer(
             this,
             new FiredTimer(
-                timer.name(), Instant.ofEpochMilli(timer.dueTime()), timer.payload().clone()));
+                timer.name(),
+                Instant.ofEpochMilli(timer.dueTime()),
+                registerPayload(timer.payload().clone(), data.origin, /* isInput= */ false)));
       }
       case Trigger.AsyncResult result ->
           handler.onCallResult(
@@ -195,13 +260,33 @@ public final class InvocationContext implements Context {
                   result.name(),
                   result.callId(),
                   result.refusalStatus(),
-                  result.payload().clone()));
+                  registerPayload(result.payload().clone(), inputOrigin, /* isInput= */ true)));
     }
+  }
+
+  private byte[] registerPayload(byte[] payload, ValueOrigin origin, boolean isInput) {
+    if (payloadSources != null) {
+      payloadSources.addPayload(payload, origin, isInput);
+    }
+    return payload;
+  }
+
+  /** An invocation that an earlier format started reads its responses as that format did. */
+  private <R> R decodeResponse(CallResult result, Service<?, R> service) {
+    if (inputOrigin != ValueOrigin.CURRENT && usesFormat2CallIds) {
+      // A function's response has the form of whichever release ran the function.
+      boolean isHttp =
+          requireNonNull(application.services().get(service.name())).endpoint()
+              instanceof ServiceEndpoint.Http;
+      registerPayload(
+          result.body(), isHttp ? inputOrigin : ValueOrigin.UNKNOWN, /* isInput= */ true);
+    }
+    return result.decodeResponse(service);
   }
 
   private static <E> E decodeEvent(KeyType<E> keyType, byte[] payload) {
     try {
-      return keyType.eventCodec().decode(payload);
+      return OriginScope.decodePayload(keyType.eventCodec(), payload);
     } catch (RuntimeException exception) {
       throw new TerminalException("the event cannot be decoded: " + exception, exception);
     }
@@ -272,14 +357,14 @@ public final class InvocationContext implements Context {
   @Override
   public <Q, R> R call(String name, Service<Q, R> service, Q request) {
     EncodedRequest<Q> encoded = encodeRequest(name, service, request);
-    return calls.replayCall(name, service.name(), encoded).decodeResponse(service);
+    return decodeResponse(calls.replayCall(name, service.name(), encoded), service);
   }
 
   @Override
   public <Q, R> R call(String name, Service<Q, R> service, Q request, Duration maxWait)
       throws CallTimeoutException {
     EncodedRequest<Q> encoded = encodeRequest(name, service, request);
-    return calls.replayCall(name, service.name(), encoded, maxWait).decodeResponse(service);
+    return decodeResponse(calls.replayCall(name, service.name(), encoded, maxWait), service);
   }
 
   @Override
@@ -290,9 +375,22 @@ public final class InvocationContext implements Context {
     String callId =
         usesFormat2CallIds
             ? deriveFormat2CallId(name, index)
-            : ids.deriveCallId(StableIds.Purpose.ASYNC_CALL, name, index, service.name(), body);
+            : selectAsyncCallId(name, index, service.name(), body);
     effects.asyncCalls.add(new CallRequest(callId, name, service.name(), body));
     return callId;
+  }
+
+  private String selectAsyncCallId(String name, int index, String service, byte[] body) {
+    String callId = ids.deriveCallId(StableIds.Purpose.ASYNC_CALL, name, index, service, body);
+    if (index >= invocation.asyncCallIds().size()) {
+      return callId;
+    }
+    AsyncCallId journaled = invocation.asyncCallIds().get(index);
+    if (!journaled.name().equals(name) || !journaled.service().equals(service)) {
+      return callId;
+    }
+    hasChangedAsyncCallId |= !journaled.callId().equals(callId);
+    return usesJournaledAsyncCallIds ? journaled.callId() : callId;
   }
 
   @Override

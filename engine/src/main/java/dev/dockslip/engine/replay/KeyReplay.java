@@ -1,7 +1,9 @@
 package dev.dockslip.engine.replay;
 
 import dev.dockslip.api.Application;
+import dev.dockslip.api.codec.ValueOrigin;
 import dev.dockslip.api.codec.VersionedCodec;
+import dev.dockslip.engine.invocation.AsyncCallId;
 import dev.dockslip.engine.invocation.CallRequest;
 import dev.dockslip.engine.invocation.Effects;
 import dev.dockslip.engine.invocation.Invocation;
@@ -20,8 +22,10 @@ import dev.dockslip.protocol.message.StateValues;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +51,12 @@ public final class KeyReplay {
   private final KeyId keyId;
   private final KnownRows rows = new KnownRows();
   private final StateMigrations migrations = new StateMigrations();
+
+  /**
+   * By invocation id. A failure's record has no asynchronous calls, so its replay supplies them.
+   */
+  private final Map<Long, List<AsyncCallId>> asyncCallIdsByDeadLetter = new HashMap<>();
+
   private @Nullable StoredRecord previous;
   private int matchedCount;
   private int unknownStateCount;
@@ -84,8 +94,7 @@ public final class KeyReplay {
       unknownStateCount++;
       return null;
     }
-    KeyData data = loadPreviousData();
-    if (!data.hasOwnRows()) {
+    if (!loadPreviousData().hasOwnRows()) {
       rows.applyChange(
           new RowChange(Table.KEY_DATA.startKey(keyId).toByteArray(), null, /* isPrefix= */ true));
     }
@@ -94,11 +103,34 @@ public final class KeyReplay {
       skippedCount++;
       return null;
     }
+    ReplayResult.Difference difference =
+        replayRecord(record, ValueOrigin.CURRENT, /* isEarlierInput= */ false);
+    // A record does not say which release made it, or which one had stored its input.
+    if (difference != null
+        && record.isFormat1Key()
+        && (replayRecord(record, ValueOrigin.FORMAT_1, /* isEarlierInput= */ false) == null
+            || replayRecord(record, ValueOrigin.FORMAT_1, /* isEarlierInput= */ true) == null)) {
+      return null;
+    }
+    return difference;
+  }
+
+  private ReplayResult.@Nullable Difference replayRecord(
+      StoredRecord record, ValueOrigin origin, boolean isEarlierInput) {
+    KeyData data = loadPreviousData();
+    data.origin = origin;
+    migrations.origin = origin;
     long unknownReadCount = rows.getUnknownReadCount();
     // A record does not say which calls its redrive has added, so all count as the dead letter's.
     Invocation invocation =
         record.invocation().redriven() ? record.invocation().toRedriven() : record.invocation();
-    InvocationContext context = new InvocationContext(environment, keyId, invocation, data);
+    List<AsyncCallId> asyncCallIds =
+        record.error().isEmpty()
+            ? AsyncCallId.fromRequests(record.effects().asyncCalls)
+            : asyncCallIdsByDeadLetter.getOrDefault(invocation.id(), List.of());
+    InvocationContext context =
+        new InvocationContext(environment, keyId, invocation.withAsyncCallIds(asyncCallIds), data);
+    context.setEarlierInput(isEarlierInput);
     context.matchCallIdFormat(record.effects().asyncCalls);
     context.setRecordedEffects(record.effects());
     context.setStateListener(migrations);
@@ -108,6 +140,21 @@ public final class KeyReplay {
       return null;
     }
     ReplayResult.Difference difference = compareRun(record, result, data);
+    if (!record.error().isEmpty()
+        && !invocation.calls().isEmpty()
+        && !context.getAsyncCallIds().isEmpty()) {
+      if (difference != null
+          && difference.aspect() == Aspect.CALLS
+          && invocation.redriven()
+          && asyncCallIds.isEmpty()) {
+        // The journaled requests may contain ids of a run that was not replayed.
+        unknownStateCount++;
+        return null;
+      }
+      if (context.hasReplayedAllCalls()) {
+        asyncCallIdsByDeadLetter.put(invocation.id(), context.getAsyncCallIds());
+      }
+    }
     matchedCount += difference == null ? 1 : 0;
     return difference;
   }
