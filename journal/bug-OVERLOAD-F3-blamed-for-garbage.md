@@ -16,3 +16,4 @@ a heap of 2 GiB.
 
 **Cost and limit.** Runs that fill the heap at the same time, or beside one with much garbage, are stopped later. From five
 eighths on, garbage can still cause the stop of an innocent function, because the JVM does not tell what a thread retains.
+That part is open: `AllocationWindowTest.garbageIsNotBlamedWhenTheHeapIsContended` shows it as an expected failure.

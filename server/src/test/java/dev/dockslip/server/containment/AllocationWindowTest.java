@@ -2,6 +2,7 @@ package dev.dockslip.server.containment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,20 @@ class AllocationWindowTest {
     }
 
     assertThat(findCauses(/* retainedPercent= */ 50)).as("causes of the growth").isEmpty();
+  }
+
+  /** The first window retains nothing, and the others retain all that they have allocated. */
+  @Test
+  @ExpectedFailure(bugs = "OVERLOAD-F3", message = "windows to stop.*not to contain")
+  void garbageIsNotBlamedWhenTheHeapIsContended() {
+    FixedWindow garbageWindow = addWindow(7);
+    for (int index = 0; index < 56; index++) {
+      addWindow(1);
+    }
+
+    assertThat(findCauses(/* retainedPercent= */ 66).stream().filter(AllocationWindow::isLarge))
+        .as("windows to stop")
+        .doesNotContain(garbageWindow);
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.dockslip.engine.spi.Violation;
 import dev.dockslip.server.application.ApplicationClassLoader;
 import dev.dockslip.server.cluster.ChildProcess;
 import dev.dockslip.server.cluster.JavaCommand;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -25,9 +26,11 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Phaser;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,11 +71,35 @@ class ResponseMemoryTest {
                   .loadClass(Downloader.class.getName())
                   .getConstructor()
                   .newInstance();
+      int blockedCount = Integer.parseInt(arguments[1]);
+      for (int index = 0; index < blockedCount; index++) {
+        startBlockedCallback(() -> downloader.apply(uri));
+        System.gc();
+      }
+      System.out.println("beside garbage: " + runCallbacks(1, () -> downloader.apply(uri)));
       for (int callbackCount : List.of(150, 20)) {
         System.out.println(
             callbackCount + ": " + runCallbacks(callbackCount, () -> downloader.apply(uri)));
       }
       System.exit(0);
+    }
+
+    /** Returns once the callback has discarded bodies of a sixteenth of the heap. It never ends. */
+    private static void startBlockedCallback(Supplier<byte[]> download) {
+      Semaphore hasDownloaded = new Semaphore(0);
+      Thread.ofPlatform()
+          .start(
+              () -> {
+                try (GuardedThread thread = GuardedThread.guardCurrentThread(Duration.ofHours(1))) {
+                  thread.beginCallback();
+                  for (int index = 0; index < 9; index++) {
+                    var _ = download.get();
+                  }
+                  hasDownloaded.release();
+                  new Semaphore(0).acquireUninterruptibly();
+                }
+              });
+      hasDownloaded.acquireUninterruptibly();
     }
 
     private static Set<String> runCallbacks(int callbackCount, Supplier<byte[]> download) {
@@ -129,18 +156,33 @@ class ResponseMemoryTest {
   @ValueSource(booleans = {false, true})
   void responsesThatTogetherExceedTheHeapRepeatTheirRuns(
       boolean isChunked, @TempDir Path directory) {
+    assertThat(runDownloads(isChunked, /* blockedCount= */ 0, directory))
+        .content()
+        .contains("150: [complete, repeated]", "20: [complete]");
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "FINAL-F2", message = "beside garbage: .repeated")
+  void discardedResponsesOfBlockedRunsRefuseNoTransfer(@TempDir Path directory) {
+    assertThat(runDownloads(/* isChunked= */ false, /* blockedCount= */ 8, directory))
+        .content()
+        .contains("beside garbage: [complete]", "150: [complete, repeated]");
+  }
+
+  /** Returns the log of a {@link Runner}. */
+  private static Path runDownloads(boolean isChunked, int blockedCount, Path directory) {
     Path log = directory.resolve("log");
     List<String> command =
         JavaCommand.create(
             List.of("-Xmx256m"),
             List.of(),
             Runner.class.getName(),
-            List.of(String.valueOf(isChunked)));
+            List.of(String.valueOf(isChunked), String.valueOf(blockedCount)));
 
     try (ChildProcess child = ChildProcess.start(command, Map.of(), log)) {
       waitUntil("the JVM has exited", () -> !child.isAlive());
     }
 
-    assertThat(log).content().contains("150: [complete, repeated]", "20: [complete]");
+    return log;
   }
 }
