@@ -96,12 +96,14 @@ final class GuardedBodySubscriber<T> implements BodySubscriber<T> {
     violationListener.accept(new Violation(error, /* isConclusive= */ false));
     delegate.onError(new IOException(error));
     requireNonNull(subscription).cancel();
+    reservation.endTransfer(reservedBytes);
   }
 
   @Override
   public void onError(Throwable failure) {
     if (!isRefused) {
       delegate.onError(failure);
+      reservation.endTransfer(reservedBytes);
     }
   }
 
@@ -109,12 +111,15 @@ final class GuardedBodySubscriber<T> implements BodySubscriber<T> {
   public void onComplete() {
     if (!isRefused) {
       delegate.onComplete();
+      reservation.endTransfer(reservedBytes);
     }
   }
 
   private boolean tryReserveBody(long bodyBytes) {
-    long byteCount = bodyBytes - reservedBytes;
+    if (!reservation.tryReserveBytes(bodyBytes - reservedBytes, bodyBytes)) {
+      return false;
+    }
     reservedBytes = bodyBytes;
-    return reservation.tryReserveBytes(byteCount, bodyBytes);
+    return true;
   }
 }

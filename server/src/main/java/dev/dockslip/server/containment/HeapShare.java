@@ -18,7 +18,7 @@ public final class HeapShare {
   private static final long MIN_SHARE_BYTES = BUDGET_BYTES / 16;
 
   /** Allocations include garbage, so the budget applies only if the live data may exceed this. */
-  private static final long UNRESTRICTED_HEAP_BYTES = HeapUsage.MAX_BYTES / 2;
+  static final long UNRESTRICTED_HEAP_BYTES = HeapUsage.MAX_BYTES / 2;
 
   /** Fewer callbacks say little about the next ones. */
   private static final int MIN_SAMPLE_COUNT = 4;
@@ -60,7 +60,12 @@ public final class HeapShare {
     return hasOverdrawnShare;
   }
 
-  /** Returns whether a callback has just been refused a lease. */
+  /** Makes {@link HeapPolicy} request a collection, since garbage may have caused the refusal. */
+  static void recordRefusal() {
+    lastRefusalNanos = System.nanoTime();
+  }
+
+  /** Returns whether a callback has just been refused a lease or a response body. */
   static boolean isRefusing() {
     return System.nanoTime() - lastRefusalNanos < REFUSAL_LIFETIME_NANOS;
   }
@@ -83,7 +88,7 @@ public final class HeapShare {
       }
       long bytes = estimateCallbackBytes();
       if (exceedsBudget(chargedBytes, totalChargedBytes + bytes, projectedHeapBytes + bytes)) {
-        lastRefusalNanos = System.nanoTime();
+        recordRefusal();
         return null;
       }
       return acquireLease();

@@ -8,7 +8,6 @@ import dev.dockslip.engine.spi.Violation;
 import dev.dockslip.server.application.ApplicationClassLoader;
 import dev.dockslip.server.cluster.ChildProcess;
 import dev.dockslip.server.cluster.JavaCommand;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -162,7 +161,6 @@ class ResponseMemoryTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "FINAL-F2", message = "beside garbage: .repeated")
   void discardedResponsesOfBlockedRunsRefuseNoTransfer(@TempDir Path directory) {
     assertThat(runDownloads(/* isChunked= */ false, /* blockedCount= */ 8, directory))
         .content()
