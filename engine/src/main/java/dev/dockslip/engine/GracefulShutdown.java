@@ -1,5 +1,8 @@
 package dev.dockslip.engine;
 
+import dev.dockslip.api.Application;
+import dev.dockslip.engine.call.CallScheduler;
+import dev.dockslip.engine.call.ServiceBindings;
 import dev.dockslip.engine.replication.ReplicationHost;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Frame;
@@ -15,18 +18,33 @@ import java.util.concurrent.TimeUnit;
 public final class GracefulShutdown {
   private static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long REPORT_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long HANDOVER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final byte[] REPORT =
       FrameCodec.encode(new Frame(Frame.NOTIFICATION_ID, new Response.HandoverPending()));
 
   private final int nodeId;
   private final ReplicationHost replication;
   private final EventLoop eventLoop;
+  private final CallScheduler callScheduler;
+  private final long maxAttemptNanos;
+  private long deadlineNanos;
   private boolean isStarted;
   private boolean isComplete;
   private long nextReportNanos;
   private long reportExpiryNanos;
 
-  GracefulShutdown(int nodeId, ReplicationHost replication, EventLoop eventLoop) {
+  GracefulShutdown(
+      int nodeId,
+      ReplicationHost replication,
+      EventLoop eventLoop,
+      CallScheduler callScheduler,
+      Application application) {
+    this.callScheduler = callScheduler;
+    maxAttemptNanos =
+        new ServiceBindings(application)
+            .listAll().stream()
+                .mapToLong(service -> service.policy().timeout().toNanos())
+                .reduce(0, Math::max);
     this.nodeId = nodeId;
     this.replication = replication;
     this.eventLoop = eventLoop;
@@ -37,11 +55,22 @@ public final class GracefulShutdown {
   /** Makes the node finish its call attempts and hand over its partitions, from now on. */
   public void start() {
     isStarted = true;
+    deadlineNanos = eventLoop.getNanoTime() + maxAttemptNanos + HANDOVER_TIMEOUT_NANOS;
     replication.startHandover();
   }
 
   public boolean isComplete() {
     return isComplete;
+  }
+
+  /** Returns whether the node should exit although the shutdown is not complete. */
+  public boolean hasTimedOut() {
+    return isStarted && isOverdue() && eventLoop.getNanoTime() - reportExpiryNanos >= 0;
+  }
+
+  /** Responses that have arrived are finite, so the wait for their commits ends. */
+  private boolean isOverdue() {
+    return eventLoop.getNanoTime() - deadlineNanos >= 0 && !callScheduler.hasRecentCommit();
   }
 
   void tick(long nowNanos, Placement placement) {
@@ -50,7 +79,7 @@ public final class GracefulShutdown {
     }
     boolean isHandoverComplete = replication.isHandoverComplete();
     isComplete = isHandoverComplete && nowNanos - reportExpiryNanos >= 0;
-    if (!isHandoverComplete && nowNanos - nextReportNanos >= 0) {
+    if (!isHandoverComplete && !isOverdue() && nowNanos - nextReportNanos >= 0) {
       nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
       placement.members().stream()
           .filter(member -> member.id() != nodeId)

@@ -121,7 +121,9 @@ public final class Node {
             environment.random(),
             metrics,
             settings.maxBufferBytes());
-    shutdown = new GracefulShutdown(nodeId, replication, environment.eventLoop());
+    shutdown =
+        new GracefulShutdown(
+            nodeId, replication, environment.eventLoop(), callScheduler, application);
     previews = new Previews(environment.eventLoop());
     shortages = new ShortageReports(nodeId, environment, replication::sendToNode);
     clients = new ClientConnections(nodeId, application, partitions, controlPlane, previews);

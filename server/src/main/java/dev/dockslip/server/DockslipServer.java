@@ -4,6 +4,7 @@ import dev.dockslip.api.Application;
 import dev.dockslip.client.netty.BufferBudget;
 import dev.dockslip.client.netty.NettyEventLoop;
 import dev.dockslip.client.netty.NettyNetwork;
+import dev.dockslip.engine.GracefulShutdown;
 import dev.dockslip.engine.Node;
 import dev.dockslip.engine.NodeEnvironment;
 import dev.dockslip.engine.call.ServiceBindings;
@@ -64,9 +65,6 @@ public final class DockslipServer implements AutoCloseable {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(DockslipServer.class);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(2);
-
-  /** How long a shutdown waits for successors, beyond the longest timeout of a service. */
-  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
 
   /** Also the time in which clients learn of the last handover. */
   private static final Duration HANDOVER_POLL_INTERVAL = Duration.ofMillis(100);
@@ -215,7 +213,7 @@ public final class DockslipServer implements AutoCloseable {
                 addresses.client(),
                 security.authorizeClients(callOnEventLoop(node::getClientListener)),
                 BufferBudget.ofHeapFraction(HEAP_BYTES_PER_CLIENT_BUFFER_BYTE)));
-    closeActions.push(() -> handOverLeadership(node, application));
+    closeActions.push(() -> handOverLeadership(node));
     eventLoop.execute(() -> readiness.startSampling(node));
     httpApi.connect(configuration.getMember().clientAddress());
     LOGGER.info(
@@ -316,18 +314,12 @@ public final class DockslipServer implements AutoCloseable {
     return pool;
   }
 
-  private void handOverLeadership(Node node, Application application) throws InterruptedException {
-    runOnEventLoop(node.getShutdown()::start);
-    long maxAttemptNanos =
-        new ServiceBindings(application)
-            .listAll().stream()
-                .mapToLong(service -> service.policy().timeout().toNanos())
-                .reduce(0, Math::max);
-    long deadlineNanos = System.nanoTime() + maxAttemptNanos + HANDOVER_TIMEOUT.toNanos();
+  private void handOverLeadership(Node node) throws InterruptedException {
+    GracefulShutdown shutdown = node.getShutdown();
+    runOnEventLoop(shutdown::start);
     do {
       Thread.sleep(HANDOVER_POLL_INTERVAL);
-    } while (!callOnEventLoop(node.getShutdown()::isComplete)
-        && System.nanoTime() - deadlineNanos < 0);
+    } while (!callOnEventLoop(() -> shutdown.isComplete() || shutdown.hasTimedOut()));
     Thread.sleep(HANDOVER_POLL_INTERVAL);
   }
 

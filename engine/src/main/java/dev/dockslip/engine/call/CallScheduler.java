@@ -70,6 +70,11 @@ public final class CallScheduler {
     return queues.values().stream().anyMatch(ServiceQueue::hasCalls);
   }
 
+  /** Returns whether a call's result has committed within the last seconds. */
+  public boolean hasRecentCommit() {
+    return queues.values().stream().anyMatch(ServiceQueue::hasRecentCommit);
+  }
+
   /** Returns the time until the last attempt of {@code owner} times out, or 0 if it has none. */
   public long getRemainingAttemptNanos(CallOwner owner) {
     return queues.values().stream()

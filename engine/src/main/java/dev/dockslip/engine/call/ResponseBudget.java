@@ -130,10 +130,24 @@ final class ResponseBudget {
     expectedResponseBytes += (byteCount - expectedResponseBytes) / AVERAGED_RESPONSE_COUNT;
   }
 
-  /** Releases the results that have committed, or whose leadership has ended. */
-  void releaseResults() {
+  boolean hasUncommittedResult(CallOwner owner) {
+    return uncommittedResults.stream()
+        .anyMatch(result -> result.call().owner.equals(owner) && !result.call().isResultCommitted);
+  }
+
+  /**
+   * Releases the results that have committed, or whose leadership has ended. Passes the owners of
+   * the former to {@code commitListener}.
+   */
+  void releaseResults(Consumer<CallOwner> commitListener) {
     uncommittedResults.removeIf(
-        result -> result.call().isResultCommitted || !result.call().owner.isLeading());
+        result -> {
+          if (result.call().isResultCommitted) {
+            commitListener.accept(result.call().owner);
+            return true;
+          }
+          return !result.call().owner.isLeading();
+        });
     long previousBytes = uncommittedBytes;
     uncommittedBytes = 0;
     for (Result result : uncommittedResults) {

@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +63,9 @@ final class ServiceQueue {
   /** A shorter {@code Retry-After} is not worth a write: a failover takes about as long. */
   private static final long MIN_STORED_DELAY_MILLIS = 2_000;
 
+  /** Results that commit further apart than this no longer delay a handover or shutdown. */
+  private static final long MAX_COMMIT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   /** Calls that are submitted within this fraction of the timeout count as one burst. */
   private static final int BURST_TIMEOUT_DIVISOR = 100;
 
@@ -97,6 +101,10 @@ final class ServiceQueue {
               first.endNanos != second.endNanos
                   ? Long.signum(first.endNanos - second.endNanos)
                   : Long.compare(first.sequence, second.sequence));
+
+  /** When each owner has last committed a result, if that was recent. */
+  private final Map<CallOwner, Long> commitTimesByOwner = new HashMap<>();
+
   private final ResponseBudget responseBudget;
   private long sentCount;
   private long tickNanos;
@@ -164,12 +172,21 @@ final class ServiceQueue {
     return !sentAttempts.isEmpty() || countWaitingCalls() > 0;
   }
 
-  /** See {@link CallScheduler#getRemainingAttemptNanos}. An unsent attempt counts as 1 ns. */
+  boolean hasRecentCommit() {
+    return !commitTimesByOwner.isEmpty();
+  }
+
+  /**
+   * See {@link CallScheduler#getRemainingAttemptNanos}. An unsent attempt counts as 1 ns, and so
+   * does a result that waits behind others that are committing.
+   */
   long getRemainingAttemptNanos(CallOwner owner) {
     boolean hasAttempt =
         Stream.of(markingAttempts, markedAttempts, sentAttempts)
             .flatMap(Collection::stream)
             .anyMatch(attempt -> attempt.call.owner.equals(owner));
+    hasAttempt |=
+        commitTimesByOwner.containsKey(owner) && responseBudget.hasUncommittedResult(owner);
     long nowNanos = eventLoop.getNanoTime();
     return sentAttempts.stream()
         .filter(attempt -> attempt.call.owner.equals(owner))
@@ -184,7 +201,8 @@ final class ServiceQueue {
       pacer.resetDrainRate();
     }
     expireAttempts(nowNanos);
-    responseBudget.releaseResults();
+    commitTimesByOwner.values().removeIf(nanos -> nowNanos - nanos >= MAX_COMMIT_INTERVAL_NANOS);
+    responseBudget.releaseResults(owner -> commitTimesByOwner.put(owner, nowNanos));
     responseBudget.grantMemory(this::restartTimeout);
     while (!delayedCalls.isEmpty() && nowNanos - delayedCalls.element().nextAttemptNanos >= 0) {
       enqueueCall(delayedCalls.remove());

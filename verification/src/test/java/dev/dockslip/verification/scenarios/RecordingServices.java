@@ -34,6 +34,9 @@ final class RecordingServices implements ServiceTransport {
 
   Duration latency = Duration.ofMillis(5);
 
+  /** Whether an answer waits for memory, as a large HTTP response does. */
+  boolean reservesMemory;
+
   private final Simulator simulator;
   private final List<Attempt> attempts = new ArrayList<>();
 
@@ -65,7 +68,15 @@ final class RecordingServices implements ServiceTransport {
     attempts.add(attempt);
     AttemptResult result = responder.apply(attempt);
     if (result != null) {
-      simulator.schedule(latency.toNanos(), () -> callback.accept(result));
+      simulator.schedule(latency.toNanos(), () -> deliverResult(callback, result));
+    }
+  }
+
+  private void deliverResult(ResponseReceiver callback, AttemptResult result) {
+    if (reservesMemory) {
+      var _ = callback.reserveMemory().thenRun(() -> callback.accept(result));
+    } else {
+      callback.accept(result);
     }
   }
 

@@ -264,6 +264,10 @@ public final class SimulatedNode {
     return isRunning() && requireNonNull(node).getShutdown().isComplete();
   }
 
+  public boolean hasShutdownTimedOut() {
+    return isRunning() && requireNonNull(node).getShutdown().hasTimedOut();
+  }
+
   /** Asks this node to hand {@code partition} over to {@code target}, if it is the leader. */
   public void transferLeadership(int partition, SimulatedNode target) {
     if (process != null && node != null) {

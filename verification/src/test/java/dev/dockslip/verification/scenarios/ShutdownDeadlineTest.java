@@ -1,0 +1,89 @@
+package dev.dockslip.verification.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.api.CallOutcomeUnknownException;
+import dev.dockslip.api.ServicePolicy;
+import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.verification.simulation.kernel.SimulatedNode;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A shutdown waits for answered calls for as long as their results keep committing. */
+class ShutdownDeadlineTest extends SimulatedScenario {
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final List<String> KEYS = createNames("key", 300);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void responsesThatWaitForMemoryCommitBeforeTheExit(boolean stopsAllNodes) {
+    startCallsWithLargeResponses();
+    List<SimulatedNode> nodes = stopsAllNodes ? cluster.getNodes() : List.of(findLeader());
+
+    Duration duration = shutDownWithSlowDisks(nodes);
+    nodes.forEach(SimulatedNode::start);
+
+    assertEmitsOfEach(KEYS, "answered");
+    assertThat(services.getAttempts()).hasSameSizeAs(KEYS);
+    assertThat(duration).isGreaterThan(TIMEOUT.plusSeconds(3));
+  }
+
+  @Test
+  void nodesThatCannotCommitDoNotWaitForEachOther() {
+    partitionCount = 3;
+    startCallsWithLargeResponses();
+    cluster.getNodes().forEach(node -> node.stallDisk(TimeUnit.MINUTES.toNanos(1)));
+
+    assertThat(shutDownNodes(cluster.getNodes(), () -> {})).isLessThan(TIMEOUT.plusSeconds(4));
+  }
+
+  private void startCallsWithLargeResponses() {
+    nodeSettings = nodeSettings.withMaxBufferBytes(16 << 20);
+    paymentPolicy = ServicePolicy.DEFAULT.withTimeout(TIMEOUT).withAtMostOnceDelivery();
+    textPolicy = ServicePolicy.DEFAULT.withTimeout(TIMEOUT);
+    services.reservesMemory = true;
+    services.latency = Duration.ofMillis(1_900);
+    services.responder = _ -> new AttemptResult.Definite(0, new byte[300_000]);
+    eventHandler =
+        (context, event) -> {
+          try {
+            context.call("hold", PAYMENTS, event);
+            context.emit(LOG, "answered");
+          } catch (CallOutcomeUnknownException _) {
+            context.emit(LOG, "unknown");
+          }
+        };
+    startCluster();
+    for (String key : KEYS) {
+      var _ = submitEvent(key, "event");
+    }
+    waitUntil("all calls are sent", () -> services.getAttempts().size() == KEYS.size());
+  }
+
+  private Duration shutDownWithSlowDisks(List<SimulatedNode> nodes) {
+    return shutDownNodes(
+        nodes,
+        () ->
+            cluster.getNodes().forEach(node -> node.stallDisk(TimeUnit.MILLISECONDS.toNanos(399))));
+  }
+
+  /** Stops each node when a server would exit, and runs {@code periodicFault} every 400 ms. */
+  private Duration shutDownNodes(List<SimulatedNode> nodes, Runnable periodicFault) {
+    Instant startTime = getTrueTime();
+    nodes.forEach(SimulatedNode::startHandover);
+    while (nodes.stream().anyMatch(SimulatedNode::isRunning)) {
+      assertThat(getTrueTime()).isBefore(startTime.plusSeconds(120));
+      periodicFault.run();
+      runFor(Duration.ofMillis(400));
+      nodes.stream()
+          .filter(node -> node.isShutdownComplete() || node.hasShutdownTimedOut())
+          .forEach(SimulatedNode::kill);
+    }
+    return Duration.between(startTime, getTrueTime());
+  }
+}
