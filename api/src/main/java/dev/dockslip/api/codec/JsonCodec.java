@@ -82,7 +82,7 @@ public final class JsonCodec<T> implements Codec<T> {
 
   @Override
   public byte[] encode(T value) {
-    return encodeValue(value, /* getterCounts= */ null);
+    return OriginScope.addMarkerIfNeeded(encodeValue(value, /* getterCounts= */ null));
   }
 
   /** Returns the text of a {@link MarkedJson}. */
@@ -162,9 +162,15 @@ public final class JsonCodec<T> implements Codec<T> {
 
   @Override
   public T decode(byte[] bytes) {
+    OriginScope.Source source = OriginScope.findSource(bytes);
+    T value = source == null ? null : PlainState.readWithSetters(bytes, type, usage, source);
+    return value == null ? decodeFields(bytes) : value;
+  }
+
+  private T decodeFields(byte[] bytes) {
     // Only messages come from other programs.
     if (usage != Usage.MESSAGE) {
-      return readValue(() -> reader.readValue(bytes));
+      return readBytes(reader, bytes);
     }
     try {
       return readValue(() -> uniqueNameReader.readValue(bytes));
@@ -181,16 +187,24 @@ public final class JsonCodec<T> implements Codec<T> {
   }
 
   T decodeTokens(TokenBuffer tokens) {
-    return readValue(() -> reader.readValue(tokens));
+    return readValue(
+        () -> DerivedProperties.readChecked(reader, source -> source.readValue(tokens)));
   }
 
   /** Decodes state with the order of sets in which a handler may have made journaled calls. */
-  T decodeFormat1(byte[] bytes) {
-    return readValue(() -> PlainState.readValue(bytes, type));
+  T decodeFormat1(byte[] bytes, ValueOrigin origin) {
+    // Plain JSON is unexpected in a key of the current format, so it proves no writer.
+    OriginScope.Source source =
+        OriginScope.Source.forState(origin == ValueOrigin.CURRENT ? ValueOrigin.UNKNOWN : origin);
+    T value = PlainState.readWithSetters(bytes, type, usage, source);
+    return value == null
+        ? readBytes(Mappers.getFormat1StateMapper().readerFor(type), bytes)
+        : value;
   }
 
   byte[] encodeFormat1(T value) {
-    return writeValue(writer.withAttribute(ContainerOrder.UNSORTED_SETS, true), value);
+    return OriginScope.addMarker(
+        writeValue(writer.withAttribute(ContainerOrder.UNSORTED_SETS, true), value));
   }
 
   boolean isForState() {
@@ -205,6 +219,11 @@ public final class JsonCodec<T> implements Codec<T> {
       packedCodec = codec;
     }
     return codec;
+  }
+
+  private T readBytes(ObjectReader valueReader, byte[] bytes) {
+    return readValue(
+        () -> DerivedProperties.readChecked(valueReader, source -> source.readValue(bytes)));
   }
 
   private T readValue(Supplier<@Nullable T> reading) {
@@ -231,15 +250,17 @@ public final class JsonCodec<T> implements Codec<T> {
   }
 
   private void checkRoundTrip(T value, byte[] bytes, @Nullable GetterCounts getterCounts) {
-    ObjectReader countingReader = reader;
+    DerivedProperties.Checks checks = new DerivedProperties.Checks();
+    ObjectReader countingReader = checks.attachTo(reader);
     if (getterCounts != null) {
       getterCounts.byName().clear();
-      countingReader = reader.withAttribute(GetterCounts.class, getterCounts);
+      countingReader = countingReader.withAttribute(GetterCounts.class, getterCounts);
     }
     T decoded;
     JsonParser parser = countingReader.createParser(bytes);
     try (parser) {
       decoded = countingReader.readValue(parser);
+      checks.runIfNeeded(reader, source -> source.readValue(bytes));
     } catch (StreamConstraintsException exception) {
       // The parser reads a number along with its name, so the exception's path lacks that name.
       throw new InexactValueException(

@@ -3,6 +3,7 @@ package dev.dockslip.engine.leader;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.api.Application;
+import dev.dockslip.engine.invocation.AsyncCallId;
 import dev.dockslip.engine.invocation.Invocation;
 import dev.dockslip.engine.invocation.InvocationContext;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
@@ -12,6 +13,7 @@ import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.spi.HandlerRun;
 import dev.dockslip.engine.spi.Violation;
 import dev.dockslip.protocol.TraceContext;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +59,11 @@ public final class Execution implements HandlerRun {
   /** Whether {@link Quarantine} has counted this run as unfinished. */
   boolean isCounted;
 
+  /** Those that precede the call at which the run has suspended. */
+  List<AsyncCallId> asyncCallIds = List.of();
+
   private final InvocationEnvironment environment;
+  private final boolean isEarlierInput;
   private @Nullable RunResult result;
   private volatile long timeoutExtensionNanos;
   private volatile boolean isStarted;
@@ -72,6 +78,8 @@ public final class Execution implements HandlerRun {
     this.row = row;
     this.invocation = invocation;
     this.source = source;
+    isEarlierInput =
+        row.earlierInputs != null && row.earlierInputs.containsInput(invocation.id(), source);
   }
 
   @Override
@@ -108,10 +116,13 @@ public final class Execution implements HandlerRun {
   public void execute() {
     isStarted = true;
     if (!isAbandoned && violation == null) {
-      result =
-          new InvocationContext(environment, keyId, invocation, row.data).runHandler(decodedEvent);
+      InvocationContext context = new InvocationContext(environment, keyId, invocation, row.data);
+      context.setEarlierInput(isEarlierInput);
+      result = context.runHandler(decodedEvent);
       if (result instanceof RunResult.Failed failure) {
         describeFailure(failure);
+      } else if (result instanceof RunResult.Suspended) {
+        asyncCallIds = context.getAsyncCallIds();
       }
     }
   }

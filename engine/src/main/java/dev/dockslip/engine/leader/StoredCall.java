@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param waitEndTime when the handler's bounded wait for it ends, or {@link TimeIndex#NO_TIME}
  * @param stopTime if an operator has stopped it, when to check that its attempts have ended, and
  *     otherwise {@link TimeIndex#NO_TIME}
+ * @param mayHaveLostAttempt whether its invocation precedes a recovery, whose lost history may have
+ *     sent the same call
  */
 record StoredCall(
     KeyId keyId,
@@ -30,7 +32,8 @@ record StoredCall(
     long waitEndTime,
     long stopTime,
     Attempts attempts,
-    CallOrigin origin) {
+    CallOrigin origin,
+    boolean mayHaveLostAttempt) {
 
   /** The {@code startTime} of a row of format 1, which ends after its trace context. */
   static final long UNKNOWN_START_TIME = 0;
@@ -63,28 +66,38 @@ record StoredCall(
   }
 
   static StoredCall readFrom(ByteReader reader) {
-    StoredCall call =
-        new StoredCall(
-            KeyId.readFrom(reader),
-            CallRequest.readFrom(reader),
-            reader.readBoolean(),
-            reader.readVarint(),
-            TraceContext.readNullable(reader),
-            reader.hasRemaining() ? reader.readVarint() : UNKNOWN_START_TIME,
-            readOptionalTime(reader),
-            readOptionalTime(reader),
-            reader.hasRemaining()
-                ? new Attempts(reader.readVarint(), reader.readString())
-                : Attempts.NONE,
-            reader.hasRemaining() ? CallOrigin.readFrom(reader) : CallOrigin.UNKNOWN);
-    return reader.hasRemaining()
-        ? call.withAttempts(
-            new Attempts(
-                call.attempts.count(),
-                call.attempts.lastError(),
-                reader.readVarint(),
-                reader.hasRemaining() ? RefusalWait.readFrom(reader) : null))
-        : call;
+    KeyId keyId = KeyId.readFrom(reader);
+    CallRequest request = CallRequest.readFrom(reader);
+    boolean isAsync = reader.readBoolean();
+    long deadline = reader.readVarint();
+    TraceContext traceContext = TraceContext.readNullable(reader);
+    long startTime = reader.hasRemaining() ? reader.readVarint() : UNKNOWN_START_TIME;
+    long waitEndTime = readOptionalTime(reader);
+    long stopTime = readOptionalTime(reader);
+    Attempts attempts =
+        reader.hasRemaining()
+            ? new Attempts(reader.readVarint(), reader.readString())
+            : Attempts.NONE;
+    CallOrigin origin = reader.hasRemaining() ? CallOrigin.readFrom(reader) : CallOrigin.UNKNOWN;
+    if (reader.hasRemaining()) {
+      attempts = new Attempts(attempts.count(), attempts.lastError(), reader.readVarint(), null);
+    }
+    boolean mayHaveLostAttempt = reader.hasRemaining() && reader.readBoolean();
+    if (reader.hasRemaining()) {
+      attempts = attempts.withRefusalWait(RefusalWait.readFrom(reader));
+    }
+    return new StoredCall(
+        keyId,
+        request,
+        isAsync,
+        deadline,
+        traceContext,
+        startTime,
+        waitEndTime,
+        stopTime,
+        attempts,
+        origin,
+        mayHaveLostAttempt);
   }
 
   ByteWriter writeTo(ByteWriter writer) {
@@ -94,10 +107,11 @@ record StoredCall(
     writeOptionalTime(waitEndTime, writer);
     writeOptionalTime(stopTime, writer);
     origin.writeTo(writer.writeVarint(attempts.count()).writeString(attempts.lastError()));
-    if (attempts.refusalWait() != null) {
-      return attempts.refusalWait().writeTo(writer.writeVarint(attempts.retryTime()));
+    RefusalWait refusalWait = attempts.refusalWait();
+    if (attempts.retryTime() != 0 || mayHaveLostAttempt || refusalWait != null) {
+      writer.writeVarint(attempts.retryTime()).writeBoolean(mayHaveLostAttempt);
     }
-    return attempts.retryTime() == 0 ? writer : writer.writeVarint(attempts.retryTime());
+    return refusalWait == null ? writer : refusalWait.writeTo(writer);
   }
 
   boolean hasOrigin() {
@@ -129,7 +143,8 @@ record StoredCall(
         waitEndTime,
         stopTime,
         attempts,
-        origin);
+        origin,
+        mayHaveLostAttempt);
   }
 
   StoredCall withStartTime(long newStartTime) {
@@ -143,7 +158,8 @@ record StoredCall(
         waitEndTime,
         stopTime,
         attempts,
-        origin);
+        origin,
+        mayHaveLostAttempt);
   }
 
   StoredCall withStopTime(long newStopTime) {
@@ -157,7 +173,8 @@ record StoredCall(
         waitEndTime,
         newStopTime,
         attempts,
-        origin);
+        origin,
+        mayHaveLostAttempt);
   }
 
   StoredCall withAttempts(Attempts newAttempts) {
@@ -171,7 +188,8 @@ record StoredCall(
         waitEndTime,
         stopTime,
         newAttempts,
-        origin);
+        origin,
+        mayHaveLostAttempt);
   }
 
   StoredCall withOrigin(CallOrigin newOrigin) {
@@ -185,7 +203,8 @@ record StoredCall(
         waitEndTime,
         stopTime,
         attempts,
-        newOrigin);
+        newOrigin,
+        mayHaveLostAttempt);
   }
 
   StoredCall toAsync() {
@@ -199,7 +218,8 @@ record StoredCall(
         TimeIndex.NO_TIME,
         stopTime,
         attempts,
-        origin);
+        origin,
+        mayHaveLostAttempt);
   }
 
   private static long readOptionalTime(ByteReader reader) {
