@@ -5,8 +5,10 @@ import dev.dockslip.raft.Message.RecoveryResponse;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,9 @@ final class NewestLogPoll {
 
   /** The value of {@link #elapsedNanos} at the last response of each replica without any data. */
   private final Map<Integer, Long> emptyResponseNanos = new TreeMap<>();
+
+  /** The replicas whose polls this one has answered, so that they may have won an election. */
+  private final Set<Integer> pollerIds = new HashSet<>();
 
   private long elapsedNanos;
 
@@ -57,7 +62,11 @@ final class NewestLogPoll {
 
   void handleResponse(int senderId, RecoveryResponse response) {
     responses.put(senderId, response);
-    if (context.isFirstElection() && response.recovering() && response.last().index() == 0) {
+    if (context.isFirstElection()
+        && response.recovering()
+        && response.last().index() == 0
+        && !pollerIds.contains(senderId)
+        && !context.mayHaveAnsweredBeforeStart()) {
       emptyResponseNanos.put(senderId, elapsedNanos);
     } else {
       emptyResponseNanos.remove(senderId);
@@ -66,11 +75,18 @@ final class NewestLogPoll {
 
   /**
    * A replica that polls can vote, and campaigns only after the response. So of two candidates,
-   * neither takes the other for empty.
+   * neither takes the other for empty. Its later loss needs a command, which chooses a new recovery
+   * id.
    */
   void handleRequest(int senderId, RecoveryRequest request) {
     if (request.nonce() == NO_NONCE) {
       forgetEmptyResponse(senderId);
+      pollerIds.add(senderId);
+      long term = context.getTerm();
+      if (context.isFirstElection() && term == Terms.getFirstTerm(Terms.getRecoveryId(term))) {
+        // No election has a recovery's first term, so a vote in it only records the response.
+        context.saveHardState(context.getHardState().withVote(term, context.nodeId));
+      }
     }
   }
 

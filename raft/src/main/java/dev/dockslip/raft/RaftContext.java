@@ -27,6 +27,7 @@ final class RaftContext {
   List<Integer> replicaIds = List.of();
   int replicaGeneration;
   int lastRecoveryId;
+  private final HardState initialHardState;
   private HardState hardState;
   private long hardStatePosition;
   private long recoveryEndPosition;
@@ -43,6 +44,7 @@ final class RaftContext {
     this.storage = storage;
     this.transport = transport;
     this.hardState = storage.getHardState();
+    this.initialHardState = hardState;
     this.log = new RaftLog(storage, this::excludeMissingMembers);
     this.timer = new ElectionTimer(options.random(), now, nodeId == preferredLeaderId);
     this.durablePosition = storage.getWrittenPosition();
@@ -161,6 +163,13 @@ final class RaftContext {
     return Terms.getRecoveryId(getTerm()) > 0
         && !hardState.recovering()
         && Terms.isBeforeRecovery(log.getLastId().term(), getTerm());
+  }
+
+  /** Returns whether an earlier process may have answered a poll of the current recovery. */
+  boolean mayHaveAnsweredBeforeStart() {
+    long firstTerm = Terms.getFirstTerm(Terms.getRecoveryId(getTerm()));
+    return initialHardState.term() > firstTerm
+        || (initialHardState.term() == firstTerm && initialHardState.votedFor() != 0);
   }
 
   private Membership excludeMissingMembers(Membership membership) {

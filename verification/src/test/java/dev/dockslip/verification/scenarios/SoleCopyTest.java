@@ -56,6 +56,30 @@ class SoleCopyTest extends RecoveryScenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void copyThatMissedTheElectionDoesNotReuseItsRecoveryId(boolean restarts) {
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.replaceStorage(copies.get(node.getId() - 1));
+      node.trustStorage();
+    }
+    cluster.getNodes().forEach(SimulatedNode::start);
+    runFor(Duration.ofSeconds(2));
+    List<String> otherHosts = List.of(getNode(1).getHost(), getNode(2).getHost());
+    otherHosts.forEach(host -> cluster.getNetwork().blockLink(host, getNode(3).getHost()));
+    runFor(Duration.ofSeconds(10));
+    assertThat(cluster.findLeader(0)).isPresent();
+    if (restarts) {
+      getNode(3).losePower();
+    }
+    clearNodes1And2();
+
+    otherHosts.forEach(host -> cluster.getNetwork().unblockLink(host, getNode(3).getHost()));
+    startNodes(1, 2, 3);
+
+    assertThat(cluster.findLeader(0)).as("second leader of one recovery").isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void trustAfterAForcedRecoveryKeepsTheLostNodes(boolean startsBetweenCommands) {
     clearNodes1And2();
     getNode(3).replaceStorage(copies.get(2));

@@ -297,8 +297,9 @@ class StaleCopyTest extends RecoveryScenario {
     assertThat(readStatus().groups().get(3).status().callsSuspended()).isTrue();
   }
 
-  @Test
-  void secondRestoreOfACopysetExceedsTheIdsOfOneWithAFastClock() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void secondRestoreOfACopysetExceedsTheIdsOfOneWithAFastClock(boolean repeatsFirstCommand) {
     foundingNodeCount = 6;
     partitionCount = 6;
     startCluster();
@@ -311,6 +312,9 @@ class StaleCopyTest extends RecoveryScenario {
         node.replaceStorage(copies.get(node.getId() - 1).copyFiles());
         node.setClockOffset(clockOffset.toNanos());
         node.trustStorage();
+        if (repeatsFirstCommand && previousTerm == 0) {
+          node.trustStorage(); // Within one second, this advances the id by 97 days.
+        }
         node.setClockOffset(0);
       }
       startNodes(4, 5, 6);
