@@ -11,6 +11,9 @@ final class Attempt {
   /** Whether the call was taken from the back of its queue. */
   final boolean wasNewest;
 
+  /** Whether {@link SlotReserve} counts the attempt as one that may time out. */
+  boolean isRestricted;
+
   /** The time at which the request was passed to the transport. */
   long startNanos;
 
@@ -28,6 +31,9 @@ final class Attempt {
 
   /** The size of the reservation. Guarded by this attempt. */
   int maxResponseBytes = Limits.MAX_PAYLOAD_BYTES;
+
+  /** What the pool holds for the response before its full reservation. Guarded by this attempt. */
+  int partialBytes;
 
   volatile boolean isAwaitingMemory;
   volatile boolean hasEnded;
