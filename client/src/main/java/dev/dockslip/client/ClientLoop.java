@@ -140,14 +140,9 @@ final class ClientLoop {
     return awaitResult(operation.get());
   }
 
-  /** Returns whether the caller runs on the loop. Thread-safe. */
-  boolean isCurrentThread() {
-    return Thread.currentThread().equals(thread);
-  }
-
   /** Throws {@link IllegalStateException} on the loop, where waiting would be a deadlock. */
   void checkMayBlock() {
-    if (isCurrentThread()) {
+    if (Thread.currentThread().equals(thread)) {
       throw new IllegalStateException(
           "a callback on the client's event loop cannot block; use trySubmit or the Async methods");
     }

@@ -24,7 +24,6 @@ final class InputAnnouncer {
   private final Router router;
   private final Route route;
   private final ProducerSession session;
-  private final SubmitThrottle throttle;
 
   /** Lists the unaccepted inputs after a position, in order. */
   private final LongFunction<List<PendingInput>> inputLister;
@@ -37,19 +36,12 @@ final class InputAnnouncer {
       Router router,
       Route route,
       ProducerSession session,
-      SubmitThrottle throttle,
       LongFunction<List<PendingInput>> inputLister) {
     this.router = router;
     this.route = route;
     this.session = session;
-    this.throttle = throttle;
     this.inputLister = inputLister;
     retryTimeNanos = router.getLoop().getNanoTime();
-  }
-
-  boolean canAnnounce() {
-    return route.isConnected()
-        && router.getPlacement().formatVersion() >= Request.AnnounceInputs.MIN_FORMAT_VERSION;
   }
 
   /** Announces the new inputs, if {@code oldestInput} has waited long enough. */
@@ -57,10 +49,10 @@ final class InputAnnouncer {
     if (nowNanos - oldestInput.getSubmitTimeNanos() >= MIN_LAG_NANOS
         && nowNanos - retryTimeNanos >= 0
         && inFlightCount == 0
-        && canAnnounce()) {
+        && route.isConnected()
+        && router.getPlacement().formatVersion() >= Request.AnnounceInputs.MIN_FORMAT_VERSION) {
       List<PendingInput> inputs = inputLister.apply(announcedPosition);
-      // The answer to an empty announcement may widen the window.
-      if (!inputs.isEmpty() || throttle.isWindowFull()) {
+      if (!inputs.isEmpty()) {
         sendPages(inputs, 0);
       }
     }
@@ -83,11 +75,9 @@ final class InputAnnouncer {
             sendPages(inputs, endIndex);
           }
         };
-    int index = startIndex;
-    do {
+    for (int index = startIndex; index < endIndex; index += pageSize) {
       sendPage(inputs.subList(index, Math.min(endIndex, index + pageSize)), onLastAnswer);
-      index += pageSize;
-    } while (index < endIndex);
+    }
   }
 
   private void sendPage(List<PendingInput> inputs, Runnable onLastAnswer) {
@@ -102,14 +92,11 @@ final class InputAnnouncer {
         response -> {
           inFlightCount--;
           long nowNanos = router.getLoop().getNanoTime();
-          if (!(response instanceof Response.InputsAnnounced answer)) {
+          if (!(response instanceof Response.Done)) {
             // The batches themselves report any failure that matters to the producer.
             retryTimeNanos = nowNanos + RETRY_DELAY_NANOS;
           } else if (nowNanos - retryTimeNanos >= 0) {
-            throttle.recordAnswer(answer.spillableBytes());
-            if (!page.isEmpty()) {
-              announcedPosition = page.get(page.size() - 1).position();
-            }
+            announcedPosition = page.get(page.size() - 1).position();
             if (inFlightCount == 0) {
               onLastAnswer.run();
             }

@@ -37,11 +37,6 @@ final class InputBatch {
     return inputs.get(inputs.size() - 1).getPosition();
   }
 
-  /** Returns the cost of the inputs, which falls once they are accepted. */
-  long computeCost() {
-    return inputs.stream().mapToLong(PendingInput::getCost).sum();
-  }
-
   boolean isQuery() {
     return query;
   }

@@ -67,7 +67,6 @@ final class PartitionSender implements Route.Observer {
   private final InputLedger ledger;
   private final Backoff backoff;
   private final InputAnnouncer announcer;
-  private final SubmitThrottle throttle;
   private State state = State.UNOPENED;
   private @Nullable PartitionCall<?> openCall;
   private int inFlightCount;
@@ -96,11 +95,9 @@ final class PartitionSender implements Route.Observer {
     ProducerIdentity identity = session.getIdentity();
     Response.ProducerState inherited = identity.partitionStates().get(route.getPartition());
     storedSettledPosition = inherited == null ? 0 : inherited.settledPosition();
-    throttle = new SubmitThrottle(loop);
     queue =
         new ProducerBuffer.PartitionQueue(
             this::sendBatches,
-            throttle,
             Math.max(identity.resumePosition(), storedSettledPosition),
             inherited == null ? 0 : inherited.lastRefusedPosition());
     ledger =
@@ -109,7 +106,7 @@ final class PartitionSender implements Route.Observer {
             byteCount -> buffer.releaseBytes(queue, byteCount),
             this::handleRefusal);
     backoff = Backoff.createForOverload(loop.getRandom());
-    announcer = new InputAnnouncer(router, route, session, throttle, this::listUnacceptedAfter);
+    announcer = new InputAnnouncer(router, route, session, this::listUnacceptedAfter);
     lastQueryTimeNanos = loop.getNanoTime();
     pipeliningTimeNanos = lastQueryTimeNanos;
     if (inherited != null) {
@@ -187,12 +184,6 @@ final class PartitionSender implements Route.Observer {
                       overloadMessage.isEmpty() ? route.describeState() : overloadMessage)));
       return;
     }
-    // Without announcements, no timer waits for the buffer.
-    if (state != State.STOPPED && announcer.canAnnounce()) {
-      throttle.updateWindow(unaccepted, !overloadMessage.isEmpty(), nowNanos);
-    } else {
-      throttle.suspendWindow();
-    }
     if (unaccepted != null && state != State.STOPPED) {
       announcer.announceIfBehind(unaccepted, nowNanos);
     }
@@ -217,7 +208,6 @@ final class PartitionSender implements Route.Observer {
 
   void stop() {
     state = State.STOPPED;
-    throttle.suspendWindow();
     route.removeObserver(this);
     if (openCall != null) {
       openCall.cancel();
@@ -352,9 +342,6 @@ final class PartitionSender implements Route.Observer {
       hasAcceptedBatch = true;
       backoff.reset();
       overloadMessage = "";
-      if (!batch.isQuery()) {
-        throttle.recordAcceptance(batch.computeCost());
-      }
       ledger.completeBatch(batch, produced.results());
       sendBatches();
       session.onProgress();

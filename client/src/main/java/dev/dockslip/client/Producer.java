@@ -153,9 +153,8 @@ public final class Producer implements AutoCloseable {
   }
 
   /**
-   * Queues {@code submission}, and blocks while the buffer has no room for it. It then waits while
-   * the partition is too far behind for a timer to await further inputs; an interrupt only ends
-   * that wait. If this method throws, the input was not queued.
+   * Queues {@code submission}, and blocks while the buffer has no room for it. If this method
+   * throws, the input was not queued.
    *
    * @throws IllegalArgumentException if the key or key type is invalid, or the position does not
    *     exceed the previous one of this instance

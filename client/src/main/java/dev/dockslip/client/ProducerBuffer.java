@@ -30,7 +30,6 @@ final class ProducerBuffer {
   static final class PartitionQueue {
     private final ArrayDeque<PendingInput> inputs = new ArrayDeque<>();
     private final Runnable wakeUpTask;
-    private final SubmitThrottle throttle;
     private long queuedBytes;
     private long wakeUpThresholdBytes;
 
@@ -43,13 +42,8 @@ final class ProducerBuffer {
     /** The highest position of earlier instances that the partition refused, or 0. */
     private final long lastRefusedPosition;
 
-    PartitionQueue(
-        Runnable wakeUpTask,
-        SubmitThrottle throttle,
-        long settledPosition,
-        long lastRefusedPosition) {
+    PartitionQueue(Runnable wakeUpTask, long settledPosition, long lastRefusedPosition) {
       this.wakeUpTask = wakeUpTask;
-      this.throttle = throttle;
       this.settledPosition = settledPosition;
       this.lastRefusedPosition = lastRefusedPosition;
     }
@@ -93,7 +87,6 @@ final class ProducerBuffer {
     CompletableFuture<Outcome> future = new CompletableFuture<>();
     long submitTimeNanos = loop.getNanoTime();
     boolean wakeUp;
-    long throttleOffset;
     lock.lock();
     try {
       while (refusal == null && !hasCapacity(queue, cost)) {
@@ -122,7 +115,6 @@ final class ProducerBuffer {
       queue.queuedBytes += cost;
       queue.usedBytes += cost;
       usedBytes += cost;
-      throttleOffset = queue.throttle.addInput(cost);
       wakeUp = queue.queuedBytes >= queue.wakeUpThresholdBytes;
       if (wakeUp) {
         queue.wakeUpThresholdBytes = NEVER;
@@ -134,9 +126,6 @@ final class ProducerBuffer {
     }
     if (wakeUp) {
       loop.execute(queue.wakeUpTask);
-    }
-    if (blocking) {
-      queue.throttle.awaitWindow(throttleOffset);
     }
     return future;
   }

@@ -189,10 +189,6 @@ final class Announcements {
     return deadline - horizon;
   }
 
-  int getProducerCount() {
-    return inputsByProducerId.size();
-  }
-
   boolean hasUrgentProducer() {
     return !urgentProducers.isEmpty();
   }

@@ -1,7 +1,7 @@
 package dev.dockslip.engine.leader;
 
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntPredicate;
+import java.util.function.BooleanSupplier;
 
 /**
  * Decides when queued inputs move to their keys' inboxes without being run, which is much faster
@@ -20,22 +20,16 @@ final class InboxSpill {
   /** A resend that waits in the queue for this long is limited by its handlers. */
   private static final long SLOW_RESEND_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  /** What a producer sends in 1.5 s, if each 2 MiB wait for a turn of 250 ms of slow handlers. */
-  private static final long MAX_SPILLABLE_BYTES = 12 << 20;
-
   private final LeaderClock clock;
   private final QueuedArrivals arrivals;
   private final SpillBudget budget;
-
-  /** Takes the speed factor of {@link RunCostMeter#areHandlersSlow}. */
-  private final IntPredicate areRunsSlow;
-
+  private final BooleanSupplier areRunsSlow;
   private boolean isResendSlow;
   private long spilledBytes;
   private long spilledCount;
 
   InboxSpill(
-      LeaderClock clock, QueuedArrivals arrivals, SpillBudget budget, IntPredicate areRunsSlow) {
+      LeaderClock clock, QueuedArrivals arrivals, SpillBudget budget, BooleanSupplier areRunsSlow) {
     this.areRunsSlow = areRunsSlow;
     this.clock = clock;
     this.arrivals = arrivals;
@@ -57,17 +51,7 @@ final class InboxSpill {
    * comparison.
    */
   boolean isActive() {
-    return isQueueUrgent() && (isResendSlow || areRunsSlow.test(1));
-  }
-
-  /**
-   * Returns each announcing producer's share of the next spill, or 0 if runs are not slow. The
-   * offer needs a margin, because runs must still count as slow when a timer waits.
-   */
-  long computeSpillableBytes() {
-    long totalBytes = Math.min(MAX_SPILLABLE_BYTES, budget.getRemainingProducerBytes());
-    int producerCount = Math.max(1, arrivals.getAnnouncements().getProducerCount());
-    return areRunsSlow.test(2) ? Math.max(1, totalBytes / producerCount) : 0;
+    return isQueueUrgent() && (isResendSlow || areRunsSlow.getAsBoolean());
   }
 
   /** Returns whether one of the three cases holds, so that admission needs a longer turn. */

@@ -122,7 +122,7 @@ final class InputAdmission {
           .addInputs(
               request, caller.session(), announcer, context.clock().getTimerTime(arrivalNanos));
     }
-    context.host().respond(caller, new Response.InputsAnnounced(spill.computeSpillableBytes()));
+    context.host().respond(caller, new Response.Done());
   }
 
   long getQueuedBytes() {

@@ -121,7 +121,7 @@ public final class Leader {
             clock,
             arrivals,
             spillBudget,
-            speedFactor -> runCosts.areHandlersSlow(speedFactor) || !runQueue.canDetachRun());
+            () -> runCosts.areHandlersSlow() || !runQueue.canDetachRun());
     KeyStore keys = new KeyStore(context, timers, runQueue, inboxQuota, arrivals);
     calls = Calls.resume(context, keys);
     DeadLetters deadLetters = new DeadLetters(journal, streams);

@@ -28,12 +28,9 @@ final class RunCostMeter {
     }
   }
 
-  /**
-   * Returns whether handlers would be slow even at {@code speedFactor} times their speed. Also
-   * returns true before the first run.
-   */
-  boolean areHandlersSlow(int speedFactor) {
-    return handlerNanos / speedFactor
+  /** Also returns true before the first run. */
+  boolean areHandlersSlow() {
+    return handlerNanos
         >= Math.min(
             MIN_SLOW_HANDLER_RATIO * recordingNanos, (long) (MIN_SLOW_HANDLER_NANOS * runCount));
   }

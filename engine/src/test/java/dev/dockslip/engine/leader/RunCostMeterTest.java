@@ -11,7 +11,7 @@ class RunCostMeterTest {
   void handlersOfTwoMillisecondsAreSlowBesideColdRecordingCode() {
     addRuns(1000, /* handlerMicros= */ 2000, /* recordingMicros= */ 150);
 
-    assertThat(meter.areHandlersSlow(/* speedFactor= */ 2)).isTrue();
+    assertThat(meter.areHandlersSlow()).isTrue();
   }
 
   @Test
@@ -19,7 +19,7 @@ class RunCostMeterTest {
     addRuns(100_000, /* handlerMicros= */ 6, /* recordingMicros= */ 3);
     addRuns(1, /* handlerMicros= */ 200_000, /* recordingMicros= */ 3);
 
-    assertThat(meter.areHandlersSlow(/* speedFactor= */ 1)).isFalse();
+    assertThat(meter.areHandlersSlow()).isFalse();
   }
 
   private void addRuns(int runCount, long handlerMicros, long recordingMicros) {

@@ -111,8 +111,8 @@ public sealed interface Request extends Message {
 
   /**
    * Names inputs that wait in a producer's buffer, in position order. For the order with timers,
-   * they count as having arrived now. Answered by {@link Response.InputsAnnounced}, from cluster
-   * format 3 on. The leader keeps them in memory, until its term or the connection ends.
+   * they count as having arrived now. Answered by {@link Response.Done}, from cluster format 3 on.
+   * The leader keeps them in memory, until its term or the connection ends.
    */
   record AnnounceInputs(int partition, String producer, long epoch, List<AnnouncedInput> inputs)
       implements ToPartition {

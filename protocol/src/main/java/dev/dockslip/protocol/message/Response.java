@@ -9,14 +9,6 @@ public sealed interface Response extends Message {
   record Done() implements Response {}
 
   /**
-   * The answer to {@link Request.AnnounceInputs}.
-   *
-   * @param spillableBytes how much of the producer's buffer the partition can store without running
-   *     it while a timer waits, or 0 if it would run those inputs instead
-   */
-  record InputsAnnounced(long spillableBytes) implements Response {}
-
-  /**
    * The result of a command that has an {@code expectedVersion}.
    *
    * @param applied whether this attempt or an earlier one has taken effect

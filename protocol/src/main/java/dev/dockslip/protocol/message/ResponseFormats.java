@@ -171,11 +171,6 @@ final class ResponseFormats {
                   writeClaim(response.claim(), writer.writeBoolean(response.isClaimed())),
               reader -> new Response.ClaimResult(reader.readBoolean(), readClaim(reader))),
           new MessageFormat<>(
-              153,
-              Response.InputsAnnounced.class,
-              (response, writer) -> writer.writeVarint(response.spillableBytes()),
-              reader -> new Response.InputsAnnounced(reader.readVarint())),
-          new MessageFormat<>(
               144,
               Response.CommandResult.class,
               (response, writer) ->
