@@ -7,9 +7,35 @@ import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class InputAnnouncerTest extends ProducerFixture {
+  private final Producer producer = openProducer(SETTINGS);
+
+  /** An input that waits in its caller cannot be announced. */
+  @Test
+  @Timeout(60)
+  void partitionThatIsBehindBlocksNoThreadWhileTheBufferHasRoom() throws Exception {
+    cluster.raiseFormatVersion(Request.AnnounceInputs.MIN_FORMAT_VERSION);
+    cluster.advanceMillis(1000);
+    submitLargeInputs(producer, /* count= */ 40);
+    cluster.advanceMillis(250);
+    cluster.takeRequest(Request.AnnounceInputs.class).respond(new Response.Done());
+    var submission = new FutureTask<>(() -> producer.submit(createSubmission(0, 1)));
+    Thread submitter = new Thread(submission);
+    submitter.setDaemon(true);
+
+    submitter.start();
+    assertThat(submission.get()).isNotDone();
+    cluster.advanceMillis(50);
+
+    assertThat(cluster.takeRequest(Request.AnnounceInputs.class).request().inputs())
+        .extracting(AnnouncedInput::position)
+        .containsExactly(41L);
+  }
+
   @Test
   void pagesOfAnnouncementsDoNotWaitForEachOther() {
     cluster.raiseFormatVersion(Request.AnnounceInputs.MIN_FORMAT_VERSION);
