@@ -11,7 +11,7 @@
 **Rejected.** Dating the outage from the last heartbeat needs no writes. But a leader whose worker has stalled still sends heartbeats, and the
 inputs that it lost would then follow the timers that they should cancel.
 
-**Test.** `QuietPartitionTest`.
+**Test.** `QuietPartitionTest`. The tester's script and its control pass.
 
 **Cost.** Up to two entries per second on an otherwise idle partition with a blocked timer.
 

@@ -26,7 +26,7 @@ the input's arrival. A later timer waits for it for up to 3 s, while the queue i
 **Test.** `BufferedInputTest`, `AnnouncementPageTest`, `TimerTest.largeBatchesLeaveRoomInTheQueueForAPing` and
 `TimerOrderTest.slowHandlersDoNotKeepAResendFromEndingInTheGracePeriod`. The first and third classes have an expected failure each.
 
-**Still open.**
+**Left open then.** [A later attempt](bug-K8-pings-under-overload.md) fixed some of these.
 
 - For a producer that is not connected, no fix is possible: the partition cannot tell its key from a silent one, whose timer has to
   fire within 5 s.
