@@ -1,29 +1,31 @@
-# MIXED-F1: payloads of format 1 were read into fields
+# MIXED-F1: payloads of format 1 are read into fields (open)
 
 **Found by** the independent upgrade tester. A class held cents, and its accessors used dollars. After the upgrade, 125000 became 1250 in
 timer payloads, accepted events and `Codec.json` state.
 
 **Cause.** Format 1 called getters and setters, and later formats use the fields. The JSON does not say which.
 
-**Wrong guess.** That format 2 leaves no trace of a row's origin, and that every kind of row would need a marker. A key's main row has both facts.
-In format 1 it ends before `firstRecordIndex`. Once format 2 has rewritten it, that index stays 0 although the key has records.
+**Attempt, undone.** A key's main row shows whether format 1 created it, and whether format 2 has rewritten it. The attempt stored that origin
+with the key, and passed it to the codecs in a thread-local. A key that only format 1 had written was read through the setters, and one
+that both had written paused at an ambiguous value. New JSON of such a key got a space after its first bracket, as a marker.
 
-**Fix.** `KeyRow` derives a `ValueOrigin` from this, and stores it at its end. A leader of format 2 drops that end, which turns `FORMAT_1` into `UNKNOWN`.
-- New state and timer JSON of such a key has a space after its first bracket. JSON without it has the key's origin.
-- Inputs come from other programs, and get no marker. `EarlierInputs` counts the inbox items and bounds the invocation ids that have the key's
-  origin, which covers dead letters and journaled responses.
-- `FORMAT_1` is read through the setters. `UNKNOWN` pauses the key if a getter and a setter both change the same property.
-- `OriginScope` is a thread-local, because handlers decode timer payloads themselves, and codecs can wrap `Codec.json`.
-- `replay` tries each origin for such a key. A Java client refuses ambiguous default state.
+The original case passed, but the independent setter tester found these regressions:
 
-**Rejected.** Refusing every ambiguous payload, which stops keys that never had format 1. Marking only ambiguous values, which misreads the others
-once their class gains accessors. Comparing whole values, which pauses a class with one getter that replaces null and one setter that trims.
+| id | symptom | cause |
+| --- | --- | --- |
+| SETTER-F1 | A handler dropped a current timer as stale, with a plain record as its payload | `FiredTimer.payload` held the marker, so it differed from the codec's bytes |
+| SETTER-F2 | Every new value came back multiplied by 100 | A wrapping codec reformatted the JSON, which removed the marker |
+| SETTER-F3 | A key that was idle under format 2 was multiplied by 100 in the next upgrade | Under format 2, its class had gained accessors, or a `migrateTo` had repaired this bug |
+| SETTER-F6 | A text timer payload that starts with `[` paused its key | It could not be marked, so the whole key's origin became unknown |
+| SETTER-F7 | A class that converts nothing paused its key | After one getter threw, every field that a setter changed counted as converted |
+| SETTER-F8 | The codec that had written a value under format 2 could no longer read it | The origin passed through the application's codecs |
+| SETTER-F9 | A journaled function response, or a timer that was set again with its raw payload, paused its key | Their origin was unknown |
 
-**Test.** `Format1PayloadTest`, `StoredDataTest.accessorsThatOnlyNormalizeMakeNoValueAmbiguous` and `DefaultCodecTest`.
+They break programs that are correct under format 2, which is worse than this bug. No release has stored the origin or the marker.
 
-**Open.** The origin belongs to a key, and the protocols do not carry it. So it misses undelivered emits and messages, open requests to service
-functions, and a client's read of `Codec.json` state. It ends with the key's row, before the dead letters of a deleted key do, and format 2 erases it
-from a key without records. `StoredDataTest.emitOfFormat1KeepsTheValueOfItsGetter` is expected to fail.
+**Wrong guess.** That the writer's format decides how to read a value. In SETTER-F3, the same rows need the setters for one application and the
+fields for another. The stored bytes cannot tell which meaning the running class expects, so a marker outside the payload would not be enough.
 
-**Cost.** Only for keys from format 1: about 10 bytes per key and one per JSON value. A value without a marker is decoded three times and written
-four times per read; not measured. A value that format 2 wrote correctly into such a key pauses it too.
+**Rejected.** Refusing every ambiguous payload. That also refuses those that format 2 wrote, and every new event of such a class.
+
+**Test.** `StoredDataTest.payloadOfFormat1KeepsTheValueOfItsGetter` is expected to fail. `Format1PayloadTest` guards against SETTER-F1 to F3 and F6.

@@ -1,7 +1,5 @@
 package dev.dockslip.api;
 
-import dev.dockslip.api.codec.OriginScope;
-
 /**
  * The result of {@link Context#callAsync}.
  *
@@ -22,7 +20,7 @@ public record CallResult(String name, String callId, int refusalStatus, byte[] b
   public <R> R decodeResponse(Service<?, R> service) {
     throwIfRefused();
     try {
-      return OriginScope.decodePayload(service.responseCodec(), body);
+      return service.responseCodec().decode(body);
     } catch (RuntimeException exception) {
       throw new IllegalStateException(
           "call '%s' to service '%s' with id %s succeeded, but its response cannot be decoded: %s"

@@ -1,6 +1,5 @@
 package dev.dockslip.api;
 
-import dev.dockslip.api.codec.OriginScope;
 import java.time.Instant;
 
 /**
@@ -12,6 +11,6 @@ import java.time.Instant;
 public record FiredTimer(String name, Instant dueTime, byte[] payload) {
   /** Decodes the payload that was passed to {@link Timers#set}. */
   public <T> T decodePayload(Codec<T> codec) {
-    return OriginScope.decodePayload(codec, payload);
+    return codec.decode(payload);
   }
 }

@@ -61,8 +61,7 @@ public final class StateReader {
   public <V> CompletableFuture<MapPage<V>> readMapPage(
       KeyType<?> keyType, String key, MapState<V> map, String firstEntryKey, int limit) {
     return readEntries(keyType.name(), key, map.name(), firstEntryKey, limit)
-        .thenApply(
-            page -> decodePage(page, VersionedCodec.fromCodec(map.valueCodec())::decodeStored));
+        .thenApply(page -> decodePage(page, map.valueCodec()::decode));
   }
 
   /** Like {@link #readMapPage}, with each value as the codec of its version encodes it. */
@@ -99,7 +98,7 @@ public final class StateReader {
     return values.stream()
         .filter(value -> value.name().equals(name))
         .findFirst()
-        .map(value -> VersionedCodec.fromCodec(codec).decodeStored(value.value()));
+        .map(value -> codec.decode(value.value()));
   }
 
   private static <V> MapPage<V> decodePage(Response.MapEntries page, Function<byte[], V> decoder) {

@@ -82,7 +82,7 @@ public final class JsonCodec<T> implements Codec<T> {
 
   @Override
   public byte[] encode(T value) {
-    return OriginScope.addMarkerIfNeeded(encodeValue(value, /* getterCounts= */ null));
+    return encodeValue(value, /* getterCounts= */ null);
   }
 
   /** Returns the text of a {@link MarkedJson}. */
@@ -162,12 +162,6 @@ public final class JsonCodec<T> implements Codec<T> {
 
   @Override
   public T decode(byte[] bytes) {
-    OriginScope.Source source = OriginScope.findSource(bytes);
-    T value = source == null ? null : PlainState.readWithSetters(bytes, type, usage, source);
-    return value == null ? decodeFields(bytes) : value;
-  }
-
-  private T decodeFields(byte[] bytes) {
     // Only messages come from other programs.
     if (usage != Usage.MESSAGE) {
       return readBytes(reader, bytes);
@@ -192,19 +186,14 @@ public final class JsonCodec<T> implements Codec<T> {
   }
 
   /** Decodes state with the order of sets in which a handler may have made journaled calls. */
-  T decodeFormat1(byte[] bytes, ValueOrigin origin) {
-    // Plain JSON is unexpected in a key of the current format, so it proves no writer.
-    OriginScope.Source source =
-        OriginScope.Source.forState(origin == ValueOrigin.CURRENT ? ValueOrigin.UNKNOWN : origin);
-    T value = PlainState.readWithSetters(bytes, type, usage, source);
-    return value == null
-        ? readBytes(Mappers.getFormat1StateMapper().readerFor(type), bytes)
-        : value;
+  T decodeFormat1(byte[] bytes) {
+    T value = readBytes(Mappers.getFormat1StateMapper().readerFor(type), bytes);
+    PlainState.checkUnambiguous(bytes, type);
+    return value;
   }
 
   byte[] encodeFormat1(T value) {
-    return OriginScope.addMarker(
-        writeValue(writer.withAttribute(ContainerOrder.UNSORTED_SETS, true), value));
+    return writeValue(writer.withAttribute(ContainerOrder.UNSORTED_SETS, true), value);
   }
 
   boolean isForState() {

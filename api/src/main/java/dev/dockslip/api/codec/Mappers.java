@@ -67,9 +67,9 @@ final class Mappers {
     return Format1State.FIELD_MAPPER;
   }
 
-  /** Returns a mapper that calls getters and setters, as format 1 did. */
-  static ObjectMapper getFormat1AccessorMapper(Usage usage) {
-    return usage == Usage.STATE ? Format1State.ACCESSOR_MAPPER : Format1Message.ACCESSOR_MAPPER;
+  /** Like {@link #getFormat1StateMapper}, but it calls getters and setters, as format 1 did. */
+  static ObjectMapper getFormat1AccessorMapper() {
+    return Format1State.ACCESSOR_MAPPER;
   }
 
   private static MapperBuilder<?, ?> createBuilder(Usage usage) {
@@ -132,14 +132,6 @@ final class Mappers {
       builder.addModule(new BlackbirdModule());
     }
     return builder;
-  }
-
-  private static final class Format1Message {
-    static final ObjectMapper ACCESSOR_MAPPER =
-        createBuilder(Usage.MESSAGE)
-            .classIntrospector(
-                new FieldIntrospector(/* omitsBackingFields= */ true, /* keepsAccessors= */ true))
-            .build();
   }
 
   private static final class Format1State extends ImplicitAnnotations {

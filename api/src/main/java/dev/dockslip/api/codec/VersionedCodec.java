@@ -68,8 +68,7 @@ public final class VersionedCodec<T> implements Codec<T> {
       return false;
     }
     if (stateJson == null || PackedValue.hasLayout(stored)) {
-      return !Arrays.equals(encodeStored(value, maxBytes), stored)
-          && !Arrays.equals(encodeStored(value, maxBytes, ValueOrigin.FORMAT_1), stored);
+      return !Arrays.equals(encodeStored(value, maxBytes), stored);
     }
     return !new MarkedJson(stateJson.encodeMarked(value))
         .hasSameFields(VersionEnvelope.parseBytes(unpackValue(stored)).content());
@@ -87,39 +86,29 @@ public final class VersionedCodec<T> implements Codec<T> {
 
   /** Returns the stored form. It exceeds {@code maxBytes} only if the value's JSON nearly does. */
   public byte[] encodeStored(T value, int maxBytes) {
-    return encodeStored(value, maxBytes, ValueOrigin.CURRENT);
-  }
-
-  /** Like {@link #encodeStored(Object, int)}, for a key of {@code origin}. */
-  public byte[] encodeStored(T value, int maxBytes, ValueOrigin origin) {
     return stateJson == null
-        ? OriginScope.encodePayload(this, value, origin)
+        ? encode(value)
         : stateJson.getPackedCodec().encodeValue(value, version, maxBytes);
   }
 
   /** Returns a form from which {@link #decodeStored} reads sets in the order of data format 1. */
   public byte[] encodeFormat1(T value) {
     return stateJson == null
-        ? OriginScope.encodePayload(this, value, ValueOrigin.FORMAT_1)
+        ? encode(value)
         : new VersionEnvelope(version, stateJson.encodeFormat1(value)).toBytes();
   }
 
   @Override
   public T decode(byte[] bytes) {
-    return decodeBytes(bytes, /* storedOrigin= */ null);
+    return decodeBytes(bytes, /* isStored= */ false);
   }
 
   /** Like {@link #decode}, for a handler. What is stored as plain JSON is from data format 1. */
   public T decodeStored(byte[] bytes) {
-    return decodeStored(bytes, ValueOrigin.CURRENT);
+    return decodeBytes(bytes, /* isStored= */ true);
   }
 
-  /** Like {@link #decodeStored(byte[])}, for a key of {@code origin}. */
-  public T decodeStored(byte[] bytes, ValueOrigin origin) {
-    return decodeBytes(bytes, origin);
-  }
-
-  private T decodeBytes(byte[] bytes, @Nullable ValueOrigin storedOrigin) {
+  private T decodeBytes(byte[] bytes, boolean isStored) {
     T value = stateJson == null ? null : stateJson.getPackedCodec().unpackFields(bytes, version);
     if (value != null) {
       return value;
@@ -130,7 +119,7 @@ public final class VersionedCodec<T> implements Codec<T> {
     }
     VersionEnvelope envelope = VersionEnvelope.parseBytes(bytes);
     return decodeVersion(
-        envelope.version(), codec -> codec.decodeContent(envelope.content(), storedOrigin));
+        envelope.version(), codec -> codec.decodeContent(envelope.content(), isStored));
   }
 
   @SuppressWarnings("unchecked") // The decoder returns a value of the codec that it is given.
@@ -153,12 +142,9 @@ public final class VersionedCodec<T> implements Codec<T> {
     return value == null ? stateJson.decodeTokens(PackedValue.readMarkedTokens(bytes)) : value;
   }
 
-  private T decodeContent(byte[] content, @Nullable ValueOrigin storedOrigin) {
-    if (storedOrigin != null && stateJson != null) {
-      return stateJson.decodeFormat1(content, storedOrigin);
-    }
-    return storedOrigin == null || storedOrigin == ValueOrigin.CURRENT
-        ? current.decode(content)
-        : OriginScope.decodePayload(current, content, OriginScope.Source.forState(storedOrigin));
+  private T decodeContent(byte[] content, boolean isStored) {
+    return (isStored && stateJson != null)
+        ? stateJson.decodeFormat1(content)
+        : current.decode(content);
   }
 }

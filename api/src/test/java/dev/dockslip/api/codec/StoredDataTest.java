@@ -18,7 +18,6 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.dockslip.api.Codec;
-import dev.dockslip.api.Output;
 import dev.dockslip.testsupport.ExpectedFailure;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -406,69 +405,13 @@ class StoredDataTest {
 
   /** Format 1 wrote a timer's payload, an event or {@code Codec.json} state through the getter. */
   @Test
+  @ExpectedFailure(bugs = "MIXED-F1", message = "weight of the payload")
   void payloadOfFormat1KeepsTheValueOfItsGetter() {
     byte[] stored = "{\"weight\":5}".getBytes(UTF_8);
 
-    Load load =
-        VersionedCodec.fromCodec(Codec.json(Load.class)).decodeStored(stored, ValueOrigin.FORMAT_1);
+    Load load = VersionedCodec.fromCodec(Codec.json(Load.class)).decodeStored(stored);
 
     assertThat(load.getWeight()).as("weight of the payload").isEqualTo(5);
-  }
-
-  /** Neither an outbox nor the client protocol tells the reader which format has stored a value. */
-  @Test
-  @ExpectedFailure(bugs = "MIXED-F1", message = "weight of the emit")
-  void emitOfFormat1KeepsTheValueOfItsGetter() {
-    Load load = Output.of("loads", Load.class).codec().decode("{\"weight\":5}".getBytes(UTF_8));
-
-    assertThat(load.getWeight()).as("weight of the emit").isEqualTo(5);
-  }
-
-  static class Manifest {
-    private String note;
-    private String code;
-
-    public String getNote() {
-      return note == null ? "" : note;
-    }
-
-    public void setNote(String note) {
-      this.note = note == null ? "" : note;
-    }
-
-    public String getCode() {
-      return code;
-    }
-
-    public void setCode(String code) {
-      this.code = code.strip();
-    }
-  }
-
-  static final class TaggedManifest {
-    private List<String> tags;
-
-    public List<String> getTags() {
-      return List.copyOf(tags);
-    }
-
-    public void setTags(List<String> tags) {
-      this.tags = tags == null ? List.of() : tags;
-    }
-  }
-
-  @Test
-  void accessorsThatOnlyNormalizeMakeNoValueAmbiguous() {
-    Manifest manifest =
-        VersionedCodec.fromCodec(Codec.json(Manifest.class))
-            .decodeStored("{\"note\":null,\"code\":\" a\"}".getBytes(UTF_8), ValueOrigin.UNKNOWN);
-    TaggedManifest tagged =
-        VersionedCodec.fromCodec(Codec.json(TaggedManifest.class))
-            .decodeStored("{\"tags\":null}".getBytes(UTF_8), ValueOrigin.UNKNOWN);
-
-    assertThat(manifest.note).isNull();
-    assertThat(manifest.code).isEqualTo(" a");
-    assertThat(tagged.tags).isNull();
   }
 
   static final class Trailer {

@@ -14,15 +14,12 @@ import dev.dockslip.api.KeyedHandler;
 import dev.dockslip.api.MapState;
 import dev.dockslip.api.Output;
 import dev.dockslip.api.Service;
-import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.api.StoredMap;
 import dev.dockslip.api.StoredValue;
 import dev.dockslip.api.TerminalException;
 import dev.dockslip.api.Timers;
 import dev.dockslip.api.ValueState;
-import dev.dockslip.api.codec.OriginScope;
 import dev.dockslip.api.codec.RepeatedProperties;
-import dev.dockslip.api.codec.ValueOrigin;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.protocol.Limits;
 import dev.dockslip.protocol.TraceContext;
@@ -54,11 +51,6 @@ public final class InvocationContext implements Context {
   private final CallReplay calls;
   private final RunGuard guard;
   private final Effects effects = new Effects();
-
-  /** Null if the key's origin is current. */
-  private final @Nullable PayloadSources payloadSources;
-
-  private ValueOrigin inputOrigin = ValueOrigin.CURRENT;
   private long effectBytes;
   private int newIdCount;
   private boolean usesFormat2CallIds;
@@ -82,7 +74,6 @@ public final class InvocationContext implements Context {
     this.invocation = invocation;
     this.data = data;
     guard = new RunGuard(keyId);
-    payloadSources = data.origin == ValueOrigin.CURRENT ? null : new PayloadSources(guard);
     // Unlike an invocation that waits for a call, this one can follow runs of a later version.
     guard.canChangeVersion =
         invocation.trigger() instanceof Trigger.AsyncResult
@@ -100,11 +91,6 @@ public final class InvocationContext implements Context {
 
   public void setStateListener(StateListener listener) {
     stateListener = listener;
-  }
-
-  /** Declares whether the input was stored before the key's origin was, and so has that origin. */
-  public void setEarlierInput(boolean isEarlierInput) {
-    inputOrigin = isEarlierInput ? data.origin : ValueOrigin.CURRENT;
   }
 
   /** Makes a replay derive call ids without the request, if the release of its record did. */
@@ -173,7 +159,6 @@ public final class InvocationContext implements Context {
 
   private InvocationContext createRetry() {
     InvocationContext retry = new InvocationContext(environment, keyId, invocation, data);
-    retry.inputOrigin = inputOrigin;
     retry.stateListener = stateListener;
     retry.recordedEffects = recordedEffects;
     return retry;
@@ -203,12 +188,6 @@ public final class InvocationContext implements Context {
   }
 
   private RunResult runOnce(@Nullable Object decodedEvent) {
-    return payloadSources == null
-        ? invokeHandler(decodedEvent)
-        : payloadSources.runInScope(() -> invokeHandler(decodedEvent));
-  }
-
-  private RunResult invokeHandler(@Nullable Object decodedEvent) {
     RunResult result;
     try {
       Application.KeyTypeBinding<?> binding = application.keyTypes().get(keyId.getKeyType());
@@ -239,9 +218,7 @@ public final class InvocationContext implements Context {
               this,
               decodedEvent != null
                   ? (E) decodedEvent
-                  : decodeEvent(
-                      binding.keyType(),
-                      registerPayload(event.payload(), inputOrigin, /* isInput= */ true)));
+                  : decodeEvent(binding.keyType(), event.payload()));
       case Trigger.Timer timer -> {
         if (!invocation.redriven()) {
           data.removeTimer(timer.name());
@@ -249,9 +226,7 @@ public final class InvocationContext implements Context {
         handler.onTimer(
             this,
             new FiredTimer(
-                timer.name(),
-                Instant.ofEpochMilli(timer.dueTime()),
-                registerPayload(timer.payload().clone(), data.origin, /* isInput= */ false)));
+                timer.name(), Instant.ofEpochMilli(timer.dueTime()), timer.payload().clone()));
       }
       case Trigger.AsyncResult result ->
           handler.onCallResult(
@@ -260,33 +235,13 @@ public final class InvocationContext implements Context {
                   result.name(),
                   result.callId(),
                   result.refusalStatus(),
-                  registerPayload(result.payload().clone(), inputOrigin, /* isInput= */ true)));
+                  result.payload().clone()));
     }
-  }
-
-  private byte[] registerPayload(byte[] payload, ValueOrigin origin, boolean isInput) {
-    if (payloadSources != null) {
-      payloadSources.addPayload(payload, origin, isInput);
-    }
-    return payload;
-  }
-
-  /** An invocation that an earlier format started reads its responses as that format did. */
-  private <R> R decodeResponse(CallResult result, Service<?, R> service) {
-    if (inputOrigin != ValueOrigin.CURRENT && usesFormat2CallIds) {
-      // A function's response has the form of whichever release ran the function.
-      boolean isHttp =
-          requireNonNull(application.services().get(service.name())).endpoint()
-              instanceof ServiceEndpoint.Http;
-      registerPayload(
-          result.body(), isHttp ? inputOrigin : ValueOrigin.UNKNOWN, /* isInput= */ true);
-    }
-    return result.decodeResponse(service);
   }
 
   private static <E> E decodeEvent(KeyType<E> keyType, byte[] payload) {
     try {
-      return OriginScope.decodePayload(keyType.eventCodec(), payload);
+      return keyType.eventCodec().decode(payload);
     } catch (RuntimeException exception) {
       throw new TerminalException("the event cannot be decoded: " + exception, exception);
     }
@@ -357,14 +312,14 @@ public final class InvocationContext implements Context {
   @Override
   public <Q, R> R call(String name, Service<Q, R> service, Q request) {
     EncodedRequest<Q> encoded = encodeRequest(name, service, request);
-    return decodeResponse(calls.replayCall(name, service.name(), encoded), service);
+    return calls.replayCall(name, service.name(), encoded).decodeResponse(service);
   }
 
   @Override
   public <Q, R> R call(String name, Service<Q, R> service, Q request, Duration maxWait)
       throws CallTimeoutException {
     EncodedRequest<Q> encoded = encodeRequest(name, service, request);
-    return decodeResponse(calls.replayCall(name, service.name(), encoded, maxWait), service);
+    return calls.replayCall(name, service.name(), encoded, maxWait).decodeResponse(service);
   }
 
   @Override

@@ -3,7 +3,6 @@ package dev.dockslip.engine.invocation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.dockslip.api.codec.ValueOrigin;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.engine.journal.Table;
@@ -77,9 +76,6 @@ public final class KeyData {
   private Trigger.@Nullable Timer firstOverflowTimer;
 
   private boolean hasOwnRows;
-
-  /** The main row stores it outside the inline part. */
-  public ValueOrigin origin = ValueOrigin.CURRENT;
 
   /** Creates the data of a new key. */
   public KeyData(KeyId keyId, RowReader base) {

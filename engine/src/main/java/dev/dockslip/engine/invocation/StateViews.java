@@ -8,8 +8,6 @@ import dev.dockslip.api.StoredMap;
 import dev.dockslip.api.StoredValue;
 import dev.dockslip.api.Timers;
 import dev.dockslip.api.ValueState;
-import dev.dockslip.api.codec.OriginScope;
-import dev.dockslip.api.codec.ValueOrigin;
 import dev.dockslip.api.codec.VersionedCodec;
 import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.protocol.Limits;
@@ -31,14 +29,13 @@ final class StateViews {
       byte[] bytes = data.getValue(state.name());
       return bytes == null
           ? Optional.empty()
-          : Optional.of(decodeState(state.name(), state.codec(), bytes, data.origin, guard));
+          : Optional.of(decodeState(state.name(), state.codec(), bytes, guard));
     }
 
     @Override
     public void set(T value) {
       guard.checkActive();
-      data.setValue(
-          state.name(), encodeState("state value", state.codec(), value, data.origin, guard));
+      data.setValue(state.name(), encodeState("state value", state.codec(), value, guard));
     }
 
     @Override
@@ -60,9 +57,7 @@ final class StateViews {
     public void put(String entryKey, V value) {
       checkEntryKey(entryKey);
       data.putMapEntry(
-          state.name(),
-          entryKey,
-          encodeState("map entry", state.valueCodec(), value, data.origin, guard));
+          state.name(), entryKey, encodeState("map entry", state.valueCodec(), value, guard));
       checkEffectSize.run();
     }
 
@@ -103,7 +98,7 @@ final class StateViews {
     }
 
     private V decodeEntry(byte[] bytes) {
-      return decodeState(state.name(), state.valueCodec(), bytes, data.origin, guard);
+      return decodeState(state.name(), state.valueCodec(), bytes, guard);
     }
   }
 
@@ -120,12 +115,7 @@ final class StateViews {
 
     @Override
     public <T> void set(String name, Instant dueTime, Codec<T> codec, T payload) {
-      byte[] bytes = OriginScope.encodePayload(codec, payload, data.origin);
-      setTimer(name, dueTime, Limits.checkPayload("timer payload", bytes));
-      // The handler may have encoded that JSON itself, from the fields.
-      if (data.origin == ValueOrigin.FORMAT_1 && OriginScope.lacksMarker(bytes)) {
-        data.origin = ValueOrigin.UNKNOWN;
-      }
+      setTimer(name, dueTime, Limits.checkPayload("timer payload", codec.encode(payload)));
     }
 
     @Override
@@ -175,23 +165,21 @@ final class StateViews {
   }
 
   private static <T> byte[] encodeState(
-      String description, Codec<T> codec, T value, ValueOrigin origin, RunGuard guard) {
+      String description, Codec<T> codec, T value, RunGuard guard) {
     VersionedCodec<T> versioned = VersionedCodec.fromCodec(codec);
     byte[] stored =
-        Limits.checkPayload(
-            description, versioned.encodeStored(value, Limits.MAX_PAYLOAD_BYTES, origin));
+        Limits.checkPayload(description, versioned.encodeStored(value, Limits.MAX_PAYLOAD_BYTES));
     if (guard.writtenState != null) {
       guard.writtenState.recordWrite(versioned, value, stored);
     }
     return stored;
   }
 
-  private static <T> T decodeState(
-      String name, Codec<T> codec, byte[] stored, ValueOrigin origin, RunGuard guard) {
+  private static <T> T decodeState(String name, Codec<T> codec, byte[] stored, RunGuard guard) {
     byte[] bytes = guard.writtenState == null ? stored : guard.writtenState.recordRead(stored);
     try {
       VersionedCodec<T> versioned = VersionedCodec.fromCodec(codec);
-      T value = requireNonNull(versioned.decodeStored(bytes, origin), "the codec returned null");
+      T value = requireNonNull(versioned.decodeStored(bytes), "the codec returned null");
       if (guard.canChangeVersion
           && versioned.changesOnRewrite(value, bytes, Limits.MAX_PAYLOAD_BYTES)) {
         throw new IllegalArgumentException("a write would change what another version has stored");

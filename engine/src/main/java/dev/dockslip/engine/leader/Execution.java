@@ -63,7 +63,6 @@ public final class Execution implements HandlerRun {
   List<AsyncCallId> asyncCallIds = List.of();
 
   private final InvocationEnvironment environment;
-  private final boolean isEarlierInput;
   private @Nullable RunResult result;
   private volatile long timeoutExtensionNanos;
   private volatile boolean isStarted;
@@ -78,8 +77,6 @@ public final class Execution implements HandlerRun {
     this.row = row;
     this.invocation = invocation;
     this.source = source;
-    isEarlierInput =
-        row.earlierInputs != null && row.earlierInputs.containsInput(invocation.id(), source);
   }
 
   @Override
@@ -117,7 +114,6 @@ public final class Execution implements HandlerRun {
     isStarted = true;
     if (!isAbandoned && violation == null) {
       InvocationContext context = new InvocationContext(environment, keyId, invocation, row.data);
-      context.setEarlierInput(isEarlierInput);
       result = context.runHandler(decodedEvent);
       if (result instanceof RunResult.Failed failure) {
         describeFailure(failure);

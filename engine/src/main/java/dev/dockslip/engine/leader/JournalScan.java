@@ -1,6 +1,5 @@
 package dev.dockslip.engine.leader;
 
-import dev.dockslip.api.codec.ValueOrigin;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.RowChange;
 import dev.dockslip.protocol.message.JournalRecord;
@@ -24,7 +23,6 @@ final class JournalScan implements LogScan {
   private static final int MAX_ESTIMATE_ERROR = 64;
 
   private final KeyId keyId;
-  private final ValueOrigin keyOrigin;
   private final RecordParser parser;
   private final JournalReadAhead readAhead;
   private final RecentRecordIndex recentRecords;
@@ -58,7 +56,6 @@ final class JournalScan implements LogScan {
     this.historyCache = historyCache;
     this.firstInvocationTime = firstInvocationTime;
     keyId = row.id;
-    keyOrigin = row.data.origin;
     parser = new RecordParser(keyId);
     readAhead = new JournalReadAhead(keyId, MAX_PAGE_BYTES);
     limit = Math.clamp(request.limit(), 1, MAX_RECORD_COUNT);
@@ -156,7 +153,7 @@ final class JournalScan implements LogScan {
       StoredRecord record = history.undo(logged);
       if (!records.isEmpty() || position.equals(pageStart)) {
         records.add(record);
-        encodedRecords.add(record.withKeyOrigin(keyOrigin).encode());
+        encodedRecords.add(record.encode());
         pageBytes +=
             Math.max(encodedRecords.getLast().length, isForReplay ? 0 : measureValues(record));
       }

@@ -1,6 +1,5 @@
 package dev.dockslip.engine.leader;
 
-import dev.dockslip.api.codec.ValueOrigin;
 import dev.dockslip.engine.invocation.KeyData;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.RowWriter;
@@ -28,8 +27,6 @@ final class KeyRow {
   private static final int MAX_SKIP_LENGTH = 10;
 
   private static final SectionedRow ABSENT = new SectionedRow(RowWriter.EMPTY_VALUE, 0, 0, 0);
-
-  private static final ValueOrigin[] ORIGINS = ValueOrigin.values();
 
   final KeyId id;
 
@@ -73,9 +70,6 @@ final class KeyRow {
   /** The part of {@link #inboxBytes} that arrived at a full inbox. See {@link InboxQuota}. */
   long excessInboxBytes;
 
-  /** Null if the origin of {@link #data} is current. */
-  @Nullable EarlierInputs earlierInputs;
-
   boolean hasOpenInvocation;
   boolean isWaitingForCall;
 
@@ -99,20 +93,10 @@ final class KeyRow {
       int dataOffset = reader.getOffset();
       data = new KeyData(id, rows, reader);
       int dataEndOffset = reader.getOffset();
-      boolean isFormat1 = !reader.hasRemaining();
-      firstRecordIndex = isFormat1 ? 0 : reader.readVarint();
+      firstRecordIndex = reader.hasRemaining() ? reader.readVarint() : 0;
       if (reader.hasRemaining()) {
         inboxBytes = reader.readVarint();
         excessInboxBytes = reader.readVarint();
-      }
-      if (reader.hasRemaining()) {
-        data.origin = reader.readEnum(ORIGINS);
-        earlierInputs = EarlierInputs.readFrom(reader);
-      } else if (isFormat1) {
-        data.origin = ValueOrigin.FORMAT_1;
-      } else if (firstRecordIndex == 0 && lastRecordIndex != 0) {
-        // Format 1 wrote the first record, and format 2 has rewritten the row.
-        data.origin = ValueOrigin.UNKNOWN;
       }
       stored = new SectionedRow(value, dataOffset, dataEndOffset, value.length);
     }
@@ -172,11 +156,8 @@ final class KeyRow {
     data.writeTo(writer);
     int dataEndOffset = writer.getSize();
     writer.writeVarint(firstRecordIndex);
-    if (inboxBytes != 0 || earlierInputs != null) {
+    if (inboxBytes != 0) {
       writer.writeVarint(inboxBytes).writeVarint(excessInboxBytes);
-    }
-    if (earlierInputs != null) {
-      earlierInputs.writeTo(writer.writeEnum(data.origin));
     }
     return new SectionedRow(writer.toByteArray(), dataOffset, dataEndOffset, writer.getSize());
   }

@@ -1,6 +1,5 @@
 package dev.dockslip.engine.leader;
 
-import dev.dockslip.api.codec.ValueOrigin;
 import dev.dockslip.engine.invocation.Invocation;
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.KeyId;
@@ -18,7 +17,6 @@ final class KeyStore {
   record InboxItem(long arrivalTime, Invocation invocation) {}
 
   private final Journal journal;
-  private final long lastInheritedInvocationId;
   private final RowReader synchronizedRows;
   private final TimerIndex timers;
   private final RunQueue runQueue;
@@ -36,7 +34,6 @@ final class KeyStore {
       InboxQuota inboxQuota,
       QueuedArrivals arrivals) {
     journal = context.journal();
-    lastInheritedInvocationId = journal.getHeader().lastInvocationId;
     synchronizedRows = context.host().getSynchronizedRows();
     this.timers = timers;
     this.runQueue = runQueue;
@@ -51,11 +48,7 @@ final class KeyStore {
       lastSavedRow = null;
       return row;
     }
-    row = new KeyRow(id, journal.get(id.getRowKey()), synchronizedRows);
-    if (row.data.origin != ValueOrigin.CURRENT && row.earlierInputs == null) {
-      row.earlierInputs = new EarlierInputs(row.getInboxSize(), lastInheritedInvocationId);
-    }
-    return row;
+    return new KeyRow(id, journal.get(id.getRowKey()), synchronizedRows);
   }
 
   /** Stores {@code row}, which must not be used afterwards. */
@@ -136,9 +129,6 @@ final class KeyStore {
     byte[] key = createInboxKey(row, row.inboxHead++);
     inboxQuota.countRemovedItem(row, key.length + journal.getExisting(key).length);
     journal.delete(key);
-    if (row.earlierInputs != null) {
-      row.earlierInputs = row.earlierInputs.withoutInboxHead(journal.getHeader().lastInvocationId);
-    }
     if (row.getInboxSize() == 0) {
       row.inboxHead = 0;
       row.inboxTail = 0;

@@ -1,6 +1,5 @@
 package dev.dockslip.engine.leader;
 
-import dev.dockslip.api.codec.ValueOrigin;
 import dev.dockslip.engine.invocation.CallRequest;
 import dev.dockslip.engine.invocation.Effects;
 import dev.dockslip.engine.invocation.Invocation;
@@ -28,8 +27,6 @@ import org.jspecify.annotations.Nullable;
  * @param previousValues the small ones among the rows of the key's single values, as they were
  *     before
  * @param rowChanges the changes to the rest of the key's data
- * @param isFormat1Key whether the key dates from data format 1, so that the run may have used a
- *     {@link ValueOrigin}
  */
 public record StoredRecord(
     long previousIndex,
@@ -38,31 +35,11 @@ public record StoredRecord(
     byte[] inlineData,
     List<RowChange> previousValues,
     List<RowChange> rowChanges,
-    Effects effects,
-    boolean isFormat1Key) {
+    Effects effects) {
   /** Starts the error of an invocation that an operator ended. */
   static final String SKIP_PREFIX = "skipped by an operator";
 
   private static final int VERSION = 2;
-
-  public StoredRecord(
-      long previousIndex,
-      Invocation invocation,
-      String error,
-      byte[] inlineData,
-      List<RowChange> previousValues,
-      List<RowChange> rowChanges,
-      Effects effects) {
-    this(
-        previousIndex,
-        invocation,
-        error,
-        inlineData,
-        previousValues,
-        rowChanges,
-        effects,
-        /* isFormat1Key= */ false);
-  }
 
   public static StoredRecord decode(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
@@ -78,20 +55,7 @@ public record StoredRecord(
         reader.readBytes(),
         reader.readList(RowChange::readFrom),
         reader.readList(RowChange::readFrom),
-        readEffects(reader),
-        reader.hasRemaining() && reader.readBoolean());
-  }
-
-  StoredRecord withKeyOrigin(ValueOrigin origin) {
-    return new StoredRecord(
-        previousIndex,
-        invocation,
-        error,
-        inlineData,
-        previousValues,
-        rowChanges,
-        effects,
-        origin != ValueOrigin.CURRENT);
+        readEffects(reader));
   }
 
   /** Returns the form in which a replay receives this record. */
@@ -114,7 +78,6 @@ public record StoredRecord(
                     .writeBytes(message.payload()))
         .writeList(effects.asyncCalls, CallRequest::writeTo)
         .writeNullableBytes(effects.reply)
-        .writeBoolean(isFormat1Key)
         .toByteArray();
   }
 

@@ -1,7 +1,6 @@
 package dev.dockslip.engine.replay;
 
 import dev.dockslip.api.Application;
-import dev.dockslip.api.codec.ValueOrigin;
 import dev.dockslip.api.codec.VersionedCodec;
 import dev.dockslip.engine.invocation.AsyncCallId;
 import dev.dockslip.engine.invocation.CallRequest;
@@ -94,7 +93,8 @@ public final class KeyReplay {
       unknownStateCount++;
       return null;
     }
-    if (!loadPreviousData().hasOwnRows()) {
+    KeyData data = loadPreviousData();
+    if (!data.hasOwnRows()) {
       rows.applyChange(
           new RowChange(Table.KEY_DATA.startKey(keyId).toByteArray(), null, /* isPrefix= */ true));
     }
@@ -103,23 +103,6 @@ public final class KeyReplay {
       skippedCount++;
       return null;
     }
-    ReplayResult.Difference difference =
-        replayRecord(record, ValueOrigin.CURRENT, /* isEarlierInput= */ false);
-    // A record does not say which release made it, or which one had stored its input.
-    if (difference != null
-        && record.isFormat1Key()
-        && (replayRecord(record, ValueOrigin.FORMAT_1, /* isEarlierInput= */ false) == null
-            || replayRecord(record, ValueOrigin.FORMAT_1, /* isEarlierInput= */ true) == null)) {
-      return null;
-    }
-    return difference;
-  }
-
-  private ReplayResult.@Nullable Difference replayRecord(
-      StoredRecord record, ValueOrigin origin, boolean isEarlierInput) {
-    KeyData data = loadPreviousData();
-    data.origin = origin;
-    migrations.origin = origin;
     long unknownReadCount = rows.getUnknownReadCount();
     // A record does not say which calls its redrive has added, so all count as the dead letter's.
     Invocation invocation =
@@ -130,7 +113,6 @@ public final class KeyReplay {
             : asyncCallIdsByDeadLetter.getOrDefault(invocation.id(), List.of());
     InvocationContext context =
         new InvocationContext(environment, keyId, invocation.withAsyncCallIds(asyncCallIds), data);
-    context.setEarlierInput(isEarlierInput);
     context.matchCallIdFormat(record.effects().asyncCalls);
     context.setRecordedEffects(record.effects());
     context.setStateListener(migrations);

@@ -1,7 +1,6 @@
 package dev.dockslip.engine.replay;
 
 import dev.dockslip.api.Codec;
-import dev.dockslip.api.codec.ValueOrigin;
 import dev.dockslip.api.codec.VersionedCodec;
 import dev.dockslip.engine.invocation.InvocationContext;
 import dev.dockslip.protocol.Limits;
@@ -16,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * a migrated state would differ, whether or not the migration is right.
  */
 final class StateMigrations implements InvocationContext.StateListener {
-  ValueOrigin origin = ValueOrigin.CURRENT;
-
   private record StateId(String name, boolean isMap) {}
 
   private final Map<StateId, Codec<?>> codecs = new HashMap<>();
@@ -40,12 +37,12 @@ final class StateMigrations implements InvocationContext.StateListener {
         migrateValue(codec, change.value()));
   }
 
-  private <T> byte @Nullable [] migrateValue(VersionedCodec<T> codec, byte @Nullable [] stored) {
+  private static <T> byte @Nullable [] migrateValue(
+      VersionedCodec<T> codec, byte @Nullable [] stored) {
     try {
       return stored == null || !codec.needsMigration(stored)
           ? stored
-          : codec.encodeStored(
-              codec.decodeStored(stored, origin), Limits.MAX_PAYLOAD_BYTES, origin);
+          : codec.encodeStored(codec.decodeStored(stored), Limits.MAX_PAYLOAD_BYTES);
     } catch (RuntimeException | LinkageError _) {
       return stored; // It is then reported as a difference, in its recorded form.
     }

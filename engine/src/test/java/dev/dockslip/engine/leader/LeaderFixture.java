@@ -20,7 +20,6 @@ import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
-import dev.dockslip.raft.Entry;
 import dev.dockslip.storage.state.InMemoryStateStore;
 import dev.dockslip.storage.state.RowCache;
 import dev.dockslip.storage.state.RowReader;
@@ -104,19 +103,6 @@ final class LeaderFixture {
         1);
   }
 
-  Response.ReplayPage readReplayPage(Leader leader) {
-    handleRequest(
-        leader, new Request.ReadJournal(0, "item", "key", new byte[0], 100, /* forReplay= */ true));
-    finishRound(leader);
-    LogScan scan = startedScans.getLast();
-    Response response = null;
-    while (response == null) {
-      int index = (int) scan.getNextIndex();
-      response = scan.visitEntry(new Entry(index, 1, Entry.Type.COMMAND, proposals.get(index - 1)));
-    }
-    return (Response.ReplayPage) response;
-  }
-
   void finishRound(Leader leader) {
     leader.proposeEntry();
     while (committedCount < proposals.size()) {
@@ -133,11 +119,6 @@ final class LeaderFixture {
   Leader createSuccessor(KeyedHandler<byte[]> handler) {
     journal = createJournal(rowCache, committedCount);
     return createLeader(handler);
-  }
-
-  Leader createSuccessor(Application application) {
-    journal = createJournal(rowCache, committedCount);
-    return createLeader(application);
   }
 
   Leader createLeader(KeyedHandler<byte[]> handler) {

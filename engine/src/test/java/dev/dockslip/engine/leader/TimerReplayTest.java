@@ -9,7 +9,9 @@ import dev.dockslip.api.KeyedHandler;
 import dev.dockslip.api.MapState;
 import dev.dockslip.engine.replay.KeyReplay;
 import dev.dockslip.engine.replay.ReplayResult;
+import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.raft.Entry;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,7 +42,7 @@ class TimerReplayTest {
       fixture.submitEvent(leader, "key", "id" + index, new byte[index]);
       fixture.runUntilIdle(leader);
     }
-    Response.ReplayPage page = fixture.readReplayPage(leader);
+    Response.ReplayPage page = readReplayPage(leader);
 
     ReplayResult result =
         KeyReplay.replayRecords(
@@ -60,6 +62,21 @@ class TimerReplayTest {
   @Test
   void replayIgnoresTheClearingOfAnEmptyMap() {
     replayComparesNetChanges("cancel", "large cancel clear", "small cancel clear", true);
+  }
+
+  private Response.ReplayPage readReplayPage(Leader leader) {
+    fixture.handleRequest(
+        leader, new Request.ReadJournal(0, "item", "key", new byte[0], 100, /* forReplay= */ true));
+    fixture.finishRound(leader);
+    LogScan scan = fixture.startedScans.getLast();
+    Response response = null;
+    while (response == null) {
+      int index = (int) scan.getNextIndex();
+      response =
+          scan.visitEntry(
+              new Entry(index, 1, Entry.Type.COMMAND, fixture.proposals.get(index - 1)));
+    }
+    return (Response.ReplayPage) response;
   }
 
   /** An empty event runs {@code firstSteps}, and any other {@code laterSteps}. */

@@ -2,7 +2,6 @@ package dev.dockslip.verification.scenarios;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.dockslip.api.Codec;
@@ -52,31 +51,6 @@ class DefaultCodecTest extends SimulatedScenario {
     assertEmits("key", "held");
     assertThat(services.getRequests()).containsExactly(FORMAT_1_REQUEST);
     assertThat(services.getCallIds()).hasSize(1);
-  }
-
-  static final class Load {
-    private long weight = 5000;
-
-    public long getWeight() {
-      return weight / 1000;
-    }
-
-    public void setWeight(long kilograms) {
-      weight = kilograms * 1000;
-    }
-  }
-
-  @Test
-  void clientRefusesDefaultStateWhoseMeaningDependsOnItsWriter() {
-    eventHandler =
-        (context, _) ->
-            context.state(new ValueState<>("load", Codec.json(Load.class))).set(new Load());
-    startCluster();
-    processEvent("key", "event");
-    ValueState<Load> state = ValueState.of("load", Load.class);
-
-    assertThatThrownBy(() -> awaitResult(client.getStateReader().readValue(ITEMS, "key", state)))
-        .hasMessageContaining("may hold either value");
   }
 
   @Test
