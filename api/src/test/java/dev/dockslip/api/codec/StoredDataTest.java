@@ -414,6 +414,41 @@ class StoredDataTest {
     assertThat(load.getWeight()).as("weight of the payload").isEqualTo(5);
   }
 
+  static final class Debit {
+    private long amount;
+
+    public long getAmount() {
+      return Math.abs(amount);
+    }
+
+    public void setAmount(long magnitude) {
+      amount = -magnitude;
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "SETTER-F4", message = "signed amount")
+  void stateOfFormat1KeepsItsValueIfItsGetterIsIdempotent() {
+    Debit debit = readFormat1State(Debit.class, "{\"amount\":700}");
+
+    assertThat(debit.amount).as("signed amount").isEqualTo(-700);
+  }
+
+  record LabeledLoad(Load load, String unit) {
+    @JsonProperty
+    String getLabel() {
+      return unit.strip();
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "SETTER-F4", message = "weight of the nested load")
+  void stateOfFormat1KeepsItsValueIfANewGetterThrows() {
+    LabeledLoad labeled = readFormat1State(LabeledLoad.class, "{\"load\":{\"weight\":5}}");
+
+    assertThat(labeled.load().getWeight()).as("weight of the nested load").isEqualTo(5);
+  }
+
   static final class Trailer {
     private String status;
     private int changeCount;

@@ -11,6 +11,8 @@ import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An asynchronous call precedes a synchronous one, and its request changes between the runs. */
 class AsyncCallIdTest extends RecoveryScenario {
@@ -83,17 +85,66 @@ class AsyncCallIdTest extends RecoveryScenario {
     assertThat(services.getCallIds()).as("distinct call ids").hasSize(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @ExpectedFailure(bugs = "SETTER-F5", message = "distinct call ids")
+  void redriveKeepsOnlyTheIdsThatJournaledRequestsNeed(boolean reformatsCallId) {
+    eventHandler =
+        (context, event) -> {
+          countAndEmit(context, event);
+          if (event.equals("book")) {
+            invocationId = context.invocationId();
+            int count = context.state(COUNT).orElse(0);
+            // The text and the note differ from the first run's, and are equal in both redrives.
+            String textId = context.callAsync("text", TEXTS, "text " + minSuccessfulCount);
+            context.callAsync("fee", TEXTS, "fee " + count);
+            String noteId = context.callAsync("note", TEXTS, "note " + minSuccessfulCount);
+            context.callAsync("charge", TEXTS, "charge " + count);
+            context.call("pay", PAYMENTS, textId);
+            context.call("link", PAYMENTS, reformatsCallId ? noteId.replace("-", "") : noteId);
+            if (count < minSuccessfulCount) {
+              throw new TerminalException("handler failure");
+            }
+          }
+        };
+
+    runRedrivesAroundRestore(/* changesState= */ true);
+
+    assertThat(readCount("key")).as("processed events").isOne();
+    assertThat(services.getRequests()).hasSize(8).contains("fee 2", "charge 2", "fee 1", "charge 1");
+    assertThat(services.getCallIds()).as("distinct call ids").hasSize(8);
+    assertThat(replayNewestRecords(6)).isEqualTo(new ReplayResult(6, 0, 0, null));
+  }
+
+  @Test
+  void equalRequestKeepsItsIdAfterARestore() {
+    passesCallId = false;
+
+    runRedrivesAroundRestore(/* changesState= */ false);
+
+    assertThat(readCount("key")).as("processed events").isOne();
+    assertThat(services.getRequests()).containsExactly("payment", "count 1");
+    assertThat(services.getCallIds()).hasSize(2);
+  }
+
   private void redriveBeforeAndAfterRestore() {
+    runRedrivesAroundRestore(/* changesState= */ true);
+    assertThat(services.getRequests()).hasSize(3).endsWith("count 2", "count 1");
+  }
+
+  /** {@code changesState} applies only to the redrive that the restore loses. */
+  private void runRedrivesAroundRestore(boolean changesState) {
     createDeadLetter();
     List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
     minSuccessfulCount = 0;
-    changeStateAndRedrive();
+    if (changesState) {
+      processEvent("key", "other");
+    }
+    redriveDeadLetter();
 
     restoreNodes(copies, 1, 2, 3);
     awaitResult(client.getAdmin().enableCalls());
     redriveDeadLetter();
-
-    assertThat(services.getRequests()).hasSize(3).endsWith("count 2", "count 1");
   }
 
   private void createDeadLetter() {
