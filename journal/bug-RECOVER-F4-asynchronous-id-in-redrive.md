@@ -6,13 +6,17 @@ the state that the first request read. The redrive then failed as nondeterminist
 **Cause.** A regression of [CORE-F3](bug-CORE-F3-call-id-after-restore.md)'s fix: the id hashes the request, which is journaled only when the invocation ends.
 
 **Fix.** Each intent stores the ids of the run's earlier asynchronous calls, as an optional end of the invocation's row. A run first derives
-its ids as before. If one has changed and the run diverges, it is repeated with the stored ids. `replay` takes the ids from the record's calls or,
+its ids as before. If one has changed and the run diverges, it is repeated with the stored ids [that it needs](bug-SETTER-F5-sibling-call-id.md). `replay` takes the ids from the record's calls or,
 for a failed redrive, from its replay of the earlier failure. Without that failure, it counts the record as having unknown state.
 
 **Rejected.**
 - Always using the stored ids. Two redrives around a restore would send different requests under one id, even if no service knew that id.
 - Sending the first run's request. The service would get another request than the one that the committed state reflects.
 - Hashing only after a recovery. An equal request would then get a new id, and take effect twice.
+
+**Failed attempt.** Refusing a redrive after a restore if its request has changed, so that a kept id never gets two requests. After the restore, the request can
+equal the first run's, while the lost redrive sent another. The restored state is then identical to one without a lost redrive. Only refusing every such
+redrive would help, and the docs promise that it works.
 
 **Test.** `AsyncCallIdTest`. It replaces an expected failure in `CallIdReplayTest`, which built its invocation without an intent, and
 demanded the first rejected option.

@@ -28,8 +28,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -56,7 +59,7 @@ public final class InvocationContext implements Context {
   private boolean usesFormat2CallIds;
   private InvocationContext finalRun = this;
   private boolean hasChangedAsyncCallId;
-  private boolean usesJournaledAsyncCallIds;
+  private Set<String> keptAsyncCallIds = Set.of();
   private RecordedEffects recordedEffects = RecordedEffects.NONE;
   private @Nullable RandomGenerator random;
   private StateListener stateListener = (_, _, _) -> {};
@@ -145,10 +148,18 @@ public final class InvocationContext implements Context {
     if (!hasChangedAsyncCallId || !hasDiverged(result)) {
       return result;
     }
-    rollback.run();
-    finalRun = createRetry();
-    finalRun.usesJournaledAsyncCallIds = true;
-    return finalRun.runOnce(/* decodedEvent= */ null);
+    AtomicReference<RunResult> lastResult = new AtomicReference<>(result);
+    Predicate<Set<String>> runner =
+        keptIds -> {
+          rollback.run();
+          finalRun = createRetry();
+          finalRun.keptAsyncCallIds = keptIds;
+          RunResult retryResult = finalRun.runOnce(/* decodedEvent= */ null);
+          lastResult.set(retryResult);
+          return !finalRun.hasDiverged(retryResult);
+        };
+    new RequiredCallIds(runner).runWithRequiredIds(invocation);
+    return requireNonNull(lastResult.get());
   }
 
   private boolean hasDiverged(RunResult result) {
@@ -345,7 +356,7 @@ public final class InvocationContext implements Context {
       return callId;
     }
     hasChangedAsyncCallId |= !journaled.callId().equals(callId);
-    return usesJournaledAsyncCallIds ? journaled.callId() : callId;
+    return keptAsyncCallIds.contains(journaled.callId()) ? journaled.callId() : callId;
   }
 
   @Override

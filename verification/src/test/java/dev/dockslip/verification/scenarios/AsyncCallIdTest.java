@@ -87,7 +87,6 @@ class AsyncCallIdTest extends RecoveryScenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedFailure(bugs = "SETTER-F5", message = "distinct call ids")
   void redriveKeepsOnlyTheIdsThatJournaledRequestsNeed(boolean reformatsCallId) {
     eventHandler =
         (context, event) -> {
@@ -96,29 +95,35 @@ class AsyncCallIdTest extends RecoveryScenario {
             invocationId = context.invocationId();
             int count = context.state(COUNT).orElse(0);
             // The text and the note differ from the first run's, and are equal in both redrives.
-            String textId = context.callAsync("text", TEXTS, "text " + minSuccessfulCount);
+            String textId = context.callAsync("text", TEXTS, "text " + (count > 1));
             context.callAsync("fee", TEXTS, "fee " + count);
-            String noteId = context.callAsync("note", TEXTS, "note " + minSuccessfulCount);
+            String noteId = context.callAsync("note", TEXTS, "note " + (count > 1));
             context.callAsync("charge", TEXTS, "charge " + count);
             context.call("pay", PAYMENTS, textId);
             context.call("link", PAYMENTS, reformatsCallId ? noteId.replace("-", "") : noteId);
-            if (count < minSuccessfulCount) {
+            if (count == 1) {
               throw new TerminalException("handler failure");
             }
           }
         };
 
+    createDeadLetter();
+    processEvent("key", "other");
+
     runRedrivesAroundRestore(/* changesState= */ true);
 
-    assertThat(readCount("key")).as("processed events").isOne();
-    assertThat(services.getRequests()).hasSize(8).contains("fee 2", "charge 2", "fee 1", "charge 1");
+    assertThat(readCount("key")).as("processed events").isEqualTo(2);
+    assertThat(services.getRequests())
+        .hasSize(8)
+        .contains("fee 3", "charge 3", "fee 2", "charge 2");
     assertThat(services.getCallIds()).as("distinct call ids").hasSize(8);
-    assertThat(replayNewestRecords(6)).isEqualTo(new ReplayResult(6, 0, 0, null));
+    assertThat(replayNewestRecords(7)).isEqualTo(new ReplayResult(7, 0, 0, null));
   }
 
   @Test
   void equalRequestKeepsItsIdAfterARestore() {
     passesCallId = false;
+    createDeadLetter();
 
     runRedrivesAroundRestore(/* changesState= */ false);
 
@@ -128,13 +133,13 @@ class AsyncCallIdTest extends RecoveryScenario {
   }
 
   private void redriveBeforeAndAfterRestore() {
+    createDeadLetter();
     runRedrivesAroundRestore(/* changesState= */ true);
     assertThat(services.getRequests()).hasSize(3).endsWith("count 2", "count 1");
   }
 
   /** {@code changesState} applies only to the redrive that the restore loses. */
   private void runRedrivesAroundRestore(boolean changesState) {
-    createDeadLetter();
     List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
     minSuccessfulCount = 0;
     if (changesState) {
