@@ -6,6 +6,7 @@ import static dev.dockslip.api.codec.StoredState.readState;
 import static dev.dockslip.api.codec.StoredState.writeState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -434,7 +435,7 @@ class StoredDataTest {
     assertThat(debit.amount).as("signed amount").isEqualTo(-700);
   }
 
-  record LabeledLoad(Load load, String unit) {
+  record LabeledLoad(@JsonProperty Load load, String unit) {
     @JsonProperty
     String getLabel() {
       return unit.strip();
@@ -442,11 +443,26 @@ class StoredDataTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "SETTER-F4", message = "weight of the nested load")
-  void stateOfFormat1KeepsItsValueIfANewGetterThrows() {
-    LabeledLoad labeled = readFormat1State(LabeledLoad.class, "{\"load\":{\"weight\":5}}");
+  @ExpectedFailure(bugs = "SETTER-F4", message = "to raise a throwable")
+  void annotatedGetterThatThrowsDoesNotHideAConversion() {
+    assertThatThrownBy(() -> readFormat1State(LabeledLoad.class, "{\"load\":{\"weight\":5}}"))
+        .hasMessageContaining("may hold either value");
+  }
 
-    assertThat(labeled.load().getWeight()).as("weight of the nested load").isEqualTo(5);
+  record Stay(String dock) {
+    private static final AtomicLong CLOCK = new AtomicLong();
+
+    @JsonProperty
+    long dwellNanos() {
+      return CLOCK.incrementAndGet();
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "SETTER-F10", message = "may hold either value")
+  void annotatedGetterThatReadsTheClockIsNotAConversion() {
+    assertThatCode(() -> readFormat1State(Stay.class, "{\"dock\":\"a\",\"dwellNanos\":0}"))
+        .doesNotThrowAnyException();
   }
 
   static final class Trailer {
