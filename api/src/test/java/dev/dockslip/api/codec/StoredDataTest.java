@@ -443,7 +443,6 @@ class StoredDataTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "SETTER-F4", message = "to raise a throwable")
   void annotatedGetterThatThrowsDoesNotHideAConversion() {
     assertThatThrownBy(() -> readFormat1State(LabeledLoad.class, "{\"load\":{\"weight\":5}}"))
         .hasMessageContaining("may hold either value");
@@ -459,7 +458,6 @@ class StoredDataTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "SETTER-F10", message = "may hold either value")
   void annotatedGetterThatReadsTheClockIsNotAConversion() {
     assertThatCode(() -> readFormat1State(Stay.class, "{\"dock\":\"a\",\"dwellNanos\":0}"))
         .doesNotThrowAnyException();
