@@ -22,8 +22,8 @@ of a packed value has always held fields alone.
 **Also rejected.** Probing existing fields: with `remaining = bonus + max(0, due - now)`, an unchanged class would pause. A marker on
 those parts, which changed the bytes that `PackedStateTest.formatIsFixed` pins.
 
-**Third fix.** Unmarked JSON still paused that unchanged class. A getter whose result changes within 2 ms now counts as derived. A rename behind
-such a getter is therefore missed, as in `3f50a6f`, and a getter of the date or of seconds still pauses.
+**Third fix, undone.** Unmarked JSON still pauses that unchanged class. The attempt counted a getter as derived if its result changed within 2 ms. A rename behind
+such a getter then lost the field's value silently, also with a random default, as in a case of the independent setter tester. That is worse than the pause.
 
 **Why the rest cannot be fixed.** Take one class with a field `balance`, and one with a getter `balance` whose formula a deployment changes. Both store the same unmarked
 JSON, and both can be followed by the same new class. The first must pause, and the second must not.

@@ -9,7 +9,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -42,11 +41,10 @@ import tools.jackson.databind.util.TokenBuffer;
 /**
  * Reading state ignores a property that has only a getter. If its stored value is not what the
  * getter returns, and a field is absent from the JSON, that field was renamed and decoding fails. A
- * field that writing omits anyway counts only if the getter returns whatever that field holds and
- * otherwise not the time, and a field of a nested class only if the getter uses it. Those rules are
- * for a property of unknown {@link Origin}. For one that was a field, any difference fails, and for
- * a getter none. The origin is the native object id of the name's token, or comes from {@link
- * MarkedJson}.
+ * field that writing omits anyway counts only if the getter returns whatever that field holds, and
+ * a field of a nested class only if the getter uses it. Those rules are for a property of unknown
+ * {@link Origin}. For one that was a field, any difference fails, and for a getter none. The origin
+ * is the native object id of the name's token, or comes from {@link MarkedJson}.
  */
 final class DerivedProperties extends ValueDeserializerModifier {
   /**
@@ -81,9 +79,6 @@ final class DerivedProperties extends ValueDeserializerModifier {
 
   /** The context attribute that is set while altered JSON is decoded, which needs no check. */
   private static final Object PROBING = new Object();
-
-  /** Long enough for a clock with milliseconds to advance. */
-  private static final long CLOCK_PROBE_NANOS = 2_000_000;
 
   /** Values to give a field, to see whether a getter uses it. The number survives a division. */
   private static final List<JsonNode> SAMPLES =
@@ -134,7 +129,6 @@ final class DerivedProperties extends ValueDeserializerModifier {
 
   private static final class CheckingDeserializer extends DelegatingDeserializer {
     private final Set<String> derivedNames;
-    private final Set<String> timeGetterNames = ConcurrentHashMap.newKeySet();
 
     CheckingDeserializer(ValueDeserializer<?> delegate, Set<String> derivedNames) {
       super(delegate);
@@ -274,7 +268,7 @@ final class DerivedProperties extends ValueDeserializerModifier {
         DeserializationContext context) {
       for (String name : changedNames) {
         if (writeProperty(value, absentName) != null
-            || (exposesField(stored, name, absentName, context) && !returnsTime(value, name))) {
+            || exposesField(stored, name, absentName, context)) {
           context.reportInputMismatch(
               this,
               "stored property \"%s\" has no field, and field \"%s\" is not stored; add @JsonAlias to a renamed field, or drop the property with @JsonIgnoreProperties",
@@ -282,23 +276,6 @@ final class DerivedProperties extends ValueDeserializerModifier {
               absentName);
         }
       }
-    }
-
-    /**
-     * Returns whether the getter's result changes with the clock. It waits once per such getter.
-     */
-    private boolean returnsTime(Object value, String getterName) {
-      JsonNode result = writeProperty(value, getterName);
-      if (result != null && !timeGetterNames.contains(getterName)) {
-        long startNanos = System.nanoTime();
-        while (System.nanoTime() - startNanos < CLOCK_PROBE_NANOS) {
-          Thread.onSpinWait();
-        }
-        if (!result.equals(writeProperty(value, getterName))) {
-          timeGetterNames.add(getterName);
-        }
-      }
-      return result != null && timeGetterNames.contains(getterName);
     }
 
     /** Returns whether the getter returns its stored value once {@code fieldName} holds that. */

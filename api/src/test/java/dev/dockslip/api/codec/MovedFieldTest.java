@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
@@ -255,6 +256,7 @@ class MovedFieldTest {
   }
 
   @Test
+  @ExpectedFailure(bugs = "MIXED-F3", message = "is not stored")
   void unmarkedJsonIsReadIfAGetterReplacesAnOmittedFieldWithTheTime() {
     byte[] stored = "{\"dock\":\"a\",\"lastMillis\":5}".getBytes(UTF_8);
 
@@ -278,6 +280,22 @@ class MovedFieldTest {
     byte[] stored = "{\"dock\":\"a\",\"lastSeconds\":5}".getBytes(UTF_8);
 
     assertThatCode(() -> readState(Lease.class, stored)).doesNotThrowAnyException();
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record TrackedLoad(String trackingId) {
+    @JsonProperty
+    String reference() {
+      return trackingId == null ? UUID.randomUUID().toString() : trackingId;
+    }
+  }
+
+  @Test
+  void renameIsDetectedBehindAGetterWithARandomDefault() {
+    byte[] stored = "{\"reference\":\"R-7\"}".getBytes(UTF_8);
+
+    assertThatThrownBy(() -> readState(TrackedLoad.class, stored))
+        .hasMessageContaining("@JsonAlias");
   }
 
   record StoredVisit(String dock, long lastMillis) {}
