@@ -14,6 +14,10 @@ start only once its own partition's results have committed, or have stopped comm
 is unknown until it arrives. Keeping both would need a limit on concurrency that assumes 1 MiB for every response and a minimum
 bandwidth. The results were given precedence over the bound.
 
-**Test.** `ShutdownDeadlineTest`.
+**The late exit.** After its handover, the node took up to 29 s more to exit. Thread dumps showed it in RocksDB's
+`abortAllCompactions`. In an experiment with rows of 900 KB at 10 MiB/s, a manual compaction stopped within 0.2 s, but an automatic
+one took 7.6 s. Closing now lifts the throttling first. `cancelAllBackgroundWork` was as quick, but makes concurrent operations fail.
+
+**Tests.** `ShutdownDeadlineTest`; `DiskSpaceTest.abortLiftsTheThrottlingOfCompactions`.
 
 **Cost.** Such a shutdown takes as long as the replication of its responses. A supervisor that kills the node earlier causes a failover.

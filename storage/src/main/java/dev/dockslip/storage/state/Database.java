@@ -257,6 +257,16 @@ final class Database implements AutoCloseable {
     return isClosing;
   }
 
+  /** An automatic compaction of large rows notices the abort late, so it must not be throttled. */
+  void abortCompactions() {
+    runCleanup(
+        "abort compactions",
+        db -> {
+          options.raiseCompactionRate();
+          db.abortAllCompactions();
+        });
+  }
+
   /** Waits for running operations, and then frees all native objects. */
   @Override
   public void close() {

@@ -44,7 +44,7 @@ final class RocksDbOptions implements AutoCloseable {
   final IngestExternalFileOptions ingestion;
   private final LRUCache blockCache;
   private final BloomFilter bloomFilter;
-  private final RateLimiter rateLimiter;
+  final RateLimiter rateLimiter;
 
   RocksDbOptions(StateStoreSettings settings, boolean createDatabase, boolean hasFailedIngestion) {
     blockCache = new LRUCache(settings.blockCacheBytes());

@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import org.rocksdb.RocksDB;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -98,7 +97,7 @@ public final class RocksDbStateStore implements StateStore {
    */
   @Override
   public void close() {
-    database.runCleanup("abort compactions", RocksDB::abortAllCompactions);
+    database.abortCompactions();
     database.close();
   }
 

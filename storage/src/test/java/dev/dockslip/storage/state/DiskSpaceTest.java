@@ -95,6 +95,15 @@ final class DiskSpaceTest {
   }
 
   @Test
+  void abortLiftsTheThrottlingOfCompactions() {
+    database.options.rateLimiter.setBytesPerSecond(13 << 20);
+
+    database.abortCompactions();
+
+    assertThat(database.options.rateLimiter.getBytesPerSecond()).isEqualTo(256 << 20);
+  }
+
+  @Test
   void closeEndsTheWaitOfACheckpointForCompaction() throws Exception {
     database.run("abort compactions", RocksDB::abortAllCompactions);
     CompletableFuture<Void> writes = new CompletableFuture<>();
