@@ -1,8 +1,12 @@
-# RECOVER-F10: one trusted copy beside empty replicas elected no leader
+# RECOVER-F10 and MIRROR-F1: one trusted copy beside empty replicas elects no leader
 
-- **Found by** the independent tester of RECOVER-F5, as a lead. The documented restore did not serve.
-- **Cause:** an empty replica does not vote, so the copy had no quorum.
-- **Fix:** the first election excludes replicas without any data if a quorum would need them. It still waits for an answer from each, and an empty answer expires after 3 s. A replica that polls is no longer taken for empty, and campaigns only after the response, so two candidates never exclude each other.
-- **Failed attempt:** at first, a copy that had only missed the election led again with the same recovery id once the others were empty. It now remembers that it has answered a poll, and then needs another command.
-- **Tests:** `SoleCopyTest.trustedCopy*` and `copyThatMissedTheElectionDoesNotReuseItsRecoveryId`.
-- **Cost and limits:** a copy that starts before a newer one is restored over a running empty node now serves. The procedure already restores all copies first.
+- **Found by** the independent tester of RECOVER-F5, as a lead. The restore procedure read as if such a copy served.
+- **Cause:** an empty replica does not vote, so the copy has no quorum. Nothing is lost, and `status` names `force-recover`.
+- **Attempt, undone:** the first election excluded empty replicas if a quorum needed them. At first, a copy that had only missed the election
+  led again under the same recovery id. With that corrected, the independent tester of the manifest mirror found MIRROR-F1: a replica that had
+  crashed while catching up still counted as being in its first election. When the other two later started with empty directories, it served
+  without any command, and without 40 of 40 events. That is worse than waiting.
+- **Result:** the wait stays, because an empty directory may be an unmounted volume. The procedure now names `force-recover` for this case.
+- **Tests:** `SoleCopyTest.trustedCopyBesideEmptyReplicasNeedsAForcedRecovery` and `copyThatMissedTheElectionDoesNotReuseItsRecoveryId`.
+  Two tests of RECOVER-F5 that were written with the attempt now also run that command.
+- **Cost:** none.

@@ -20,3 +20,16 @@ bin/bench --workload fleet --keys 1000000 --server-cores 0-7 --client-cores 8-15
 
 The median commit takes 3 ms longer, which fits the two further fsyncs. The median saturation rate is 25% lower. In the two slow
 runs the p50 halves while the p99 rises, so we suspect that input is refused too early and then waits for its retry.
+
+## With the later fixes
+
+The same method and command without `--json`, for `29d1c557`. Every run was verified.
+
+| at saturation | `3f50a6f` | `29d1c557` |
+| --- | --- | --- |
+| Events/s | 254,133; 239,793; 299,608 | 181,767; 199,423; 229,158 |
+| CPU per event, µs | 30; 32; 26 | 40; 38; 34 |
+| Commit p99, ms | 1,006; 1,310; 542 | 1,251; 1,113; 1,154 |
+| Latest timer, ms | 1,073; 1,215; 778 | 2,132; 1,767; 1,823 |
+
+The median rate is 22% lower. The manifest mirror's thread takes 0.1 µs per event.

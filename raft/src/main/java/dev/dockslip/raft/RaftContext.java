@@ -27,7 +27,6 @@ final class RaftContext {
   List<Integer> replicaIds = List.of();
   int replicaGeneration;
   int lastRecoveryId;
-  private final HardState initialHardState;
   private HardState hardState;
   private long hardStatePosition;
   private long recoveryEndPosition;
@@ -44,7 +43,6 @@ final class RaftContext {
     this.storage = storage;
     this.transport = transport;
     this.hardState = storage.getHardState();
-    this.initialHardState = hardState;
     this.log = new RaftLog(storage, this::excludeMissingMembers);
     this.timer = new ElectionTimer(options.random(), now, nodeId == preferredLeaderId);
     this.durablePosition = storage.getWrittenPosition();
@@ -165,22 +163,13 @@ final class RaftContext {
         && Terms.isBeforeRecovery(log.getLastId().term(), getTerm());
   }
 
-  /** Returns whether an earlier process may have answered a poll of the current recovery. */
-  boolean mayHaveAnsweredBeforeStart() {
-    long firstTerm = Terms.getFirstTerm(Terms.getRecoveryId(getTerm()));
-    return initialHardState.term() > firstTerm
-        || (initialHardState.term() == firstTerm && initialHardState.votedFor() != 0);
-  }
-
   private Membership excludeMissingMembers(Membership membership) {
     if (!isFirstElection()) {
       return membership;
     }
     boolean hasMoved = replicaGeneration > 0 && replicaGeneration >= membership.generation();
     Predicate<Integer> isPresent =
-        excludeEmptyReplicas(
-            membership,
-            id -> !hardState.lostIds().contains(id) && (!hasMoved || replicaIds.contains(id)));
+        id -> !hardState.lostIds().contains(id) && (!hasMoved || replicaIds.contains(id));
     List<Integer> voters = membership.voters().stream().filter(isPresent).toList();
     if (voters.isEmpty()
         || (hardState.lostIds().isEmpty()
@@ -189,16 +178,6 @@ final class RaftContext {
     }
     // Generation 0 accepts any placement, because the control group may have lost its newest one.
     return new Membership(voters, membership.learners().stream().filter(isPresent).toList());
-  }
-
-  /** Narrows {@code isPresent} if a quorum would need an empty replica, which cannot vote. */
-  private Predicate<Integer> excludeEmptyReplicas(
-      Membership membership, Predicate<Integer> isPresent) {
-    List<Integer> voters = membership.voters().stream().filter(isPresent).toList();
-    long emptyCount = voters.stream().filter(newestLogPoll::isEmptyReplica).count();
-    return log.getLastIndex() > 0 && 2 * emptyCount >= voters.size()
-        ? isPresent.and(id -> !newestLogPoll.isEmptyReplica(id))
-        : isPresent;
   }
 
   /** Returns whether this replica knows a leader, and a commit in that leader's term. */

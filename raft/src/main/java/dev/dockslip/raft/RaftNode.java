@@ -112,16 +112,14 @@ public final class RaftNode {
           context.becomeCandidate(VoteKind.TRANSFER);
         }
       }
-      case RecoveryRequest request -> {
-        context.newestLogPoll.handleRequest(senderId, request);
-        context.sendWhenDurable(
-            senderId,
-            new RecoveryResponse(
-                getTerm(),
-                request.nonce(),
-                context.log.getLastId(),
-                context.getHardState().recovering()));
-      }
+      case RecoveryRequest request ->
+          context.sendWhenDurable(
+              senderId,
+              new RecoveryResponse(
+                  getTerm(),
+                  request.nonce(),
+                  context.log.getLastId(),
+                  context.getHardState().recovering()));
       case RecoveryResponse response -> {
         context.newestLogPoll.handleResponse(senderId, response);
         if (recovery != null) {

@@ -185,6 +185,9 @@ class FormerReplicaRestoreTest extends RecoveryScenario {
     startEmptyNewNodes();
     getNode(6).trustStorage();
     startNodes(6);
+    getNode(6).losePower();
+    getNode(6).forceRecover(Set.of(4, 5, 7, 8, 9));
+    startNodes(6);
     assertMinEventCount(2);
   }
 

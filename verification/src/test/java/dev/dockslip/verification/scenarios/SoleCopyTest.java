@@ -2,6 +2,7 @@ package dev.dockslip.verification.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
@@ -25,13 +26,15 @@ class SoleCopyTest extends RecoveryScenario {
   }
 
   @Test
-  void trustedCopyBesideEmptyReplicasServes() {
+  void trustedCopyBesideEmptyReplicasNeedsAForcedRecovery() {
     clearNodes1And2();
 
     restoreNodes(copies, 3);
-    startNodes(1);
-    assertThat(cluster.findLeader(0)).as("leader while node 2 is down").isEmpty();
-    startNodes(2);
+    startNodes(1, 2);
+    assertThat(cluster.findLeader(0)).as("leader without a forced recovery").isEmpty();
+    getNode(3).losePower();
+    getNode(3).forceRecover(Set.of(1, 2));
+    startNodes(3);
 
     assertThat(cluster.findLeader(0)).as("the partition's leader").isPresent();
     waitUntilReady();
@@ -108,6 +111,23 @@ class SoleCopyTest extends RecoveryScenario {
     restoreNodes(newerCopies, 1, 2);
 
     assertThat(readCountWithNewClient()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "MIRROR-F2", message = "the node with the newer copy has joined")
+  void newerCopyOfALostNodeIsNotOverwritten() {
+    processAndWait("second");
+    NodeStorage newerCopy = getNode(1).getStorage().copyFiles();
+    clearNodes1And2();
+    getNode(3).replaceStorage(copies.get(2));
+    getNode(3).forceRecover(Set.of(1, 2));
+    trustAndStartNode3(/* startsUntrusted= */ false);
+    assertThat(readCountWithNewClient()).isOne();
+
+    getNode(1).replaceStorage(newerCopy);
+    startNodes(1, 2);
+
+    assertThat(getNode(1).isReady()).as("the node with the newer copy has joined").isFalse();
   }
 
   private void clearNodes1And2() {

@@ -391,6 +391,9 @@ class StaleCopyTest extends RecoveryScenario {
     getNode(3).losePower();
     getNode(3).trustStorage();
     startNodes(3);
+    getNode(3).losePower();
+    getNode(3).forceRecover(Set.of(1, 2, 4));
+    startNodes(3);
 
     assertThat(cluster.findLeader(0)).as("the partition's leader").isPresent();
     assertThat(readCountWithNewClient()).isOne();
