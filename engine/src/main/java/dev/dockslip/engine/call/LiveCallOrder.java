@@ -19,6 +19,12 @@ final class LiveCallOrder {
   /** The attempts in progress that were taken from the front of the queue. */
   private int oldestCount;
 
+  /** The deferred attempts in progress from the back of their queue, minus those from its front. */
+  private int deferredBalance;
+
+  /** Whether the last deferred attempt to time out was from the back of its queue. */
+  private boolean hasNewestDeferredTimedOut;
+
   LiveCallOrder(ServicePolicy policy) {
     maxOldestCount = Math.ceilDiv(policy.maxConcurrency(), 8);
     minTimeoutCount = Math.ceilDiv(policy.maxConcurrency(), 4);
@@ -29,6 +35,11 @@ final class LiveCallOrder {
     return oldestCount >= maxOldestCount && hasManyTimeouts(nowNanos);
   }
 
+  /** Both ends get equal slots, so the calls at one end can pass while those at the other hang. */
+  boolean prefersNewestDeferred() {
+    return deferredBalance == 0 ? !hasNewestDeferredTimedOut : deferredBalance < 0;
+  }
+
   boolean hasManyTimeouts(long nowNanos) {
     return timeoutTimes.size() == minTimeoutCount
         && nowNanos - timeoutTimes.element() < windowNanos;
@@ -37,9 +48,15 @@ final class LiveCallOrder {
   /** Counts the start of {@code attempt} if {@code count} is 1, and its end if it is -1. */
   void countAttempt(Attempt attempt, int count) {
     oldestCount += attempt.priority == Priority.LIVE && !attempt.wasNewest ? count : 0;
+    if (attempt.priority == Priority.DEFERRED) {
+      deferredBalance += attempt.wasNewest ? count : -count;
+    }
   }
 
-  void recordTimeout(long nowNanos) {
+  void recordTimeout(Attempt attempt, long nowNanos) {
+    if (attempt.priority == Priority.DEFERRED) {
+      hasNewestDeferredTimedOut = attempt.wasNewest;
+    }
     timeoutTimes.add(nowNanos);
     if (timeoutTimes.size() > minTimeoutCount) {
       timeoutTimes.remove();

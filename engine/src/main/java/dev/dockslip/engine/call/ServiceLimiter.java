@@ -49,7 +49,8 @@ final class ServiceLimiter {
           Math.min(
               overallLimit.countFreeSlots(slowSlotCount, nowNanos),
               failingLimit.countFreeSlots(hangingLimit.usedSlotCount, nowNanos));
-      case DEFERRED -> overallLimit.countFreeSlots(0, nowNanos);
+      case DEFERRED ->
+          overallLimit.countFreeSlots(timedOutSlotCount + hangingLimit.usedSlotCount, nowNanos);
       case TIMED_OUT ->
           Math.min(
               overallLimit.countFreeSlots(0, nowNanos),

@@ -315,6 +315,9 @@ final class ServiceQueue {
 
   /** While the limiter probes, the newest calls are at the front of their queues. */
   private boolean prefersNewest(Priority priority, long nowNanos) {
+    if (priority == Priority.DEFERRED) {
+      return liveOrder.prefersNewestDeferred();
+    }
     return priority == Priority.LIVE
         && !limiter.isProbing()
         && (liveOrder.prefersNewest(nowNanos)
@@ -337,10 +340,13 @@ final class ServiceQueue {
       return true;
     }
     Priority priority = call.getPriority();
+    int precedingCount =
+        getDueCalls(Priority.LIVE).size()
+            + (priority == Priority.DEFERRED ? 0 : getDueCalls(Priority.DEFERRED).size());
     return slotReserve.allowsRestrictedAttempt()
         && (!priority.isLikelyToTimeOut()
             || !liveOrder.hasManyTimeouts(nowNanos)
-            || slotReserve.hasSpareSlot(priority, getDueCalls(Priority.LIVE).size()));
+            || slotReserve.hasSpareSlot(priority, precedingCount));
   }
 
   /** Returns the priority whose call starts next, or null if none can. */
@@ -528,7 +534,7 @@ final class ServiceQueue {
             || attempt.priority == Priority.BACKLOG
             || attempt.priority == Priority.DEFERRED)
         && result instanceof AttemptResult.Ambiguous) {
-      liveOrder.recordTimeout(nowNanos);
+      liveOrder.recordTimeout(attempt, nowNanos);
       if (liveOrder.hasManyTimeouts(nowNanos)) {
         deferBurst(call);
       }
@@ -572,20 +578,15 @@ final class ServiceQueue {
     responseBudget.endAttempt(attempt);
   }
 
-  /**
-   * Defers the oldest live calls if they arrived with {@code timedOutCall}. Their order is
-   * reversed, since the last has the least in common with it.
-   */
+  /** Defers the oldest live calls if they arrived with {@code timedOutCall}. */
   private void deferBurst(PendingCall timedOutCall) {
     long burstNanos = timedOutCall.getTimeout().toNanos() / BURST_TIMEOUT_DIVISOR;
     Queue<PendingCall> calls = getDueCalls(Priority.LIVE);
-    List<PendingCall> burst = new ArrayList<>();
     while (!calls.isEmpty()
         && Math.abs(calls.element().submitNanos - timedOutCall.submitNanos) <= burstNanos) {
       calls.element().isDeferred = true;
-      burst.add(calls.remove());
+      enqueueCall(calls.remove());
     }
-    burst.reversed().forEach(this::enqueueCall);
   }
 
   /** The first probe is the newest call, as in {@link #submitCall}. */

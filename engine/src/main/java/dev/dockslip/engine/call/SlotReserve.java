@@ -29,9 +29,9 @@ final class SlotReserve {
   }
 
   /** Returns whether {@code priority} is below its minimum, or would leave the reserve unused. */
-  boolean hasSpareSlot(Priority priority, int waitingLiveCount) {
+  boolean hasSpareSlot(Priority priority, int precedingCount) {
     return usedCountsByPriority.getOrDefault(priority, 0) < minSlotCount
-        || usedCount + waitingLiveCount < maxRestrictedCount;
+        || usedCount + precedingCount < maxRestrictedCount;
   }
 
   /** Counts the start of {@code attempt} if {@code count} is 1, and its end if it is -1. */

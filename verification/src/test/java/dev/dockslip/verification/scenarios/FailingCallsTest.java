@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,6 +89,43 @@ class FailingCallsTest extends SimulatedScenario {
         .as("85th percentile")
         .isLessThan(LATENCY.multipliedBy(2));
     assertThat(latencies.getLast()).isLessThan(paymentPolicy.timeout());
+  }
+
+  /** 48 attempts that time out take four timeouts on 12 slots. */
+  @ParameterizedTest
+  @CsvSource({
+    "16, 16, 16, false, 3",
+    "200, 32, 0, false, 2",
+    "16, 32, 200, false, 3",
+    "48, 200, 0, true, 5"
+  })
+  void healthyCallsWithinABurstDoNotWaitForItsRetries(
+      int leadingCount,
+      int healthyCount,
+      int trailingCount,
+      boolean shuffles,
+      int maxTimeoutCount) {
+    paymentPolicy = ServicePolicy.DEFAULT.withMaxConcurrency(16);
+    startFailingCalls(0, null);
+    services.latency = Duration.ofMillis(5);
+    List<String> requests = new ArrayList<>(Collections.nCopies(leadingCount, "failing"));
+    requests.addAll(Collections.nCopies(healthyCount, "healthy"));
+    requests.addAll(Collections.nCopies(trailingCount, "failing"));
+    if (shuffles) {
+      Collections.shuffle(requests, new SplittableRandom(1));
+    }
+
+    for (int index = 0; index < requests.size(); index++) {
+      var _ = submitEvent("key" + index, requests.get(index));
+    }
+    runFor(paymentPolicy.timeout().multipliedBy(maxTimeoutCount));
+
+    assertThat(
+            services.getAttempts().stream()
+                .filter(attempt -> attempt.request().equals("healthy"))
+                .count())
+        .as("healthy calls that were sent")
+        .isEqualTo(healthyCount);
   }
 
   @ParameterizedTest

@@ -1,0 +1,14 @@
+# THROTTLE-F1: healthy calls of a burst waited for its retries
+
+**Found by** the independent tester of K16's fix. In a batch of 16 hanging, 16 healthy and 16 hanging calls, the healthy ones were
+sent after 68 s instead of 6 s, at a timeout of 2 s.
+
+**Cause.** A regression of that fix. The timeouts lowered the limit to one slot, which `DEFERRED` calls shared with the retries.
+They also started from the last call only.
+
+**Fix.** Retries after timeouts do not count against their limit, and yield to them. They start from both ends of their queue,
+with equal slots for each, and a single probe changes ends after a timeout.
+
+**Test.** `FailingCallsTest.healthyCallsWithinABurstDoNotWaitForItsRetries`.
+
+**Cost.** While deferred calls wait, each queue of such retries has only a sixteenth of the slots.
