@@ -34,5 +34,5 @@ own kind. The tests are `burstThatTimesOutDelaysNoCallAfterItsFirstTimeout` and 
 failure). No order avoids that: a first attempt that will hang looks like any other, `maxConcurrency` is promised to the service, and
 ending attempts early would break `timeout`.
 
-**Cost.** Retries after timeouts get half of the slots, and an outage by timeouts has up to two slow probes beside the
+**Cost.** Retries after timeouts get half of the slots, and an outage by timeouts has up to four slow probes beside the
 new calls' one. While many attempts time out, a backlog drains with three quarters of the slots.

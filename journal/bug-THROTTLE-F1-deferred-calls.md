@@ -7,7 +7,8 @@ sent after 68 s instead of 6 s, at a timeout of 2 s.
 They also started from the last call only.
 
 **Fix.** Retries after timeouts do not count against their limit, and yield to them. They start from both ends of their queue,
-with equal slots for each, and a single probe changes ends after a timeout.
+with equal slots for each, and at least one probe. A single probe that changed ends took longer than before the
+regression if both ends hung.
 
 **Test.** `FailingCallsTest.healthyCallsWithinABurstDoNotWaitForItsRetries`.
 

@@ -49,8 +49,11 @@ final class ServiceLimiter {
           Math.min(
               overallLimit.countFreeSlots(slowSlotCount, nowNanos),
               failingLimit.countFreeSlots(hangingLimit.usedSlotCount, nowNanos));
+      // Each end of that queue has a probe of its own.
       case DEFERRED ->
-          overallLimit.countFreeSlots(timedOutSlotCount + hangingLimit.usedSlotCount, nowNanos);
+          overallLimit.countFreeSlots(
+              timedOutSlotCount + hangingLimit.usedSlotCount + Math.min(1, deferredSlotCount),
+              nowNanos);
       case TIMED_OUT ->
           Math.min(
               overallLimit.countFreeSlots(0, nowNanos),

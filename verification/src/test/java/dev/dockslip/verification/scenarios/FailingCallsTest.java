@@ -95,6 +95,7 @@ class FailingCallsTest extends SimulatedScenario {
   @ParameterizedTest
   @CsvSource({
     "16, 16, 16, false, 3",
+    "32, 16, 16, false, 18",
     "200, 32, 0, false, 2",
     "16, 32, 200, false, 3",
     "48, 200, 0, true, 5"
