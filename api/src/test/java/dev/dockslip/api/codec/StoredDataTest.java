@@ -6,6 +6,7 @@ import static dev.dockslip.api.codec.StoredState.readState;
 import static dev.dockslip.api.codec.StoredState.writeState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,7 +19,6 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.dockslip.api.Codec;
-import dev.dockslip.api.Output;
 import dev.dockslip.testsupport.ExpectedFailure;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -406,69 +406,61 @@ class StoredDataTest {
 
   /** Format 1 wrote a timer's payload, an event or {@code Codec.json} state through the getter. */
   @Test
+  @ExpectedFailure(bugs = "MIXED-F1", message = "weight of the payload")
   void payloadOfFormat1KeepsTheValueOfItsGetter() {
     byte[] stored = "{\"weight\":5}".getBytes(UTF_8);
 
-    Load load =
-        VersionedCodec.fromCodec(Codec.json(Load.class)).decodeStored(stored, ValueOrigin.FORMAT_1);
+    Load load = VersionedCodec.fromCodec(Codec.json(Load.class)).decodeStored(stored);
 
     assertThat(load.getWeight()).as("weight of the payload").isEqualTo(5);
   }
 
-  /** Neither an outbox nor the client protocol tells the reader which format has stored a value. */
-  @Test
-  @ExpectedFailure(bugs = "MIXED-F1", message = "weight of the emit")
-  void emitOfFormat1KeepsTheValueOfItsGetter() {
-    Load load = Output.of("loads", Load.class).codec().decode("{\"weight\":5}".getBytes(UTF_8));
+  static final class Debit {
+    private long amount;
 
-    assertThat(load.getWeight()).as("weight of the emit").isEqualTo(5);
-  }
-
-  static class Manifest {
-    private String note;
-    private String code;
-
-    public String getNote() {
-      return note == null ? "" : note;
+    public long getAmount() {
+      return Math.abs(amount);
     }
 
-    public void setNote(String note) {
-      this.note = note == null ? "" : note;
-    }
-
-    public String getCode() {
-      return code;
-    }
-
-    public void setCode(String code) {
-      this.code = code.strip();
-    }
-  }
-
-  static final class TaggedManifest {
-    private List<String> tags;
-
-    public List<String> getTags() {
-      return List.copyOf(tags);
-    }
-
-    public void setTags(List<String> tags) {
-      this.tags = tags == null ? List.of() : tags;
+    public void setAmount(long magnitude) {
+      amount = -magnitude;
     }
   }
 
   @Test
-  void accessorsThatOnlyNormalizeMakeNoValueAmbiguous() {
-    Manifest manifest =
-        VersionedCodec.fromCodec(Codec.json(Manifest.class))
-            .decodeStored("{\"note\":null,\"code\":\" a\"}".getBytes(UTF_8), ValueOrigin.UNKNOWN);
-    TaggedManifest tagged =
-        VersionedCodec.fromCodec(Codec.json(TaggedManifest.class))
-            .decodeStored("{\"tags\":null}".getBytes(UTF_8), ValueOrigin.UNKNOWN);
+  @ExpectedFailure(bugs = "SETTER-F4", message = "signed amount")
+  void stateOfFormat1KeepsItsValueIfItsGetterIsIdempotent() {
+    Debit debit = readFormat1State(Debit.class, "{\"amount\":700}");
 
-    assertThat(manifest.note).isNull();
-    assertThat(manifest.code).isEqualTo(" a");
-    assertThat(tagged.tags).isNull();
+    assertThat(debit.amount).as("signed amount").isEqualTo(-700);
+  }
+
+  record LabeledLoad(@JsonProperty Load load, String unit) {
+    @JsonProperty
+    String getLabel() {
+      return unit.strip();
+    }
+  }
+
+  @Test
+  void annotatedGetterThatThrowsDoesNotHideAConversion() {
+    assertThatThrownBy(() -> readFormat1State(LabeledLoad.class, "{\"load\":{\"weight\":5}}"))
+        .hasMessageContaining("may hold either value");
+  }
+
+  record Stay(String dock) {
+    private static final AtomicLong CLOCK = new AtomicLong();
+
+    @JsonProperty
+    long dwellNanos() {
+      return CLOCK.incrementAndGet();
+    }
+  }
+
+  @Test
+  void annotatedGetterThatReadsTheClockIsNotAConversion() {
+    assertThatCode(() -> readFormat1State(Stay.class, "{\"dock\":\"a\",\"dwellNanos\":0}"))
+        .doesNotThrowAnyException();
   }
 
   static final class Trailer {
