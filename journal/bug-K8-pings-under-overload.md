@@ -14,6 +14,8 @@ Times are from the machine's clock. Each cell has the cancelled timers that fire
 | Computes for 0.5 ms, events of 4 kB | 270; 2.2 s | not measured | not measured |
 
 The runs of trivial handlers with 5.8, 3.4 and 2.0 s had 17, 13 and 8 unplanned elections, at load averages of 80 to 185 on 32 cores.
+The last run with 20 µs had 38 unplanned elections. In it, a timer behind its key's input was 49.6 s late, against 7.2 s at `8b480d4`, and a call's
+result waited 80 s. That was not traced. By the code, a new leader finds such keys only by scanning all runnable ones.
 
 **Cause.** Of the 403 firings at `8b480d4` and with trivial handlers, 385 came at the deadline of 3 s for an announced ping, or later. The other 18
 came earlier, probably because their announcement was late. A producer's buffer is bounded in bytes: its 500,000 inputs took 5 to 22 s to pass. With
