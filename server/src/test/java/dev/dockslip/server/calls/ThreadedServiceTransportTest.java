@@ -23,6 +23,8 @@ import dev.dockslip.engine.spi.AttemptResult.NotProcessed;
 import dev.dockslip.engine.spi.AttemptResult.Refused;
 import dev.dockslip.engine.spi.ResponseReceiver;
 import dev.dockslip.protocol.Limits;
+import dev.dockslip.testsupport.ExpectedFailure;
+import io.netty.util.internal.PlatformDependent;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.management.ManagementFactory;
@@ -266,6 +268,30 @@ class ThreadedServiceTransportTest {
     assertThat(readUnsentReason(sendAttempt("id", "")))
         .isEqualTo("cannot create the headers: java.lang.NoClassDefFoundError");
     assertThat(exchanges).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "REPLIES-F3", message = "result of the first attempt")
+  void checkedExceptionFromAHeaderSupplierLeavesTheCallUnsent() throws IOException {
+    AtomicBoolean isFirstAttempt = new AtomicBoolean(true);
+    bindService(
+        new ServiceEndpoint.Http(
+            startServer(ThreadedServiceTransportTest::echoRequest),
+            () -> {
+              if (isFirstAttempt.getAndSet(false)) {
+                PlatformDependent.throwException(new IOException("secret"));
+              }
+              return Map.of();
+            }),
+        LONG_TIMEOUT);
+
+    var firstResult = startAttempt("first", "");
+    // One thread starts a service's attempts in order, so the first has failed by this response.
+    assertThat(sendAttempt("second", "")).isInstanceOf(Definite.class);
+
+    assertThat(firstResult).as("result of the first attempt").isDone();
+    assertThat(readUnsentReason(firstResult.join()))
+        .isEqualTo("cannot create the headers: java.io.IOException");
   }
 
   @Test

@@ -261,7 +261,7 @@ class BackpressureTest extends SimulatedScenario {
 
   @Test
   void smallReadIsAnsweredWhileLargeReadsFillTheMemoryForResponses() {
-    assertThat(readBehindLargeReads("small"))
+    assertThat(readBehindLargeReads(createKeyRead("small")))
         .as("answered reads")
         .containsExactly(true, false, false, true);
   }
@@ -269,11 +269,28 @@ class BackpressureTest extends SimulatedScenario {
   @Test
   @ExpectedFailure(bugs = "K16", message = "the last read is answered")
   void largeReadIsAnsweredWhileLargeReadsFillTheMemoryForResponses() {
-    assertThat(readBehindLargeReads("large").getLast()).as("the last read is answered").isTrue();
+    assertThat(readBehindLargeReads(createKeyRead("large")).getLast())
+        .as("the last read is answered")
+        .isTrue();
   }
 
-  /** Returns whether each of three large reads, and one of {@code lastKey}, is answered. */
-  private List<Boolean> readBehindLargeReads(String lastKey) {
+  @Test
+  @ExpectedFailure(bugs = "REPLIES-F4", message = "the small listing is answered")
+  void smallListingIsAnsweredWhileLargeReadsFillTheMemoryForResponses() {
+    Request listing = new Request.ListOpenCalls(0, 0, new byte[0]);
+
+    boolean isAnswered = readBehindLargeReads(listing).getLast();
+
+    connectToLeader().exchangeRequest(listing, Response.OpenCalls.class);
+    assertThat(isAnswered).as("the small listing is answered").isTrue();
+  }
+
+  private static Request createKeyRead(String key) {
+    return new Request.ReadKey(0, ITEMS.name(), key, "text");
+  }
+
+  /** Returns whether each of three large reads, and {@code lastRequest}, is answered. */
+  private List<Boolean> readBehindLargeReads(Request lastRequest) {
     nodeSettings = nodeSettings.withMaxBufferBytes(4 << 20);
     ValueState<String> text = ValueState.of("text", String.class);
     eventHandler = (context, event) -> context.state(text).set(event);
@@ -282,15 +299,17 @@ class BackpressureTest extends SimulatedScenario {
     processEvent("small", "text");
     RawConnection connection = connectToLeader();
 
+    Request largeRead = createKeyRead("large");
     List<Long> requestIds =
-        Stream.of("large", "large", "large", lastKey)
-            .map(
-                key ->
-                    connection.sendRequest(new Request.ReadKey(0, ITEMS.name(), key, text.name())))
+        Stream.of(largeRead, largeRead, largeRead, lastRequest)
+            .map(connection::sendRequest)
             .toList();
 
     return requestIds.stream()
-        .map(id -> connection.awaitResponse(id) instanceof Response.KeyState)
+        .map(connection::awaitResponse)
+        .map(
+            response ->
+                response instanceof Response.KeyState || response instanceof Response.OpenCalls)
         .toList();
   }
 

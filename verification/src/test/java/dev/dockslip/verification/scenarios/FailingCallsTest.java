@@ -106,6 +106,27 @@ class FailingCallsTest extends SimulatedScenario {
       int trailingCount,
       boolean shuffles,
       int maxTimeoutCount) {
+    assertHealthyCallsOfBurstAreSent(
+        leadingCount, healthyCount, trailingCount, shuffles, maxTimeoutCount);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "THROTTLE-F1", message = "healthy calls that were sent")
+  void healthyCallsWithinABurstAreSentWithinFourTimeouts() {
+    assertHealthyCallsOfBurstAreSent(
+        /* leadingCount= */ 32,
+        /* healthyCount= */ 16,
+        /* trailingCount= */ 16,
+        /* shuffles= */ false,
+        /* maxTimeoutCount= */ 4);
+  }
+
+  private void assertHealthyCallsOfBurstAreSent(
+      int leadingCount,
+      int healthyCount,
+      int trailingCount,
+      boolean shuffles,
+      int maxTimeoutCount) {
     paymentPolicy = ServicePolicy.DEFAULT.withMaxConcurrency(16);
     startFailingCalls(0, null);
     services.latency = Duration.ofMillis(5);
@@ -201,6 +222,44 @@ class FailingCallsTest extends SimulatedScenario {
     assertThat(readKey("failing900").openCalls()).isEmpty();
     failingKeys.clear();
     pollUntil("all calls have ended", () -> readPartitionStatus().backlogBytes() == 0);
+  }
+
+  @Test
+  void largeFailingCallsWithinTheWindowDelayNoOtherCalls() {
+    assertHealthyCallOvertakesLargeFailingCalls(/* failingCount= */ 100);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "THROTTLE-F3", message = "longest latency")
+  void largeFailingCallsBeyondTheWindowDelayNoOtherCalls() {
+    assertHealthyCallOvertakesLargeFailingCalls(/* failingCount= */ 400);
+  }
+
+  private void assertHealthyCallOvertakesLargeFailingCalls(int failingCount) {
+    String largeRequest = "x".repeat(50_000);
+    Map<String, Integer> failureCounts = new HashMap<>();
+    services.responder =
+        attempt -> {
+          if (attempt.request().equals("healthy")) {
+            return RecordingServices.answerWithIndex(attempt);
+          }
+          failureCounts.merge(attempt.callId(), 1, Integer::sum);
+          return RecordingServices.UNAVAILABLE;
+        };
+    eventHandler =
+        (context, event) ->
+            context.call("hold", PAYMENTS, event.equals("healthy") ? event : largeRequest);
+    startCluster();
+    for (String key : createNames("failing", failingCount)) {
+      var _ = submitEvent(key, "failing");
+    }
+    waitUntil(
+        "100 calls have failed over three times",
+        () -> failureCounts.values().stream().filter(count -> count > 3).count() >= 100);
+
+    assertThat(measureHealthyCalls("first", Duration.ofMillis(10)).getLast())
+        .as("longest latency")
+        .isLessThan(Duration.ofSeconds(5));
   }
 
   @Test

@@ -318,8 +318,13 @@ abstract class SimulatedScenario {
   }
 
   DockslipClient connectClient(SimulatedClient process, List<String> addresses) {
+    return connectClient(process, addresses, ClientSettings.DEFAULTS);
+  }
+
+  DockslipClient connectClient(
+      SimulatedClient process, List<String> addresses, ClientSettings settings) {
     CompletableFuture<DockslipClient> connected = new CompletableFuture<>();
-    process.connect(addresses, ClientSettings.DEFAULTS, connected::complete);
+    process.connect(addresses, settings, connected::complete);
     return awaitResult(connected);
   }
 

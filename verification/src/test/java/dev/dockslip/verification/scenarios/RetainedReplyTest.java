@@ -1,0 +1,84 @@
+package dev.dockslip.verification.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.client.ClientSettings;
+import dev.dockslip.client.Producer;
+import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.client.Submission;
+import dev.dockslip.testsupport.ExpectedFailure;
+import dev.dockslip.verification.simulation.kernel.SimulatedClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Reads of large retained replies, with the request timeout of retried HTTP batches. */
+class RetainedReplyTest extends SimulatedScenario {
+  private static final int EVENT_COUNT = 24;
+  private static final Duration COMMIT_LATENCY = Duration.ofMillis(50);
+
+  private List<Producer> sources = List.of();
+  private int replyCount;
+
+  @BeforeEach
+  void storeReplies() {
+    partitionCount = 8;
+    nodeSettings = nodeSettings.withMaxBufferBytes(2 << 20);
+    String reply = "x".repeat(100_000);
+    eventHandler = (context, event) -> context.reply(event.equals("large") ? reply : event);
+    startCluster();
+    waitUntilNewestFormat();
+    client =
+        connectClient(
+            new SimulatedClient(cluster, "http"),
+            cluster.getClientAddresses(),
+            ClientSettings.DEFAULTS.withRequestTimeout(Duration.ofSeconds(5)));
+    sources = createNames("source", 30).stream().map(this::submitBatchAndReopen).toList();
+    delayResponses();
+  }
+
+  @Test
+  void consecutiveReadsComplete() {
+    sources.forEach(source -> awaitResult(readReplies(source)));
+
+    assertThat(replyCount).isEqualTo(sources.size() * EVENT_COUNT);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bugs = "REPLIES-F1",
+      type = CompletionException.class,
+      message = "ListFailedInputs.*did not succeed.*unsent responses")
+  void concurrentReadsComplete() {
+    var reads = sources.stream().map(this::readReplies).toList();
+    reads.forEach(this::awaitResult);
+
+    assertThat(replyCount).isEqualTo(sources.size() * EVENT_COUNT);
+  }
+
+  private Producer submitBatchAndReopen(String name) {
+    ProducerSettings settings = ProducerSettings.named(name).withRetainedReplies();
+    Producer source = openProducer(settings);
+    for (String key : createNames("key", EVENT_COUNT)) {
+      awaitResult(source.trySubmit(Submission.of(ITEMS, key, "large")).orElseThrow());
+    }
+    awaitResult(source.closeAsync());
+    return openProducer(settings);
+  }
+
+  private CompletableFuture<Void> readReplies(Producer source) {
+    return source.readEarlierReplies(1, EVENT_COUNT, (_, _) -> replyCount++);
+  }
+
+  /** Responses cost no virtual time, so pending commits make them occupy memory instead. */
+  private void delayResponses() {
+    cluster.getNodes().forEach(node -> node.stallDisk(COMMIT_LATENCY.toNanos()));
+    for (String key : createNames("key", EVENT_COUNT)) {
+      var _ = submitEvent(key, "small");
+    }
+    simulator.schedule(COMMIT_LATENCY.toNanos(), this::delayResponses);
+  }
+}
