@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.api.CallOutcomeUnknownException;
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.time.Instant;
@@ -40,6 +41,55 @@ class ShutdownDeadlineTest extends SimulatedScenario {
     cluster.getNodes().forEach(node -> node.stallDisk(TimeUnit.MINUTES.toNanos(1)));
 
     assertThat(shutDownNodes(cluster.getNodes(), () -> {})).isLessThan(TIMEOUT.plusSeconds(4));
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "SHUTDOWN-F1", message = "\"unknown\"")
+  void followersWaitForALeaderWhoseFirstReportIsDelayed() {
+    startCallsWithLargeResponses();
+    String leaderHost = findLeader().getHost();
+    List<SimulatedNode> followers = findFollowers();
+    List<SimulatedNode> nodes = cluster.getNodes();
+
+    // The reports arrive only after a server's first poll, at 100 ms.
+    followers.forEach(node -> cluster.getNetwork().blockLink(leaderHost, node.getHost()));
+    nodes.forEach(SimulatedNode::startHandover);
+    runFor(Duration.ofMillis(100));
+    nodes.stream().filter(SimulatedNode::isShutdownComplete).forEach(SimulatedNode::kill);
+    runFor(Duration.ofMillis(10));
+    followers.forEach(node -> cluster.getNetwork().unblockLink(leaderHost, node.getHost()));
+    var _ = shutDownNodes(nodes, () -> {});
+    nodes.forEach(SimulatedNode::start);
+
+    assertEmitsOfEach(KEYS, "answered");
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "SHUTDOWN-F3", message = "first node is running after its deadline")
+  void laterShutdownsOfPeersDoNotExtendTheDeadline() {
+    partitionCount = 3;
+    paymentPolicy = ServicePolicy.DEFAULT.withTimeout(Duration.ofSeconds(10));
+    textPolicy = paymentPolicy;
+    services.latency = Duration.ofSeconds(9);
+    eventHandler = (context, event) -> context.emit(LOG, context.call("hold", PAYMENTS, event));
+    startCluster();
+    runFor(Duration.ofSeconds(30));
+    SimulatedNode firstNode = cluster.getNodes().getFirst();
+
+    // The first node's deadline is 13 s. The second shutdown starts after 7 s.
+    for (SimulatedNode node : cluster.getNodes().subList(0, 2)) {
+      for (String key : createNames(node.getHost(), 30)) {
+        var _ = submitEvent(key, "event");
+      }
+      runFor(Duration.ofMillis(500));
+      node.startHandover();
+      runFor(Duration.ofMillis(6_500));
+    }
+    runFor(Duration.ofMillis(500));
+
+    assertThat(firstNode.isShutdownComplete() || firstNode.hasShutdownTimedOut())
+        .withFailMessage("The first node is running after its deadline of 13 s")
+        .isTrue();
   }
 
   private void startCallsWithLargeResponses() {
