@@ -21,6 +21,7 @@ import dev.dockslip.client.Submission;
 import dev.dockslip.server.ScriptedCluster;
 import dev.dockslip.server.Step;
 import dev.dockslip.server.http.RawHttp;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -513,6 +514,24 @@ class HttpApiTest {
     JsonNode result = selectNode().submitBatch("producer=retried-reply", line).expectStatus(200);
 
     assertThat(result.findValues("reply")).as("replies of the retry").hasSize(1);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "REPLIES-F6", message = "outcomes of the retry")
+  void retriedBatchListsItsWaitingEvent() {
+    String path = "/v1/keys/script/retried-waiting";
+    String line = createLine(1, "retried-waiting", RECORD.with("x"));
+    selectNode().post(path + "/pause", "").expectStatus(200);
+    selectNode()
+        .submitBatch("producer=retried-waiting&acknowledgement=accepted", line)
+        .expectStatus(200);
+
+    JsonNode result = selectNode().submitBatch("producer=retried-waiting", line).expectStatus(200);
+
+    selectNode().post(path + "/retry", "").expectStatus(200);
+    assertThat(result.get("results").findValuesAsString("outcome"))
+        .as("outcomes of the retry")
+        .containsExactly("accepted");
   }
 
   @Test

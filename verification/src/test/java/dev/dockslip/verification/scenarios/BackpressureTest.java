@@ -275,7 +275,7 @@ class BackpressureTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "REPLIES-F4", message = "the small listing is answered")
+  @ExpectedFailure(bugs = "REPLIES-F5", message = "the small listing is answered")
   void smallListingIsAnsweredWhileLargeReadsFillTheMemoryForResponses() {
     Request listing = new Request.ListOpenCalls(0, 0, new byte[0]);
 

@@ -16,6 +16,7 @@ import dev.dockslip.api.ValueState;
 import dev.dockslip.client.Outcome;
 import dev.dockslip.client.Submission;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -301,6 +302,30 @@ class BadHandlerTest extends SimulatedScenario {
 
     assertEmits("key", "valid");
     assertThat(awaitResult(client.getAdmin().listDeadLetters(10))).hasSameSizeAs(payloads);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "REPLIES-F3", type = IOException.class, message = "malformed event")
+  void checkedExceptionOfAnEventCodecDoesNotPauseTheKey() {
+    KeyType<String> keyType =
+        new KeyType<>(
+            "checked",
+            Codec.of(
+                Codec.utf8()::encode,
+                _ -> {
+                  throwUnchecked(new IOException("malformed event"));
+                  return "";
+                }));
+    application.addKeyType(keyType, SimulatedScenario::countAndEmit);
+    startCluster();
+
+    var outcome = producer.trySubmit(Submission.of(keyType, "key", "event")).orElseThrow();
+    runFor(Duration.ofMinutes(1));
+
+    assertThat(awaitResult(client.getStateReader().readKey(keyType.name(), "key")).paused())
+        .as("the key is paused")
+        .isFalse();
+    assertThat(awaitResult(outcome).status()).isEqualTo(Outcome.Status.FAILED);
   }
 
   @Test

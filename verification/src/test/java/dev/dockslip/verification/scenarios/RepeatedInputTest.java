@@ -8,6 +8,7 @@ import dev.dockslip.client.Outcome;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -145,6 +146,28 @@ class RepeatedInputTest extends SimulatedScenario {
 
     assertThat(positions)
         .containsExactlyElementsOf(LongStream.rangeClosed(2, eventCount).boxed().toList());
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "REPLIES-F1", message = "reply of the previous minute")
+  void expiryOfOldRepliesKeepsRecentOnes() {
+    eventHandler = (context, event) -> context.reply(Codec.utf8(), event);
+    startCluster();
+    waitUntilNewestFormat();
+    ProducerSettings settings = ProducerSettings.named("source").withRetainedReplies();
+    Producer source = openProducer(settings);
+
+    for (long minute = 1; minute <= 25; minute++) {
+      awaitResult(source.trySubmit(EVENT.withPosition(minute)).orElseThrow());
+      awaitResult(source.closeAsync());
+      runFor(Duration.ofMinutes(1));
+
+      source = openProducer(settings);
+      List<Long> positions = new ArrayList<>();
+      awaitResult(
+          source.readEarlierReplies(minute, minute, (_, position) -> positions.add(position)));
+      assertThat(positions).as("reply of the previous minute").containsExactly(minute);
+    }
   }
 
   @Test

@@ -49,7 +49,7 @@ class RetainedReplyTest extends SimulatedScenario {
 
   @Test
   @ExpectedFailure(
-      bugs = "REPLIES-F1",
+      bugs = "REPLIES-F4",
       type = CompletionException.class,
       message = "ListFailedInputs.*did not succeed.*unsent responses")
   void concurrentReadsComplete() {

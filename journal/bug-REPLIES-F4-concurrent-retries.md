@@ -1,4 +1,4 @@
-# REPLIES-F1: concurrent retries of batches with large replies time out (open)
+# REPLIES-F4: concurrent retries of batches with large replies time out (open)
 
 **Found by** the independent tester of retained replies. Thirty producers each repeated a batch with 200 replies of 100 KB. In
 60 s, 188 attempts got status 504 and 4 succeeded. Fetches timed out too.

@@ -1,4 +1,4 @@
-# REPLIES-F4: stalled readers delay small fetches and listings (open)
+# REPLIES-F5: stalled readers delay small fetches and listings (open)
 
 **Found by** the independent tester of retained replies. While HTTP readers of a large map stalled, small fetches and listings
 failed. This is a remainder of K16.
