@@ -253,7 +253,7 @@ public final class InvocationContext implements Context {
   private static <E> E decodeEvent(KeyType<E> keyType, byte[] payload) {
     try {
       return keyType.eventCodec().decode(payload);
-    } catch (RuntimeException exception) {
+    } catch (Exception exception) {
       throw new TerminalException("the event cannot be decoded: " + exception, exception);
     }
   }
@@ -306,7 +306,7 @@ public final class InvocationContext implements Context {
             .previewSink()
             .publishPreview(
                 new Response.Preview(output.name(), keyId.getKeyType(), keyId.getKey(), payload));
-      } catch (RuntimeException exception) {
+      } catch (Exception exception) {
         LoggerFactory.getLogger(InvocationContext.class)
             .debug("Dropped a preview of key {}", keyId, exception);
       }

@@ -63,7 +63,7 @@ final class DecodedEvents implements OptionalTask {
     Application.KeyTypeBinding<?> binding = application.keyTypes().get(input.keyType());
     try {
       return binding == null ? null : binding.keyType().eventCodec().decode(input.payload());
-    } catch (RuntimeException | StackOverflowError _) {
+    } catch (Exception | StackOverflowError _) {
       return null;
     }
   }

@@ -84,7 +84,7 @@ final class InputResultRows {
         createKey(producer, producer.deletedPosition + 1),
         (key, value) -> {
           long position = new ByteReader(key, prefix.length, Long.BYTES).readLong();
-          if (position > producer.settledPosition) {
+          if (position > producer.getReleasedPosition()) {
             return false;
           }
           page.add(new StoredResult(position, new ByteReader(value).readEnum(STATUSES)));
@@ -96,7 +96,7 @@ final class InputResultRows {
       }
     }
     producer.deletedPosition =
-        page.size() < maxRowCount ? producer.settledPosition : page.getLast().position();
+        page.size() < maxRowCount ? producer.getReleasedPosition() : page.getLast().position();
   }
 
   private static InputResult decodeResult(long position, byte[] value) {

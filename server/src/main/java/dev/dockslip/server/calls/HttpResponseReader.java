@@ -63,7 +63,7 @@ final class HttpResponseReader {
                   + " bytes without a Content-Length; see ResponseClassifier.isBodyComplete");
     } catch (IOException exception) {
       return createAmbiguousResult(String.valueOf(exception.getMessage()));
-    } catch (RuntimeException | Error exception) {
+    } catch (Exception | Error exception) {
       // The message may quote the response, which may echo the request's credentials.
       return createAmbiguousResult("the classifier threw " + exception.getClass().getName());
     }

@@ -87,7 +87,7 @@ final class HttpServiceClient {
     FullHttpRequest request;
     try {
       request = createRequest(callId, body, traceContext);
-    } catch (RuntimeException | Error exception) {
+    } catch (Exception | Error exception) {
       // The message may quote a credential, and the reason is logged and journaled.
       callback.accept(
           new AttemptResult.NotProcessed(

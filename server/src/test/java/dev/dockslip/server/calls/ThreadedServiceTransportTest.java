@@ -23,7 +23,6 @@ import dev.dockslip.engine.spi.AttemptResult.NotProcessed;
 import dev.dockslip.engine.spi.AttemptResult.Refused;
 import dev.dockslip.engine.spi.ResponseReceiver;
 import dev.dockslip.protocol.Limits;
-import dev.dockslip.testsupport.ExpectedFailure;
 import io.netty.util.internal.PlatformDependent;
 import java.io.IOException;
 import java.io.InputStream;
@@ -271,7 +270,6 @@ class ThreadedServiceTransportTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "REPLIES-F3", message = "result of the first attempt")
   void checkedExceptionFromAHeaderSupplierLeavesTheCallUnsent() throws IOException {
     AtomicBoolean isFirstAttempt = new AtomicBoolean(true);
     bindService(

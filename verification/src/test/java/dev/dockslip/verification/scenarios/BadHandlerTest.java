@@ -16,7 +16,6 @@ import dev.dockslip.api.ValueState;
 import dev.dockslip.client.Outcome;
 import dev.dockslip.client.Submission;
 import dev.dockslip.protocol.message.Response;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -305,7 +304,6 @@ class BadHandlerTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "REPLIES-F3", type = IOException.class, message = "malformed event")
   void checkedExceptionOfAnEventCodecDoesNotPauseTheKey() {
     KeyType<String> keyType =
         new KeyType<>(

@@ -8,7 +8,6 @@ import dev.dockslip.client.Outcome;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -149,7 +148,6 @@ class RepeatedInputTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "REPLIES-F1", message = "reply of the previous minute")
   void expiryOfOldRepliesKeepsRecentOnes() {
     eventHandler = (context, event) -> context.reply(Codec.utf8(), event);
     startCluster();
