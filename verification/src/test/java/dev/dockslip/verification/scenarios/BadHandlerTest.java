@@ -304,6 +304,29 @@ class BadHandlerTest extends SimulatedScenario {
   }
 
   @Test
+  void checkedExceptionOfAnEventCodecDoesNotPauseTheKey() {
+    KeyType<String> keyType =
+        new KeyType<>(
+            "checked",
+            Codec.of(
+                Codec.utf8()::encode,
+                _ -> {
+                  throwUnchecked(new IOException("malformed event"));
+                  return "";
+                }));
+    application.addKeyType(keyType, SimulatedScenario::countAndEmit);
+    startCluster();
+
+    var outcome = producer.trySubmit(Submission.of(keyType, "key", "event")).orElseThrow();
+    runFor(Duration.ofMinutes(1));
+
+    assertThat(awaitResult(client.getStateReader().readKey(keyType.name(), "key")).paused())
+        .as("the key is paused")
+        .isFalse();
+    assertThat(awaitResult(outcome).status()).isEqualTo(Outcome.Status.FAILED);
+  }
+
+  @Test
   void undecodableStatePausesTheKeyEvenIfTheHandlerResetsIt() {
     eventHandler =
         (context, event) -> context.state(new ValueState<>(COUNT.name(), Codec.utf8())).set(event);

@@ -148,6 +148,27 @@ class RepeatedInputTest extends SimulatedScenario {
   }
 
   @Test
+  void expiryOfOldRepliesKeepsRecentOnes() {
+    eventHandler = (context, event) -> context.reply(Codec.utf8(), event);
+    startCluster();
+    waitUntilNewestFormat();
+    ProducerSettings settings = ProducerSettings.named("source").withRetainedReplies();
+    Producer source = openProducer(settings);
+
+    for (long minute = 1; minute <= 25; minute++) {
+      awaitResult(source.trySubmit(EVENT.withPosition(minute)).orElseThrow());
+      awaitResult(source.closeAsync());
+      runFor(Duration.ofMinutes(1));
+
+      source = openProducer(settings);
+      List<Long> positions = new ArrayList<>();
+      awaitResult(
+          source.readEarlierReplies(minute, minute, (_, position) -> positions.add(position)));
+      assertThat(positions).as("reply of the previous minute").containsExactly(minute);
+    }
+  }
+
+  @Test
   void retainedRepliesOutlastAFailoverAndThenExpire() {
     eventHandler = (context, event) -> context.reply(Codec.utf8(), event);
     startCluster();
