@@ -17,6 +17,15 @@ The runs of trivial handlers with 5.8, 3.4 and 2.0 s had 17, 13 and 8 unplanned 
 The last run with 20 µs had 38 unplanned elections. In it, a timer behind its key's input was 49.6 s late, against 7.2 s at `8b480d4`, and a call's
 result waited 80 s. That was not traced. By the code, a new leader finds such keys only by scanning all runnable ones.
 
+Three more pairs with 20 µs ran at the same time, on five cores each. They did not repeat the 49.6 s, and show no improvement either.
+In the first pair, both clusters began their elections in the same second, which points to the shared host.
+
+| measure | `8b480d4` | `9d7659a`, and a fourth run beside the third pair |
+| --- | --- | --- |
+| Cancelled timers that fired | 28, 0, 36 | 36, 2, 11; 1 |
+| Latest idle timer, s | 8.9, 0.8, 6.7 | 6.4, 2.5, 7.9; 15.3 |
+| Unplanned elections | 17, 2, 18 | 17, 5, 28; 24 |
+
 **Cause.** Of the 403 firings at `8b480d4` and with trivial handlers, 385 came at the deadline of 3 s for an announced ping, or later. The other 18
 came earlier, probably because their announcement was late. A producer's buffer is bounded in bytes: its 500,000 inputs took 5 to 22 s to pass. With
 events of 4 kB, pings took up to 83 s, probably because the spill had used up its space.
