@@ -14,6 +14,8 @@ import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.protocol.message.PermitMessage;
 import dev.dockslip.protocol.transport.EventLoop;
+import dev.dockslip.testsupport.ExpectedFailure;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -392,6 +394,32 @@ class ServiceQueueTest {
   }
 
   @Test
+  @ExpectedFailure(bugs = "CI-F4", message = "ended leadership is collected")
+  void recentCommitDoesNotRetainAnEndedLeadership() {
+    WeakReference<CallOwner> owner = commitCallOfNewOwner();
+
+    isLeading = false;
+    advanceClock(10);
+
+    System.gc();
+    assertThat(owner.refersTo(null)).as("the ended leadership is collected").isTrue();
+    assertThat(queue.hasRecentCommit()).isTrue();
+    advanceClock(3_000);
+    assertThat(queue.hasRecentCommit()).isFalse();
+  }
+
+  private WeakReference<CallOwner> commitCallOfNewOwner() {
+    CallOwner owner = new Host();
+    automaticAnswer = new AttemptResult.Definite(0, new byte[1]);
+    PendingCall call = submitCall(owner, "live", false);
+    advanceClock(10);
+    call.markResultCommitted();
+    advanceClock(10);
+    attempts.clear();
+    return new WeakReference<>(owner);
+  }
+
+  @Test
   void renewedPermitsCountAgainstTheRateAndPrecedeNewAttempts() {
     queue = createQueue(POLICY.withTimeout(Duration.ofSeconds(30)).withMaxRatePerSecond(20));
     submitCalls(200, false);
@@ -446,9 +474,13 @@ class ServiceQueueTest {
   }
 
   private PendingCall submitCall(String callId, boolean isBacklog) {
+    return submitCall(host, callId, isBacklog);
+  }
+
+  private PendingCall submitCall(CallOwner owner, String callId, boolean isBacklog) {
     CallRequest request = new CallRequest(callId, "name", "service", new byte[0]);
     PendingCall call =
-        new PendingCall(host, service, request, null, DEADLINE_MILLIS, isBacklog, results::add);
+        new PendingCall(owner, service, request, null, DEADLINE_MILLIS, isBacklog, results::add);
     queue.submitCall(call);
     return call;
   }
