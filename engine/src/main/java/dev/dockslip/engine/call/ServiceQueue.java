@@ -102,8 +102,13 @@ final class ServiceQueue {
                   ? Long.signum(first.endNanos - second.endNanos)
                   : Long.compare(first.sequence, second.sequence));
 
-  /** When each owner has last committed a result, if that was recent. */
+  /**
+   * When each leading owner has last committed a result, if that was recent. An ended leadership is
+   * removed at once, because it retains its term's rows.
+   */
   private final Map<CallOwner, Long> commitTimesByOwner = new HashMap<>();
+
+  private long lastCommitNanos;
 
   private final ResponseBudget responseBudget;
   private long sentCount;
@@ -137,6 +142,7 @@ final class ServiceQueue {
     sweepNanos = eventLoop.getNanoTime();
     nextWarningNanos = sweepNanos;
     tickNanos = sweepNanos;
+    lastCommitNanos = sweepNanos - MAX_COMMIT_INTERVAL_NANOS;
   }
 
   void submitCall(PendingCall call) {
@@ -173,7 +179,7 @@ final class ServiceQueue {
   }
 
   boolean hasRecentCommit() {
-    return !commitTimesByOwner.isEmpty();
+    return eventLoop.getNanoTime() - lastCommitNanos < MAX_COMMIT_INTERVAL_NANOS;
   }
 
   /**
@@ -201,8 +207,13 @@ final class ServiceQueue {
       pacer.resetDrainRate();
     }
     expireAttempts(nowNanos);
+    responseBudget.releaseResults(
+        owner -> {
+          lastCommitNanos = nowNanos;
+          commitTimesByOwner.put(owner, nowNanos);
+        });
     commitTimesByOwner.values().removeIf(nanos -> nowNanos - nanos >= MAX_COMMIT_INTERVAL_NANOS);
-    responseBudget.releaseResults(owner -> commitTimesByOwner.put(owner, nowNanos));
+    commitTimesByOwner.keySet().removeIf(owner -> !owner.isLeading());
     responseBudget.grantMemory(this::restartTimeout);
     while (!delayedCalls.isEmpty() && nowNanos - delayedCalls.element().nextAttemptNanos >= 0) {
       enqueueCall(delayedCalls.remove());

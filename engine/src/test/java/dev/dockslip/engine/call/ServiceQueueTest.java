@@ -14,7 +14,6 @@ import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.protocol.message.PermitMessage;
 import dev.dockslip.protocol.transport.EventLoop;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -394,7 +393,6 @@ class ServiceQueueTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CI-F4", message = "ended leadership is collected")
   void recentCommitDoesNotRetainAnEndedLeadership() {
     WeakReference<CallOwner> owner = commitCallOfNewOwner();
 
