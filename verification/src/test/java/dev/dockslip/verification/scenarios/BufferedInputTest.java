@@ -15,6 +15,7 @@ import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
 import dev.dockslip.verification.simulation.kernel.SimulatedWorkerScheduler;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -119,6 +120,50 @@ class BufferedInputTest extends SimulatedScenario {
 
     failOver();
     awaitProcessed(List.of(outcome));
+
+    assertThat(latenessByKey).as("timers that fired").isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "K1", message = "lateness of the latest timer")
+  void newLeaderRunsTheKeysOfBlockedTimersAheadOfTheBacklog() {
+    // A scan of the runnable keys reaches long names last.
+    List<String> keys = createNames("with-blocked-timer", 300);
+    armTimers(keys.toArray(String[]::new));
+    submitBacklog();
+    for (int index = 0; index < 3; index++) {
+      for (String key : keys) {
+        var _ = submitEvent(key, "work");
+      }
+    }
+    waitUntil("a timer fires", () -> !latenessByKey.isEmpty());
+
+    failOver();
+    latenessByKey.clear();
+    dueTime = getTrueTime();
+    runFor(Duration.ofSeconds(40));
+
+    assertThat(latenessByKey).hasSizeGreaterThan(keys.size() / 2);
+    assertThat(Collections.max(latenessByKey.values()))
+        .as("lateness of the latest timer, counted from the election")
+        .isLessThan(MAX_LATENESS);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "K8", message = "timers that fired")
+  void refusedPingCancelsItsTimerOnAPartitionWithAFullBacklog() {
+    limitBacklog(1 << 20);
+    startsConsumer = false;
+    startCluster();
+    dueTime = getTrueTime().plusSeconds(5);
+    processEvent("timely", "arm");
+    for (int index = 0; readPartitionStatus().backlogBytes() < 1 << 20; index++) {
+      processEvent("emitter" + index, "emit");
+    }
+    assertThat(getTrueTime()).isBefore(dueTime.minusSeconds(2));
+
+    var _ = submitEvent("timely", "cancel");
+    runFor(Duration.ofSeconds(10));
 
     assertThat(latenessByKey).as("timers that fired").isEmpty();
   }
