@@ -289,6 +289,7 @@ public final class Leader {
     timers.setHorizon(
         Math.clamp(
             arrivals.getOldestTime(), handledTime - MAX_SHARED_QUEUE_DELAY_MILLIS, handledTime));
+    runQueue.loadInheritedUrgentKeys();
     boolean isRunQueueEmpty = runQueue.isEmpty() && !runQueue.hasExpeditedKeys();
     spillBudget.updateBlockedBytes(
         isRunQueueEmpty && !runQueue.hasUrgentKeys() && runQueue.canDetachRun());

@@ -6,11 +6,13 @@ import dev.dockslip.engine.limit.EngineLimits;
 import dev.dockslip.engine.limit.MemoryAccount;
 import dev.dockslip.engine.limit.MemoryUse;
 import dev.dockslip.storage.state.RowReader;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SequencedSet;
@@ -32,6 +34,9 @@ final class RunQueue {
 
   /** The approximate size of a blocked thread's stack and of a run, apart from its input. */
   private static final int RUN_OVERHEAD_BYTES = 8 << 10;
+
+  /** Each blocked timer's key may cost a read from the disk. */
+  private static final int BLOCKED_TIMER_PAGE_SIZE = 64;
 
   private record Backoff(KeyId keyId, long endNanos, boolean followsFailure) {}
 
@@ -62,6 +67,9 @@ final class RunQueue {
 
   /** Whether another scan is needed, at first for the keys that earlier leaders left runnable. */
   private boolean hasUnqueuedKeys = true;
+
+  /** Where the scan for the urgent keys of earlier leaders continues, or null after its end. */
+  private byte @Nullable [] blockedTimerScanKey = Table.BLOCKED_TIMER.getPrefix();
 
   RunQueue(LeaderContext context) {
     rows = context.journal();
@@ -118,6 +126,37 @@ final class RunQueue {
 
   KeyId removeFirst() {
     return removeFirst(keys);
+  }
+
+  /**
+   * Queues the next page of keys whose timers were blocked in an earlier term. Such a key has no
+   * hint, so nothing else makes it urgent before its turn in the backlog.
+   */
+  void loadInheritedUrgentKeys() {
+    byte[] startKey = blockedTimerScanKey;
+    if (startKey == null || urgentKeys.size() >= limits.pageRowCount()) {
+      return;
+    }
+    blockedTimerScanKey = null;
+    if (isEmpty()) {
+      return;
+    }
+    int pageSize = Math.min(BLOCKED_TIMER_PAGE_SIZE, limits.pageRowCount() - urgentKeys.size());
+    List<byte[]> rowKeys = new ArrayList<>();
+    rows.scan(
+        Table.BLOCKED_TIMER.getPrefix(),
+        startKey,
+        (key, _) -> rowKeys.add(key) && rowKeys.size() <= pageSize);
+    if (rowKeys.size() > pageSize) {
+      blockedTimerScanKey = rowKeys.removeLast();
+    }
+    for (byte[] rowKey : rowKeys) {
+      byte[] runnableKey =
+          Table.RUNNABLE_KEY.startKey().writeRaw(TimeIndex.getSuffix(rowKey)).toByteArray();
+      if (rows.get(runnableKey) != null) {
+        add(KeyId.readFrom(Table.readFields(runnableKey)), /* hasDueTimer= */ true);
+      }
+    }
   }
 
   boolean hasUrgentKeys() {

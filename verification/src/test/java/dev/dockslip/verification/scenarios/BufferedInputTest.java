@@ -125,7 +125,6 @@ class BufferedInputTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "K1", message = "lateness of the latest timer")
   void newLeaderRunsTheKeysOfBlockedTimersAheadOfTheBacklog() {
     // A scan of the runnable keys reaches long names last.
     List<String> keys = createNames("with-blocked-timer", 300);
