@@ -2,7 +2,6 @@ package dev.dockslip.verification.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
@@ -111,23 +110,6 @@ class SoleCopyTest extends RecoveryScenario {
     restoreNodes(newerCopies, 1, 2);
 
     assertThat(readCountWithNewClient()).isEqualTo(2);
-  }
-
-  @Test
-  @ExpectedFailure(bugs = "MIRROR-F2", message = "the node with the newer copy has joined")
-  void newerCopyOfALostNodeIsNotOverwritten() {
-    processAndWait("second");
-    NodeStorage newerCopy = getNode(1).getStorage().copyFiles();
-    clearNodes1And2();
-    getNode(3).replaceStorage(copies.get(2));
-    getNode(3).forceRecover(Set.of(1, 2));
-    trustAndStartNode3(/* startsUntrusted= */ false);
-    assertThat(readCountWithNewClient()).isOne();
-
-    getNode(1).replaceStorage(newerCopy);
-    startNodes(1, 2);
-
-    assertThat(getNode(1).isReady()).as("the node with the newer copy has joined").isFalse();
   }
 
   private void clearNodes1And2() {

@@ -1,0 +1,185 @@
+package dev.dockslip.verification.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.protocol.FormatVersions;
+import dev.dockslip.testsupport.ExpectedFailure;
+import dev.dockslip.verification.simulation.kernel.NodeStorage;
+import dev.dockslip.verification.simulation.kernel.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Node 1 starts with a copy, after a recovery from node 3 that listed it as lost. */
+class LateCopyTest extends RecoveryScenario {
+  private static final int FILLER_EVENT_BYTES = 32 << 10;
+
+  /** These have one event. */
+  private List<NodeStorage> olderCopies = List.of();
+
+  /** These have two events. */
+  private List<NodeStorage> newerCopies = List.of();
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, true"})
+  @ExpectedFailure(bugs = "MIRROR-F2", message = "events in the copy")
+  void newerCopyStaysIntact(boolean isTrusted, boolean exceedsRetention) {
+    startClusterAndCopy(FormatVersions.MAX);
+    recoverFromNode3(olderCopies);
+    if (exceedsRetention) {
+      exceedLogRetention();
+    }
+
+    assertNewerCopyStaysIntact(isTrusted);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "MIRROR-F2", message = "events in the copy")
+  void newerCopyStaysIntactAtThePreviousFormat() {
+    startClusterAndCopy(FormatVersions.MIN);
+    recoverFromNode3(olderCopies);
+    exceedLogRetention();
+
+    assertNewerCopyStaysIntact(/* isTrusted= */ false);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "MIRROR-F2", message = "events in the copy")
+  void newerCopyStaysIntactIfTheLeaderJoinedAfterTwoRecoveries() {
+    startClusterAndCopy(FormatVersions.MAX);
+    recoverTwiceAndElectNode2(olderCopies);
+
+    assertNewerCopyStaysIntact(/* isTrusted= */ false);
+  }
+
+  /** The first conflicting entry is then one from before the recovery. */
+  @Test
+  @ExpectedFailure(bugs = "MIRROR-F2", message = "events in the copy")
+  void newerCopyStaysIntactIfTheRecoveredLogHasUncommittedEntries() {
+    startsConsumer = false;
+    startCluster();
+    processAndWait("first");
+    transferLeadershipTo(3);
+    processEvent("other", "committed");
+    List.of(1, 2).forEach(id -> getNode(id).kill());
+    var _ = submitEvent("other", "uncommitted");
+    runFor(Duration.ofSeconds(1));
+    getNode(3).kill();
+    olderCopies = copyStorages(NodeStorage::copyFiles);
+    startNodes(1, 2);
+    processAndWait("second");
+    newerCopies = copyStorages(NodeStorage::copyFiles);
+    recoverFromNode3(olderCopies);
+
+    assertNewerCopyStaysIntact(/* isTrusted= */ false);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false, false, false", "false, false, true", "false, true, false", "false, true, true",
+    "true, false, false", "true, false, true", "true, true, false", "true, true, true"
+  })
+  void olderOrEqualCopyRejoins(boolean isEqual, boolean isTrusted, boolean exceedsRetention) {
+    startClusterAndCopy(FormatVersions.MAX);
+    recoverFromNode3(newerCopies);
+    if (exceedsRetention) {
+      exceedLogRetention();
+    }
+
+    assertCopyRejoins(isEqual ? newerCopies : olderCopies, isTrusted);
+  }
+
+  @Test
+  void equalCopyRejoinsIfTheLeaderJoinedAfterTwoRecoveries() {
+    startClusterAndCopy(FormatVersions.MAX);
+    recoverTwiceAndElectNode2(newerCopies);
+
+    assertCopyRejoins(newerCopies, /* isTrusted= */ false);
+  }
+
+  private void startClusterAndCopy(int formatVersion) {
+    startsConsumer = false;
+    startCluster(() -> restartWithFormat(formatVersion, cluster.getNodes()));
+    processAndWait("first");
+    olderCopies = copyStorages(NodeStorage::copyFiles);
+    processAndWait("second");
+    newerCopies = copyStorages(NodeStorage::copyFiles);
+  }
+
+  private void recoverFromNode3(List<NodeStorage> copies) {
+    getNode(3).replaceStorage(copies.get(2));
+    recoverFromNode(getNode(3), List.of(1, 2));
+  }
+
+  private void recoverFromNode(SimulatedNode survivor, List<Integer> lostIds) {
+    lostIds.forEach(id -> getNode(id).replaceStorage(NodeStorage.createEmpty(simulator)));
+    survivor.kill();
+    survivor.trustStorage();
+    survivor.forceRecover(Set.copyOf(lostIds));
+    startNodes(survivor.getId());
+  }
+
+  /** Node 2 gets a snapshot, so its log has never held the first entry of either recovery. */
+  private void recoverTwiceAndElectNode2(List<NodeStorage> copies) {
+    recoverFromNode3(copies);
+    recoverFromNode(getNode(3), List.of(1, 2));
+    exceedLogRetention();
+    startNodes(2);
+    List.of(2, 3).forEach(id -> getNode(id).losePower());
+    startNodes(2, 3);
+    transferLeadershipTo(2);
+  }
+
+  private void transferLeadershipTo(int nodeId) {
+    findLeader().transferLeadership(0, getNode(nodeId));
+    runFor(Duration.ofSeconds(1));
+    assertThat(findLeader().getId()).as("leader").isEqualTo(nodeId);
+  }
+
+  private void exceedLogRetention() {
+    assertThat(readCountWithNewClient()).isPositive();
+    producer = openProducer(ProducerSettings.anonymous());
+    long retentionBytes = cluster.getConfiguration().logSettings().retentionBytes();
+    for (long byteCount = 0; byteCount < 3 * retentionBytes; byteCount += FILLER_EVENT_BYTES) {
+      processEvent("filler", createRandomText(FILLER_EVENT_BYTES));
+    }
+  }
+
+  private void restoreNode1(List<NodeStorage> copies, boolean isTrusted) {
+    getNode(1).replaceStorage(copies.getFirst());
+    if (isTrusted) {
+      getNode(1).trustStorage();
+    }
+  }
+
+  private void assertCopyRejoins(List<NodeStorage> copies, boolean isTrusted) {
+    int expectedCount = readCountWithNewClient();
+    restoreNode1(copies, isTrusted);
+    startNodes(1, 2);
+
+    waitUntilReady();
+    transferLeadershipTo(1);
+    assertThat(readCountWithNewClient()).isEqualTo(expectedCount);
+  }
+
+  /** Starts the copy twice, and then keeps its history as docs/cluster.md describes. */
+  private void assertNewerCopyStaysIntact(boolean isTrusted) {
+    restoreNode1(newerCopies, isTrusted);
+    boolean hasJoined = false;
+    for (int startCount = 0; startCount < 2; startCount++) {
+      getNode(1)
+          .expectFailure(error -> String.valueOf(error.getMessage()).contains("data is unchanged"));
+      startNodes(1, 2);
+      hasJoined |= getNode(1).isRunning();
+    }
+
+    recoverFromNode(getNode(1), List.of(2, 3));
+
+    assertThat(readCountWithNewClient()).as("events in the copy").isEqualTo(2);
+    assertThat(hasJoined).as("node 1 has joined").isFalse();
+  }
+}
