@@ -4,6 +4,7 @@ import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.PlacementFormat;
+import dev.dockslip.raft.EntryId;
 import dev.dockslip.raft.HardState;
 import dev.dockslip.storage.log.LogStore;
 import java.util.List;
@@ -21,6 +22,7 @@ final class NodeMetadata {
   private static final String EXTENDED_LEASE = "replication/extended-lease";
   private static final String HARD_STATE_PREFIX = "replication/partition/";
   private static final String RETAINED_COPY_PREFIX = "replication/retained-copy/";
+  private static final String RECOVERY_POINT_PREFIX = "replication/recovery-point/";
   private static final String PEER_PREFIX = "replication/peer/";
 
   private final LogStore logStore;
@@ -107,6 +109,23 @@ final class NodeMetadata {
     if (isRetained != hasRetainedCopy(group)) {
       write(RETAINED_COPY_PREFIX + group, writer -> writer.writeBoolean(isRetained));
     }
+  }
+
+  /** Returns the entry that precedes the first one with {@code recoveryId}, if it is stored. */
+  @Nullable EntryId findRecoveryPoint(int group, int recoveryId) {
+    ByteReader stored = read(RECOVERY_POINT_PREFIX + group + "/" + recoveryId);
+    return stored == null ? null : new EntryId(stored.readVarint(), stored.readVarint());
+  }
+
+  /** Stores {@code point}, and returns whether it differs from the stored one. */
+  boolean putRecoveryPoint(int group, int recoveryId, EntryId point) {
+    if (point.equals(findRecoveryPoint(group, recoveryId))) {
+      return false;
+    }
+    write(
+        RECOVERY_POINT_PREFIX + group + "/" + recoveryId,
+        writer -> writer.writeVarint(point.index()).writeVarint(point.term()));
+    return true;
   }
 
   @Nullable Placement getPlacement(int maxFormatVersion) {

@@ -33,6 +33,7 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
   private final PartitionLog log;
   private final RetainedJournal journal;
   private final RaftNode raft;
+  private final RecoveryPointGuard recoveryPointGuard;
   private final CommitQueue commitQueue;
   private final SnapshotTransfers snapshots;
   private final LeaderChoice leaderChoice;
@@ -88,6 +89,8 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     if (host.extendedLeaseMarker.isSet()) {
       raft.assumeExtendedLease();
     }
+    this.recoveryPointGuard =
+        new RecoveryPointGuard(host, partition.id(), journal, raft, transport);
     this.leaderChoice = new LeaderChoice(host, partition.id(), raft);
     leaderChoice.setAssignment(partition);
     this.commitQueue =
@@ -196,6 +199,9 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
   }
 
   void handleMessage(int senderId, Message message) {
+    if (recoveryPointGuard.interceptMessage(senderId, message)) {
+      return;
+    }
     raft.handleMessage(host.loop.getNanoTime(), senderId, message);
     if (message instanceof Message.Append append && append.term() == raft.getTerm()) {
       catchUp.setLeaderCommitIndex(append.commitIndex());
@@ -279,7 +285,8 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
   }
 
   boolean canInstallSnapshot(SnapshotOffer offer) {
-    return raft.canInstallSnapshot(offer.term(), toEntryId(offer.checkpoint()));
+    return raft.canInstallSnapshot(offer.term(), toEntryId(offer.checkpoint()))
+        && recoveryPointGuard.permitsSnapshot(offer.term());
   }
 
   void onSnapshotInstalled(PartitionStore newStore) {

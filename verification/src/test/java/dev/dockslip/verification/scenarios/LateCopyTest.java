@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.protocol.FormatVersions;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
@@ -26,7 +25,6 @@ class LateCopyTest extends RecoveryScenario {
 
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, true"})
-  @ExpectedFailure(bugs = "MIRROR-F2", message = "events in the copy")
   void newerCopyStaysIntact(boolean isTrusted, boolean exceedsRetention) {
     startClusterAndCopy(FormatVersions.MAX);
     recoverFromNode3(olderCopies);
@@ -38,7 +36,6 @@ class LateCopyTest extends RecoveryScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "MIRROR-F2", message = "events in the copy")
   void newerCopyStaysIntactAtThePreviousFormat() {
     startClusterAndCopy(FormatVersions.MIN);
     recoverFromNode3(olderCopies);
@@ -48,7 +45,6 @@ class LateCopyTest extends RecoveryScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "MIRROR-F2", message = "events in the copy")
   void newerCopyStaysIntactIfTheLeaderJoinedAfterTwoRecoveries() {
     startClusterAndCopy(FormatVersions.MAX);
     recoverTwiceAndElectNode2(olderCopies);
@@ -58,7 +54,6 @@ class LateCopyTest extends RecoveryScenario {
 
   /** The first conflicting entry is then one from before the recovery. */
   @Test
-  @ExpectedFailure(bugs = "MIRROR-F2", message = "events in the copy")
   void newerCopyStaysIntactIfTheRecoveredLogHasUncommittedEntries() {
     startsConsumer = false;
     startCluster();
