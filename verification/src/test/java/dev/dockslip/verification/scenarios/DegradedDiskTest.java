@@ -119,6 +119,7 @@ class DegradedDiskTest extends SimulatedScenario {
     partitionCount = 8;
     startCluster();
     delayWrites(3, writeLatency);
+    reportSyncProgress(3, writeLatency.dividedBy(3));
     submitEventsFor(Duration.ofSeconds(6));
 
     getNode(1).kill();
@@ -133,6 +134,12 @@ class DegradedDiskTest extends SimulatedScenario {
   private void delayWrites(int nodeId, Duration writeLatency) {
     getNode(nodeId).stallDisk(writeLatency.toNanos());
     simulator.schedule(FAST_WRITE_LATENCY.toNanos(), () -> delayWrites(nodeId, writeLatency));
+  }
+
+  /** Without progress, a write of over a second counts as a stalled disk. */
+  private void reportSyncProgress(int nodeId, Duration syncLatency) {
+    getNode(nodeId).reportSyncProgress();
+    simulator.schedule(syncLatency.toNanos(), () -> reportSyncProgress(nodeId, syncLatency));
   }
 
   private void submitEventsFor(Duration duration) {

@@ -49,6 +49,7 @@ public final class SimulatedNode {
   private long clockOffsetNanos;
   private long maxRowBytes = Long.MAX_VALUE;
   private long diskStalledUntilNanos;
+  private long extraSyncCount;
   private long stateStoreStalledUntilNanos;
   private final Set<Shortage> shortages = EnumSet.noneOf(Shortage.class);
   private Predicate<Throwable> expectedFailure = _ -> false;
@@ -127,6 +128,11 @@ public final class SimulatedNode {
   /** Delays every disk operation that starts within {@code durationNanos} until their end. */
   public void stallDisk(long durationNanos) {
     diskStalledUntilNanos = simulator.getNowNanos() + durationNanos;
+  }
+
+  /** Lets the log report a completed fsync, although its write is still delayed. */
+  public void reportSyncProgress() {
+    extraSyncCount++;
   }
 
   /** Like {@link #stallDisk}, but delays only checkpoints and the steps of snapshots. */
@@ -305,7 +311,7 @@ public final class SimulatedNode {
             network.attachProcess(process),
             () -> simulator.getEpochNanos() + clockOffsetNanos,
             simulator.getRandom().split(),
-            log,
+            new SyncProgressLogStore(log, () -> extraSyncCount),
             new ObservedStateStore(
                 storage.stateStore(), simulator, configuration.snapshotChunkBytes()),
             process.createThreadPool(this::drawStateStoreLatencyNanos),
