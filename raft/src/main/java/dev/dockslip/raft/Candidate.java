@@ -5,6 +5,7 @@ import dev.dockslip.raft.Message.VoteRequest;
 import dev.dockslip.raft.Message.VoteResponse;
 import java.util.HashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Collects pre-votes or votes. */
 final class Candidate implements Role {
@@ -14,11 +15,22 @@ final class Candidate implements Role {
   private final long startTime;
   private final Set<Integer> grantingIds = new HashSet<>();
 
+  /**
+   * In a pre-vote, the election of the current term that has timed out. A pre-vote changes no term,
+   * so the late vote of a slow disk can still win that election.
+   */
+  private final @Nullable Candidate pendingElection;
+
+  /** Creates the successor of the context's current role. */
   Candidate(RaftContext context, VoteKind kind) {
     this.context = context;
     this.kind = kind;
     this.electionTerm = context.getTerm() + (kind == VoteKind.PRE_VOTE ? 1 : 0);
     this.startTime = context.timer.getRunningTime();
+    this.pendingElection =
+        kind == VoteKind.PRE_VOTE && context.getRole() instanceof Candidate previous
+            ? (previous.isPreVote() ? previous.pendingElection : previous)
+            : null;
   }
 
   @Override
@@ -67,6 +79,8 @@ final class Candidate implements Role {
   void handleVoteResponse(int senderId, VoteResponse response) {
     if (response.granted() && response.kind() == kind && response.term() == electionTerm) {
       countVote(senderId);
+    } else if (pendingElection != null) {
+      pendingElection.handleVoteResponse(senderId, response);
     }
   }
 

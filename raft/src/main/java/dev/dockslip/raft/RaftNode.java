@@ -405,6 +405,9 @@ public final class RaftNode {
     }
     VoteResponse grant = new VoteResponse(request.term(), request.kind(), true);
     if (isPreVote) {
+      if (votedFor != 0 && votedFor != context.nodeId && !context.isHardStateDurable()) {
+        return; // A new term would outdate the vote that is being written. The sender asks again.
+      }
       context.transport.send(senderId, grant);
       // Of two simultaneous pre-candidates one withdraws, so that the vote is not split.
       if (context.getRole() instanceof Candidate candidate

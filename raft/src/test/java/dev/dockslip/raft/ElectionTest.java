@@ -135,6 +135,16 @@ final class ElectionTest extends GroupScenario {
   }
 
   @Test
+  void failsOverWithASlowVoterAmongThree() {
+    assertFailoverWithASlowVoter(3);
+  }
+
+  @Test
+  void failsOverWithASlowVoterAmongFive() {
+    assertFailoverWithASlowVoter(5);
+  }
+
+  @Test
   void voteLeavesOnlyOnceDurable() {
     SimulatedNode leader = startGroup(3, 3);
     SimulatedNode voter = getFollowers().getFirst();
@@ -143,5 +153,27 @@ final class ElectionTest extends GroupScenario {
     group.runFor(3_000);
     assertThat(voter.storage.getHardState().votedFor()).isPositive();
     assertThat(group.checker.getElectionCount()).isEqualTo(1);
+  }
+
+  /** The quorum needs a voter with slow writes, whose log is too old to win. */
+  private void assertFailoverWithASlowVoter(int voterCount) {
+    for (int seed = 0; seed < 100; seed++) {
+      SimulatedNode leader = startGroup(new SimulatedGroup(seed, voterCount, voterCount, 0));
+      SimulatedNode slowVoter = getFollowers().get(seed % (voterCount - 1));
+      group.isolateNode(slowVoter.id);
+      commitCommand(leader);
+      slowVoter.fsyncMillis = 600 + 20 * seed;
+      getFollowers().stream()
+          .filter(node -> node.id != slowVoter.id)
+          .limit(voterCount / 2 - 1)
+          .forEach(SimulatedNode::crash);
+      leader.crash();
+      group.unblockRoutes();
+      long commitIndex = group.checker.getCommitIndex();
+      group.runUntil(
+          "a new leader commits, seed " + seed,
+          20_000,
+          () -> group.checker.getCommitIndex() > commitIndex);
+    }
   }
 }

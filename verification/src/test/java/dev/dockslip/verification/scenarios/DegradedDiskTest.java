@@ -57,7 +57,6 @@ class DegradedDiskTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "REPLIES-F2", message = "partitions without a leader")
   void failoverWithASlowVoterCompletes() {
     assertFailoverCompletes(SLOW_WRITE_LATENCY);
   }
