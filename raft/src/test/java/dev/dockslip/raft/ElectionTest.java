@@ -162,7 +162,7 @@ final class ElectionTest extends GroupScenario {
       SimulatedNode slowVoter = getFollowers().get(seed % (voterCount - 1));
       group.isolateNode(slowVoter.id);
       commitCommand(leader);
-      slowVoter.fsyncMillis = 600 + 20 * seed;
+      slowVoter.fsyncMillis = 600 + 20L * seed;
       getFollowers().stream()
           .filter(node -> node.id != slowVoter.id)
           .limit(voterCount / 2 - 1)
