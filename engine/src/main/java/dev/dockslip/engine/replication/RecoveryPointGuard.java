@@ -63,14 +63,14 @@ final class RecoveryPointGuard {
    * @throws IllegalStateException if it shows that the local log is newer than a recovery point
    */
   boolean interceptMessage(int senderId, Message message) {
-    switch (message) {
+    return switch (message) {
       case Append append when append.term() >= raft.getTerm() && isUnverified(append.term()) -> {
         if (append.term() > leaderTerm) {
           leaderTerm = append.term();
           pendingRecoveryId = Terms.getRecoveryId(leaderTerm);
         }
         sendQuery(senderId);
-        return !append.entries().isEmpty() && append.previous().index() < log.getLastIndex();
+        yield !append.entries().isEmpty() && append.previous().index() < log.getLastIndex();
       }
       case RecoveryRequest request when isQueryNonce(request.nonce()) -> {
         EntryId point = findPoint((int) (request.nonce() - FIRST_QUERY_NONCE));
@@ -81,16 +81,14 @@ final class RecoveryPointGuard {
                 request.nonce(),
                 point != null ? point : getLastId(),
                 raft.isRecovering()));
-        return true;
+        yield true;
       }
       case RecoveryResponse response when isQueryNonce(response.nonce()) -> {
         handleResponse(senderId, response);
-        return true;
+        yield true;
       }
-      default -> {
-        return false;
-      }
-    }
+      default -> false;
+    };
   }
 
   /** Returns whether a snapshot from the leader of {@code term} may replace the local data. */
