@@ -30,7 +30,12 @@ final class Reconfiguration {
       return;
     }
     List<Integer> voters = current.voters();
-    List<Integer> learners = target.stream().filter(id -> !current.isVoter(id)).toList();
+    List<Integer> learners =
+        Stream.concat(
+                target.stream().filter(id -> !current.isVoter(id)),
+                current.learners().stream()
+                    .filter(id -> !target.contains(id) && isNeededForRedundancy(current, id)))
+            .toList();
     if (generation != current.generation()
         || !Set.copyOf(learners).equals(Set.copyOf(current.learners()))) {
       leader.changeMembership(new Membership(voters, learners, generation));
@@ -38,7 +43,7 @@ final class Reconfiguration {
       removeVoter(current, target);
     } else {
       learners.stream()
-          .filter(id -> getReplicator(id).isCaughtUp())
+          .filter(id -> target.contains(id) && getReplicator(id).isCaughtUp())
           .findFirst()
           .ifPresent(
               id ->
@@ -72,7 +77,24 @@ final class Reconfiguration {
         && leavingIds.stream().allMatch(id -> getReplicator(id).getContactTime() < minContactTime);
   }
 
-  /** A voter that works is removed only while all others work, so a move costs no redundancy. */
+  /** A replica that works is removed only while all voters work, so a move costs no redundancy. */
+  private boolean isNeededForRedundancy(Membership current, int leavingId) {
+    return getReplicator(leavingId).isInSync()
+        && leader.listInSyncVoters().size() < current.voters().size();
+  }
+
+  /**
+   * Returns whether a leaving voter should wait for its removal as a learner. It shares a zone with
+   * its replacement, and the two would be half of four voters. Every quorum of an even number of
+   * voters contains a quorum of the remaining ones, so the demotion costs no availability. A silent
+   * replacement, which is the last voter, may instead be removed by the next target.
+   */
+  private boolean canDemoteVoter(Membership current) {
+    int newestId = current.voters().getLast();
+    return current.voters().size() % 2 == 0
+        && (newestId == context.nodeId || getReplicator(newestId).getRemainingLease() > 0);
+  }
+
   private void removeVoter(Membership current, List<Integer> target) {
     List<Integer> followers = removeId(current.voters(), context.nodeId);
     Optional<Integer> leavingId =
@@ -81,13 +103,15 @@ final class Reconfiguration {
             .min(Comparator.comparing(id -> getReplicator(id).isInSync()));
     if (leavingId.isEmpty()) {
       transferLeadership(target);
-    } else if (!getReplicator(leavingId.get()).isInSync()
-        || followers.stream().allMatch(id -> getReplicator(id).isInSync())) {
-      leader.changeMembership(
-          new Membership(
-              removeId(current.voters(), leavingId.get()),
-              current.learners(),
-              current.generation()));
+      return;
+    }
+    List<Integer> voters = removeId(current.voters(), leavingId.get());
+    if (!isNeededForRedundancy(current, leavingId.get())) {
+      leader.changeMembership(new Membership(voters, current.learners(), current.generation()));
+    } else if (canDemoteVoter(current)) {
+      List<Integer> learners =
+          Stream.concat(current.learners().stream(), leavingId.stream()).toList();
+      leader.changeMembership(new Membership(voters, learners, current.generation()));
     }
   }
 
