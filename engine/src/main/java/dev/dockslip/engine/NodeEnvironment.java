@@ -3,11 +3,13 @@ package dev.dockslip.engine;
 import dev.dockslip.engine.partition.PartitionEnvironment;
 import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.engine.spi.WorkerScheduler;
+import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.message.Shortage;
 import dev.dockslip.protocol.transport.EventLoop;
 import dev.dockslip.protocol.transport.Network;
 import dev.dockslip.storage.log.LogStore;
 import dev.dockslip.storage.state.StateStore;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -25,6 +27,7 @@ import java.util.random.RandomGenerator;
  * @param shortages polled on the event loop; see {@link ShortageReports}
  * @param maxRowBytes polled on the event loop; replaces {@link NodeSettings#maxDirtyBytes} while it
  *     is lower, because the disk or the heap has no room for that many rows
+ * @param diskUsage polled on the event loop; empty if it has not been measured
  * @param fatalErrorHandler must stop the node; called on any thread
  */
 public record NodeEnvironment(
@@ -40,5 +43,38 @@ public record NodeEnvironment(
     ServiceTransport serviceTransport,
     Supplier<Set<Shortage>> shortages,
     LongSupplier maxRowBytes,
+    Supplier<Optional<Response.DiskUsage>> diskUsage,
     Consumer<Throwable> fatalErrorHandler)
-    implements PartitionEnvironment {}
+    implements PartitionEnvironment {
+  /** Creates an environment that does not measure {@code diskUsage}. */
+  public NodeEnvironment(
+      EventLoop eventLoop,
+      Network network,
+      LongSupplier wallClockNanos,
+      RandomGenerator random,
+      LogStore logStore,
+      StateStore stateStore,
+      Executor backgroundExecutor,
+      Executor scanExecutor,
+      WorkerScheduler workerScheduler,
+      ServiceTransport serviceTransport,
+      Supplier<Set<Shortage>> shortages,
+      LongSupplier maxRowBytes,
+      Consumer<Throwable> fatalErrorHandler) {
+    this(
+        eventLoop,
+        network,
+        wallClockNanos,
+        random,
+        logStore,
+        stateStore,
+        backgroundExecutor,
+        scanExecutor,
+        workerScheduler,
+        serviceTransport,
+        shortages,
+        maxRowBytes,
+        Optional::empty,
+        fatalErrorHandler);
+  }
+}

@@ -23,5 +23,8 @@ public final class FormatVersions {
   /** The first version at which a partition stores which keys own its backlog. */
   public static final int BACKLOG_SAMPLES = 3;
 
+  /** The first version at which a node reports its disk usage to the controller. */
+  public static final int DISK_USAGE_REPORTS = 3;
+
   private FormatVersions() {}
 }

@@ -249,6 +249,9 @@ public final class DockslipServer implements AutoCloseable {
           }
         });
     shortageSampler.startSampling(startThreadPool("shortages", 1), stateStore::estimateIndexBytes);
+    DiskUsageSampler diskUsageSampler =
+        new DiskUsageSampler(configuration.dataDirectory(), configuration.minFreeDiskBytes());
+    diskUsageSampler.startSampling(startThreadPool("disk-usage", 1), eventLoop);
 
     return new NodeEnvironment(
         eventLoop,
@@ -263,6 +266,7 @@ public final class DockslipServer implements AutoCloseable {
         serviceTransport,
         shortageSampler::getShortages,
         shortageSampler::getMaxRowBytes,
+        diskUsageSampler::getDiskUsage,
         this::haltAfterFatalError);
   }
 

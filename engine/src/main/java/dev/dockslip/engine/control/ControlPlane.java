@@ -5,6 +5,7 @@ import dev.dockslip.engine.replication.GroupProgress;
 import dev.dockslip.engine.replication.Replica;
 import dev.dockslip.engine.replication.ReplicaListener;
 import dev.dockslip.engine.replication.ReplicationHost;
+import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.MalformedDataException;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.ErrorCode;
@@ -137,6 +138,13 @@ public final class ControlPlane {
     }
   }
 
+  /** Takes the disk usage of {@code senderId}, which only the controller needs. */
+  public void handleDiskUsage(int senderId, Response.DiskUsage usage) {
+    if (stateMachine != null) {
+      stateMachine.handleDiskUsage(senderId, usage);
+    }
+  }
+
   /** Takes the answer to a report. */
   public void handleControllerHint(Response.Leader hint) {
     controllerId = hint.leaderId();
@@ -171,6 +179,12 @@ public final class ControlPlane {
     byte[] report = encodeMessage(getStatus());
     if (receiverId != 0) {
       unansweredReportCount = 0;
+      if (placement.formatVersion() >= FormatVersions.DISK_USAGE_REPORTS) {
+        environment
+            .diskUsage()
+            .get()
+            .ifPresent(usage -> replication.sendToNode(receiverId, encodeMessage(usage)));
+      }
       replication.sendToNode(receiverId, report);
       return;
     }

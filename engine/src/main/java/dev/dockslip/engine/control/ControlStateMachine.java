@@ -69,6 +69,12 @@ final class ControlStateMachine implements ReplicaListener {
     }
   }
 
+  void handleDiskUsage(int nodeId, Response.DiskUsage usage) {
+    if (controller != null) {
+      controller.handleDiskUsage(nodeId, usage);
+    }
+  }
+
   /** Returns the members without a current report, or none unless this replica leads. */
   List<Integer> listSilentMemberIds() {
     return controller == null ? List.of() : controller.listSilentMemberIds(getPlacement());

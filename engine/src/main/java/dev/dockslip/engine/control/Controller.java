@@ -43,6 +43,7 @@ final class Controller {
   private final NodeLatencies latencies = new NodeLatencies();
   private final LeaderBalancer leaderBalancer = new LeaderBalancer(latencies);
   private final MoveScheduler moves;
+  private final Map<Integer, Response.DiskUsage> diskUsages = new HashMap<>();
   private final AddressChanges addressChanges = new AddressChanges();
 
   /** For each node, the version in which this controller last set its state for an operator. */
@@ -58,6 +59,7 @@ final class Controller {
   private List<Placement.Member> plannedMembers = List.of();
   private long membersChangeNanos;
   private boolean isBalancePlanned;
+  private long planExpiryNanos = Long.MAX_VALUE;
 
   Controller(ClusterSettings settings, Placement placement) {
     this.settings = settings;
@@ -133,6 +135,10 @@ final class Controller {
     if (addressChanges.admitReport(lastPlacement, report, previous, nowNanos, maxAgeNanos)) {
       reports.addReport(report, nowNanos);
     }
+  }
+
+  void handleDiskUsage(int nodeId, Response.DiskUsage usage) {
+    diskUsages.put(nodeId, usage);
   }
 
   List<Integer> listSilentMemberIds(Placement placement) {
@@ -249,12 +255,18 @@ final class Controller {
     boolean isBalanceDue = nowNanos - membersChangeNanos >= settings.rebalanceDelay().toNanos();
     if (hasMembershipChanged
         || isBalanceDue != isBalancePlanned
+        || nowNanos >= planExpiryNanos
         || !lowDiskIds.equals(plannedLowDiskIds)) {
       plannedLowDiskIds = lowDiskIds;
       isBalancePlanned = isBalanceDue;
+      ReceiverCapacity capacity = new ReceiverCapacity(placement, lowDiskIds, diskUsages);
       moves.setPlan(
           ReplicaPlanner.planMoves(
-              placement, lowDiskIds, listHotPartitions(placement), isBalanceDue));
+              placement, lowDiskIds, capacity, listHotPartitions(placement), isBalanceDue));
+      planExpiryNanos =
+          capacity.hasFoundShortage()
+              ? nowNanos + getReportIntervalNanos(placement)
+              : Long.MAX_VALUE;
     }
   }
 

@@ -43,6 +43,7 @@ final class ReplicaPlanner {
   private final Placement placement;
   private final List<Placement.Partition> hotPartitions;
   private final Set<Integer> lowDiskIds;
+  private final ReceiverCapacity capacity;
   private final ReplicaLayout layout;
 
   /** The eligible nodes, in order of id. */
@@ -56,7 +57,11 @@ final class ReplicaPlanner {
   private final int maxReplicaCount;
 
   private ReplicaPlanner(
-      Placement placement, Set<Integer> lowDiskIds, List<Placement.Partition> hotPartitions) {
+      Placement placement,
+      Set<Integer> lowDiskIds,
+      ReceiverCapacity capacity,
+      List<Placement.Partition> hotPartitions) {
+    this.capacity = capacity;
     this.lowDiskIds = lowDiskIds;
     this.hotPartitions = hotPartitions;
     this.placement = placement;
@@ -76,14 +81,15 @@ final class ReplicaPlanner {
 
   /**
    * Returns the new target of each group that should move, the most urgent first. The nodes of
-   * {@code lowDiskIds} receive no replica.
+   * {@code lowDiskIds} receive no replica, and all moves stay within {@code capacity}.
    */
   static Map<Integer, List<Integer>> planMoves(
       Placement placement,
       Set<Integer> lowDiskIds,
+      ReceiverCapacity capacity,
       List<Placement.Partition> hotPartitions,
       boolean isBalancing) {
-    ReplicaPlanner planner = new ReplicaPlanner(placement, lowDiskIds, hotPartitions);
+    ReplicaPlanner planner = new ReplicaPlanner(placement, lowDiskIds, capacity, hotPartitions);
     planner.repairGroup(Placement.CONTROL_GROUP_ID, isBalancing);
     placement.partitions().forEach(partition -> planner.repairGroup(partition.id(), isBalancing));
     if (isBalancing) {
@@ -126,6 +132,7 @@ final class ReplicaPlanner {
             .filter(
                 nodeId -> !layout.getTarget(group).contains(nodeId) && !lowDiskIds.contains(nodeId))
             .filter(nodeId -> !isEligible || fitsZone(group, sourceId, nodeId))
+            .filter(nodeId -> capacity.canReceive(placement.getGroup(group), nodeId))
             .min(
                 Comparator.<Integer, Boolean>comparing(nodeId -> !fitsZone(group, sourceId, nodeId))
                     .thenComparingInt(
@@ -214,7 +221,8 @@ final class ReplicaPlanner {
     return improvesBalance(sourceId, receiverId)
         && !lowDiskIds.contains(receiverId)
         && !layout.getTarget(group).contains(receiverId)
-        && fitsZone(group, sourceId, receiverId);
+        && fitsZone(group, sourceId, receiverId)
+        && capacity.canReceive(placement.getGroup(group), receiverId);
   }
 
   private boolean improvesBalance(int sourceId, int receiverId) {
@@ -242,6 +250,7 @@ final class ReplicaPlanner {
 
   private void moveReplica(int group, int sourceId, int receiverId) {
     layout.replaceReplica(group, sourceId, receiverId);
+    capacity.reserveSpace(placement.getGroup(group), receiverId);
     changedGroups.add(group);
   }
 }

@@ -20,9 +20,20 @@ import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Runs the controller against modelled nodes, which finish each move by their next report. */
+/**
+ * Runs the controller against modelled nodes, which finish each move by their next report unless a
+ * receiver is low on disk space.
+ */
 final class ControllerTest {
+  private static final long PARTITION_BYTES = 100;
+
   private final Set<Integer> runningIds = new TreeSet<>();
+
+  /** For each node with a modelled disk, the size of its data at which it is low on space. */
+  private final Map<Integer, Long> maxDataBytes = new HashMap<>();
+
+  private final Set<Integer> lowDiskIds = new TreeSet<>();
+  private IntToLongFunction partitionBytes = _ -> PARTITION_BYTES;
   private Placement placement;
   private Controller controller;
   private IntToLongFunction runsPerSecond = _ -> 0;
@@ -54,6 +65,56 @@ final class ControllerTest {
         .allMatch(group -> !group.isMoving() && Collections.disjoint(group.replicas(), lostIds));
     assertThat(maxJoiningCount).isEqualTo(MoveScheduler.MAX_MOVES_PER_NODE);
     Placements.assertSpreadOverZones(placement);
+  }
+
+  @Test
+  void rebuildThatFitsNowhereFillsOneDiskAndResumesOnceANodeHasSpace() {
+    startCluster(15);
+    runningIds.forEach(nodeId -> setAvailableBytes(nodeId, PARTITION_BYTES / 2));
+
+    runningIds.remove(5);
+    runFor(Duration.ofMinutes(4));
+    assertThat(lowDiskIds).hasSize(1);
+    controller = new Controller(ClusterSettings.DEFAULT, placement);
+    runFor(Duration.ofMinutes(4));
+    assertThat(lowDiskIds).hasSize(1);
+
+    setAvailableBytes(1, 20 * PARTITION_BYTES);
+    runFor(Duration.ofMinutes(1));
+    assertThat(placement.listGroups(5)).isEmpty();
+    // The move back to the zone of node 5 may also try one node without space.
+    assertThat(lowDiskIds).hasSizeLessThanOrEqualTo(1);
+  }
+
+  @Test
+  void rebuildIsSpreadOverNodesThatEachHaveSpaceForAPart() {
+    startCluster(15);
+    runningIds.forEach(nodeId -> setAvailableBytes(nodeId, 3 * PARTITION_BYTES));
+    setAvailableBytes(1, -1);
+
+    runningIds.remove(5);
+    for (int second = 0; second < 240; second++) {
+      runFor(Duration.ofSeconds(1));
+      assertThat(lowDiskIds).containsExactly(1);
+    }
+
+    assertThat(placement.listGroups(5)).isEmpty();
+  }
+
+  @Test
+  void partitionFarAboveTheAverageSizeFillsAtMostTwoDisks() {
+    startCluster(15);
+    partitionBytes = partition -> partition == 3 ? 100 * PARTITION_BYTES : PARTITION_BYTES;
+    runningIds.forEach(nodeId -> setAvailableBytes(nodeId, 90 * PARTITION_BYTES));
+
+    runningIds.remove(5);
+    runFor(Duration.ofMinutes(4));
+
+    assertThat(lowDiskIds).hasSizeLessThanOrEqualTo(2);
+    assertThat(placement.listGroups(5))
+        .extracting(Placement.Partition::id)
+        .contains(3)
+        .hasSizeLessThanOrEqualTo(MoveScheduler.MAX_MOVES_PER_NODE);
   }
 
   @Test
@@ -277,7 +338,33 @@ final class ControllerTest {
     }
   }
 
+  private void sampleDisks() {
+    lowDiskIds.clear();
+    maxDataBytes.forEach(
+        (nodeId, maxBytes) -> {
+          long dataBytes = sumDataBytes(nodeId);
+          controller.handleDiskUsage(
+              nodeId, new Response.DiskUsage(Math.max(0, maxBytes - dataBytes), dataBytes));
+          if (dataBytes > maxBytes) {
+            lowDiskIds.add(nodeId);
+          }
+        });
+    controller.setLowDiskIds(lowDiskIds);
+  }
+
+  private long sumDataBytes(int nodeId) {
+    return placement.partitions().stream()
+        .filter(partition -> partition.replicas().contains(nodeId))
+        .mapToLong(partition -> partitionBytes.applyAsLong(partition.id()))
+        .sum();
+  }
+
+  private void setAvailableBytes(int nodeId, long byteCount) {
+    maxDataBytes.put(nodeId, sumDataBytes(nodeId) + byteCount);
+  }
+
   private void sendReports() {
+    sampleDisks();
     Map<Integer, List<Response.GroupStatus>> ledGroups = new HashMap<>();
     for (Placement.Partition group : placement.listGroups()) {
       int leaderId =
@@ -292,7 +379,9 @@ final class ControllerTest {
                   group.id(),
                   1,
                   group.generation(),
-                  true,
+                  group.getTarget().stream()
+                      .filter(group.joining()::contains)
+                      .noneMatch(lowDiskIds::contains),
                   group.getTarget().stream().filter(runningIds::contains).toList(),
                   0,
                   runsPerSecond.applyAsLong(group.id()),

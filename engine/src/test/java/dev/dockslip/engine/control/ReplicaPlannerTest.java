@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.Placement.MemberState;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
@@ -19,7 +20,7 @@ final class ReplicaPlannerTest {
   void foundingPlacementHasTwoPeersPerNodeAndNeedsNoMoves(int nodeCount) {
     Placement placement = Placements.createFounding(nodeCount);
 
-    assertThat(ReplicaPlanner.planMoves(placement, Set.of(), List.of(), true)).isEmpty();
+    assertThat(planMoves(placement)).isEmpty();
     assertThat(Placements.getMaxPeerCount(placement)).isEqualTo(2);
     Placements.assertSpreadOverZones(placement);
   }
@@ -72,12 +73,7 @@ final class ReplicaPlannerTest {
 
   @Test
   void nothingMovesWithoutASpareNode() {
-    assertThat(
-            ReplicaPlanner.planMoves(
-                setState(Placements.createFounding(3), 2, MemberState.ACTIVE, true),
-                Set.of(),
-                List.of(),
-                true))
+    assertThat(planMoves(setState(Placements.createFounding(3), 2, MemberState.ACTIVE, true)))
         .isEmpty();
   }
 
@@ -113,13 +109,18 @@ final class ReplicaPlannerTest {
   /** Returns the placement after all planned moves, and checks that it needs no further ones. */
   private static Placement applyPlan(Placement placement) {
     PlacementDraft draft = new PlacementDraft(placement);
-    ReplicaPlanner.planMoves(placement, Set.of(), List.of(), true)
+    planMoves(placement)
         .forEach(
             (group, target) ->
                 draft.putGroup(placement.getGroup(group).startMove(target).finishMove()));
     Placement result = draft.createPlacement();
-    assertThat(ReplicaPlanner.planMoves(result, Set.of(), List.of(), true)).isEmpty();
+    assertThat(planMoves(result)).isEmpty();
     return result;
+  }
+
+  private static Map<Integer, List<Integer>> planMoves(Placement placement) {
+    ReceiverCapacity capacity = new ReceiverCapacity(placement, Set.of(), Map.of());
+    return ReplicaPlanner.planMoves(placement, Set.of(), capacity, List.of(), true);
   }
 
   private static Placement setState(

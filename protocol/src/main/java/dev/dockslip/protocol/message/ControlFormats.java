@@ -48,7 +48,13 @@ final class ControlFormats {
               193,
               Response.PlacementChanged.class,
               (response, writer) -> writer.writeVarint(response.version()),
-              reader -> new Response.PlacementChanged(reader.readVarint())));
+              reader -> new Response.PlacementChanged(reader.readVarint())),
+          new MessageFormat<>(
+              199,
+              Response.DiskUsage.class,
+              (usage, writer) ->
+                  writer.writeVarint(usage.availableBytes()).writeVarint(usage.dataBytes()),
+              reader -> new Response.DiskUsage(reader.readVarint(), reader.readVarint())));
 
   private ControlFormats() {}
 

@@ -291,6 +291,15 @@ public sealed interface Response extends Message {
   }
 
   /**
+   * The space on a node's volume. From format version 3 on, it precedes each {@link NodeStatus} to
+   * the controller.
+   *
+   * @param availableBytes the free space above {@code limits.min-free-disk}, or 0
+   * @param dataBytes the size of the node's log and state store
+   */
+  record DiskUsage(long availableBytes, long dataBytes) implements Response {}
+
+  /**
    * A partition or the control group, as its leader sees it.
    *
    * @param generation that of the latest move that the group has started
