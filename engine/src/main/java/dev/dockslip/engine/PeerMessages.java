@@ -35,6 +35,8 @@ record PeerMessages(
       callScheduler.handlePermitMessage(peerId, message);
     } else if (frame.message() instanceof Response.NodeStatus report) {
       controlPlane.handleReport(peerId, report);
+    } else if (frame.message() instanceof Response.DiskUsage usage) {
+      controlPlane.handleDiskUsage(peerId, usage);
     } else if (frame.message() instanceof Response.Leader hint) {
       controlPlane.handleControllerHint(hint);
     } else if (frame.message() instanceof Response response) {
