@@ -40,6 +40,7 @@ final class Controller {
 
   private final ClusterSettings settings;
   private final ReportTable reports = new ReportTable();
+  private final SlowReceivers slowReceivers = new SlowReceivers(reports);
   private final NodeLatencies latencies = new NodeLatencies();
   private final LeaderBalancer leaderBalancer = new LeaderBalancer(latencies);
   private final MoveScheduler moves;
@@ -169,8 +170,10 @@ final class Controller {
       recordRecoveries(placement, draft, minTimeNanos);
     }
     if (!draft.hasChanges()) {
-      updatePlan(placement);
-      moves.scheduleMoves(placement, lowDiskIds, draft, nowNanos, minTimeNanos);
+      Set<Integer> excludedIds = new TreeSet<>(lowDiskIds);
+      excludedIds.addAll(slowReceivers.updateSlowIds(placement, nowNanos, minTimeNanos));
+      updatePlan(placement, excludedIds);
+      moves.scheduleMoves(placement, excludedIds, draft, nowNanos, minTimeNanos);
     }
     if (!draft.hasChanges()) {
       keepHotPartitionLeaders(placement, draft, minTimeNanos);
@@ -246,7 +249,8 @@ final class Controller {
     }
   }
 
-  private void updatePlan(Placement placement) {
+  /** Plans as if all nodes of {@code excludedIds} were low on disk space. */
+  private void updatePlan(Placement placement, Set<Integer> excludedIds) {
     boolean hasMembershipChanged = !placement.members().equals(plannedMembers);
     if (hasMembershipChanged) {
       plannedMembers = placement.members();
@@ -256,13 +260,13 @@ final class Controller {
     if (hasMembershipChanged
         || isBalanceDue != isBalancePlanned
         || nowNanos >= planExpiryNanos
-        || !lowDiskIds.equals(plannedLowDiskIds)) {
-      plannedLowDiskIds = lowDiskIds;
+        || !excludedIds.equals(plannedLowDiskIds)) {
+      plannedLowDiskIds = excludedIds;
       isBalancePlanned = isBalanceDue;
-      ReceiverCapacity capacity = new ReceiverCapacity(placement, lowDiskIds, diskUsages);
+      ReceiverCapacity capacity = new ReceiverCapacity(placement, excludedIds, diskUsages);
       moves.setPlan(
           ReplicaPlanner.planMoves(
-              placement, lowDiskIds, capacity, listHotPartitions(placement), isBalanceDue));
+              placement, excludedIds, capacity, listHotPartitions(placement), isBalanceDue));
       planExpiryNanos =
           capacity.hasFoundShortage()
               ? nowNanos + getReportIntervalNanos(placement)

@@ -25,6 +25,7 @@ final class ReportTable {
       long placementVersion,
       int maxFormatVersion,
       boolean hasDivergedCopy,
+      boolean hasWaitReasons,
       long timeNanos) {}
 
   /**
@@ -52,6 +53,7 @@ final class ReportTable {
             report.placementVersion(),
             report.maxFormatVersion(),
             report.waitReasons().contains(ReplicationHost.DIVERGED_COPY_REASON),
+            !report.waitReasons().isEmpty(),
             nowNanos));
     for (Response.GroupStatus status : report.ledGroups()) {
       GroupReport previous = groups.get(status.group());

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.IntBinaryOperator;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -33,6 +34,8 @@ final class ControllerTest {
   private final Map<Integer, Long> maxDataBytes = new HashMap<>();
 
   private final Set<Integer> lowDiskIds = new TreeSet<>();
+  private IntPredicate isSlowLearner = _ -> false;
+  private List<String> waitReasons = List.of();
   private IntToLongFunction partitionBytes = _ -> PARTITION_BYTES;
   private Placement placement;
   private Controller controller;
@@ -115,6 +118,50 @@ final class ControllerTest {
         .extracting(Placement.Partition::id)
         .contains(3)
         .hasSizeLessThanOrEqualTo(MoveScheduler.MAX_MOVES_PER_NODE);
+  }
+
+  @Test
+  void rebuildLeavesASlowReceiverOnlyAfterItsCopyHasEnded() {
+    startCluster(15);
+    runningIds.forEach(nodeId -> setAvailableBytes(nodeId, 100 * PARTITION_BYTES));
+    isSlowLearner = nodeId -> nodeId == 2;
+    waitReasons = List.of("copying from the leader");
+
+    runningIds.remove(5);
+    runFor(Duration.ofMinutes(30));
+    assertThat(placement.listGroups(5)).anyMatch(group -> group.joining().equals(List.of(2)));
+
+    waitReasons = List.of();
+    runFor(Duration.ofMinutes(1));
+    assertThat(placement.listGroups(5)).isEmpty();
+  }
+
+  @Test
+  void rebuildThatNoReceiverKeepsUpWithStopsCopyingAndResumesLater() {
+    startCluster(15);
+    isSlowLearner = _ -> true;
+
+    runningIds.remove(5);
+    runFor(Duration.ofMinutes(30));
+    assertThat(placement.listGroups(5)).isNotEmpty().allMatch(group -> group.joining().size() <= 3);
+
+    isSlowLearner = _ -> false;
+    runFor(Duration.ofMinutes(1));
+    assertThat(placement.listGroups(5)).isEmpty();
+  }
+
+  @Test
+  void onlySpareNodeGetsAllReplicasOnceItKeepsUp() {
+    startCluster(4);
+    isSlowLearner = _ -> true;
+    runningIds.remove(4);
+    runFor(Duration.ofMinutes(5));
+    assertThat(placement.listGroups(4)).isNotEmpty();
+
+    isSlowLearner = _ -> false;
+    runFor(Duration.ofSeconds(20));
+
+    assertThat(placement.listGroups(4)).isEmpty();
   }
 
   @Test
@@ -381,8 +428,11 @@ final class ControllerTest {
                   group.generation(),
                   group.getTarget().stream()
                       .filter(group.joining()::contains)
-                      .noneMatch(lowDiskIds::contains),
-                  group.getTarget().stream().filter(runningIds::contains).toList(),
+                      .noneMatch(id -> lowDiskIds.contains(id) || isSlowLearner.test(id)),
+                  group.getTarget().stream()
+                      .filter(runningIds::contains)
+                      .filter(id -> !group.joining().contains(id) || !isSlowLearner.test(id))
+                      .toList(),
                   0,
                   runsPerSecond.applyAsLong(group.id()),
                   commitLatencyMicros.applyAsInt(leaderId, group.id()),
@@ -397,7 +447,7 @@ final class ControllerTest {
               placement.formatVersion(),
               0,
               ledGroups.getOrDefault(id, List.of()),
-              List.of()));
+              waitReasons));
     }
   }
 }
