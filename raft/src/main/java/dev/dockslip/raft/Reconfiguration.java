@@ -43,7 +43,7 @@ final class Reconfiguration {
       removeVoter(current, target);
     } else {
       learners.stream()
-          .filter(id -> target.contains(id) && getReplicator(id).isCaughtUp())
+          .filter(id -> target.contains(id) && canPromoteLearner(current, id))
           .findFirst()
           .ifPresent(
               id ->
@@ -77,10 +77,23 @@ final class Reconfiguration {
         && leavingIds.stream().allMatch(id -> getReplicator(id).getContactTime() < minContactTime);
   }
 
+  /**
+   * While a voter is out of sync, even the next election can need the learner's writes. In an idle
+   * group, only its health shows a stalled disk, and that takes a second.
+   */
+  private boolean canPromoteLearner(Membership current, int learnerId) {
+    Replicator learner = getReplicator(learnerId);
+    return learner.isCaughtUp()
+        && (areVotersInSync(current) || learner.getReadyDuration() > Timeouts.MAX_DURABLE_LAG);
+  }
+
+  private boolean areVotersInSync(Membership current) {
+    return leader.listInSyncVoters().size() == current.voters().size();
+  }
+
   /** A replica that works is removed only while all voters work, so a move costs no redundancy. */
   private boolean isNeededForRedundancy(Membership current, int leavingId) {
-    return getReplicator(leavingId).isInSync()
-        && leader.listInSyncVoters().size() < current.voters().size();
+    return getReplicator(leavingId).isInSync() && !areVotersInSync(current);
   }
 
   /**
