@@ -35,7 +35,6 @@ class DegradedDiskTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "RACKS-F1", message = "the partition has a leader")
   void drainBesideALowDiskSurvivesTheLossOfItsZone() {
     assertDrainSurvivesZoneLoss(/* isDiskSpaceLow= */ true);
   }
