@@ -24,7 +24,6 @@ class DegradedDiskTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "RACKS-F3", message = "input refusal.*disk")
   void rebuildThatFillsItsReceiverLeavesOtherPartitionsAvailable() {
     assertRebuildRefusesNoInput(/* copyFillsDisk= */ true);
   }
