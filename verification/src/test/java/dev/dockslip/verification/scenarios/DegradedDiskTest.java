@@ -44,7 +44,6 @@ class DegradedDiskTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "RACKS-F2", message = "replicas after the rebuild")
   void rebuildLeavesASlowReceiver() {
     assertRebuildCompletes(SLOW_WRITE_LATENCY);
   }
