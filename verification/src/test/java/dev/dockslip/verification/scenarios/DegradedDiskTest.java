@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.engine.control.ClusterSettings;
 import dev.dockslip.protocol.Placement.MemberState;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -24,7 +23,6 @@ class DegradedDiskTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "RACKS-F3", message = "input refusal.*disk")
   void rebuildThatFillsItsReceiverLeavesOtherPartitionsAvailable() {
     assertRebuildRefusesNoInput(/* copyFillsDisk= */ true);
   }
@@ -35,7 +33,6 @@ class DegradedDiskTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "RACKS-F1", message = "the partition has a leader")
   void drainBesideALowDiskSurvivesTheLossOfItsZone() {
     assertDrainSurvivesZoneLoss(/* isDiskSpaceLow= */ true);
   }
@@ -46,7 +43,6 @@ class DegradedDiskTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "RACKS-F2", message = "replicas after the rebuild")
   void rebuildLeavesASlowReceiver() {
     assertRebuildCompletes(SLOW_WRITE_LATENCY);
   }
