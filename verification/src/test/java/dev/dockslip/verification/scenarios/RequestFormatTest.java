@@ -11,6 +11,7 @@ import dev.dockslip.engine.replay.KeyReplay;
 import dev.dockslip.engine.replay.ReplayResult;
 import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
@@ -45,6 +46,7 @@ class RequestFormatTest extends SimulatedScenario {
   private static final String NEW_FORM = "{\"payload\":{\"@type\":\"Card\",\"token\":\"a\"}}";
 
   private boolean keepsFormat2;
+  private int upgradedNodeId;
 
   RequestFormatTest() {
     eventHandler = (context, event) -> context.emit(LOG, context.call("hold", HOLDS, wrap(event)));
@@ -55,7 +57,8 @@ class RequestFormatTest extends SimulatedScenario {
     if (keepsFormat2) {
       for (SimulatedNode node : cluster.getNodes()) {
         node.kill();
-        node.setMaxFormatVersion(FormatVersions.MIN);
+        node.setMaxFormatVersion(
+            node.getId() == upgradedNodeId ? FormatVersions.MAX : FormatVersions.MIN);
         node.start();
       }
     }
@@ -88,6 +91,19 @@ class RequestFormatTest extends SimulatedScenario {
 
     assertEmits("key", "answer 0");
     assertThat(services.getRequests()).containsExactly(NEW_FORM);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "DELTA-F4", message = "[requests]")
+  void founderBesideFoundersOfFormat2UsesTheOldForm() {
+    upgradedNodeId = 1;
+    startWithoutRaisingTheFormat();
+    runFor(Duration.ofSeconds(10));
+    assertThat(findLeader().getId()).isEqualTo(upgradedNodeId);
+
+    processEvent("key", "a");
+
+    assertThat(services.getRequests()).as("requests").containsExactly(OLD_FORM);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.Placement.MemberState;
+import dev.dockslip.protocol.message.Request;
 import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
@@ -19,6 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Recoveries from copies whose membership, ids or clock differ from those of the lost history. */
 class StaleCopyTest extends RecoveryScenario {
+  private Duration idleDuration = Duration.ZERO;
+
   @BeforeEach
   void disableConsumer() {
     startsConsumer = false;
@@ -237,6 +240,27 @@ class StaleCopyTest extends RecoveryScenario {
   }
 
   @Test
+  @ExpectedFailure(bugs = "DELTA-F2", message = "fired timers")
+  void emptyBatchDoesNotSetThePartitionsTimeFromAFastSurvivor() {
+    assertTimerFiresAfterRecoveryWithFastClock(
+        () -> {
+          startNodes(3);
+          connectToLeader().exchangeRequest(new Request.Produce(0, "raw", 1, 0, 0, List.of()));
+        });
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "DELTA-F3", message = "fired timers")
+  void idleTimeBeforeAnOutageDoesNotDelayTheTimersOfASurvivor() {
+    idleDuration = Duration.ofMinutes(2);
+    List<String> firedTimers = startSurvivorWithTimer(Duration.ZERO, Duration.ZERO);
+
+    runFor(Duration.ofSeconds(90));
+
+    assertThat(firedTimers).as("fired timers").containsExactly("before");
+  }
+
+  @Test
   @ExpectedFailure(bugs = "RECOVER-F8", message = "fired timers")
   void timersFireAfterASurvivorWithAFastClockHasProcessedInputAlone() {
     assertTimerFiresAfterRecoveryWithFastClock(
@@ -447,6 +471,7 @@ class StaleCopyTest extends RecoveryScenario {
     timerHandler = (_, timer) -> firedTimers.add(timer.name());
     startCluster();
     processAndWait("before");
+    runFor(idleDuration);
     cluster.getNodes().forEach(SimulatedNode::losePower);
     List.of(1, 2).forEach(id -> getNode(id).replaceStorage(NodeStorage.createEmpty(simulator)));
     runFor(outage);
