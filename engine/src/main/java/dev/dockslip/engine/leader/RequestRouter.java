@@ -53,7 +53,10 @@ final class RequestRouter {
             Request.SubmitEvent _,
             Request.OpenProducer _,
             Request.OpenNamedProducer _ -> {
-          context.clock().recordInput();
+          // Idle producers and senders of messages send empty batches by themselves.
+          if (!(request instanceof Request.Produce batch && batch.inputs().isEmpty())) {
+            context.clock().recordInput();
+          }
           admission.enqueueRequest(caller, request, arrivalNanos, byteCount);
         }
         case Request.AnnounceInputs announcement ->

@@ -240,7 +240,6 @@ class StaleCopyTest extends RecoveryScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "DELTA-F2", message = "fired timers")
   void emptyBatchDoesNotSetThePartitionsTimeFromAFastSurvivor() {
     assertTimerFiresAfterRecoveryWithFastClock(
         () -> {
