@@ -535,6 +535,27 @@ class HttpApiTest {
   }
 
   @Test
+  @ExpectedFailure(bugs = "REPLIES-F6", message = "outcomes of the retry")
+  void retriedBatchReportsItsPurgedEvent() {
+    String path = "/v1/keys/script/retried-purge";
+    String line = createLine(1, "retried-purge", RECORD.with("x"));
+    String query = "producer=retried-purge&acknowledgement=accepted";
+    selectNode().post(path + "/pause", "").expectStatus(200);
+    selectNode().submitBatch(query, line).expectStatus(200);
+    JsonNode waitingResult = selectNode().submitBatch(query, line).expectStatus(200);
+    selectNode().post(path + "/inbox/purge", "").expectStatus(200);
+    selectNode().post(path + "/retry", "").expectStatus(200);
+
+    JsonNode result = selectNode().submitBatch(query, line).expectStatus(200);
+
+    assertThat(waitingResult.get("results")).as("results at acknowledgement=accepted").isEmpty();
+    assertThat(result.get("results").findValuesAsString("outcome"))
+        .as("outcomes of the retry")
+        .containsExactly("failed");
+    assertThat(result.get("failed_count").asInt()).isEqualTo(1);
+  }
+
+  @Test
   void subscriptionResumesFromCursorAndFencesEarlierConsumer() {
     String path = "/v1/outputs/notes/subscriptions/reader/";
     String start = selectNode().post(path + "claim", "").text();
