@@ -84,11 +84,25 @@ public final class Producer implements AutoCloseable {
     return readEarlierOutcomes(/* listsReplies= */ false, firstPosition, Long.MAX_VALUE, listener);
   }
 
-  /**
-   * Like {@link #readEarlierFailures}, for the inputs up to {@code lastPosition} whose replies are
-   * still {@linkplain ProducerSettings#withRetainedReplies retained}.
-   */
+  /** Like {@link #readRetainedOutcomes}, for the inputs with a reply only. */
   public CompletableFuture<Void> readEarlierReplies(
+      long firstPosition, long lastPosition, ObjLongConsumer<Outcome> listener) {
+    return readRetainedOutcomes(
+        firstPosition,
+        lastPosition,
+        (outcome, position) -> {
+          if (outcome.reply() != null) {
+            listener.accept(outcome, position);
+          }
+        });
+  }
+
+  /**
+   * Like {@link #readEarlierFailures}, for the inputs up to {@code lastPosition} that still wait,
+   * or whose reply or failure is still {@linkplain ProducerSettings#withRetainedReplies retained}.
+   * That includes purged inputs and discarded dead letters.
+   */
+  public CompletableFuture<Void> readRetainedOutcomes(
       long firstPosition, long lastPosition, ObjLongConsumer<Outcome> listener) {
     Ranges.checkRange("lastPosition", lastPosition, firstPosition, Long.MAX_VALUE);
     return readEarlierOutcomes(/* listsReplies= */ true, firstPosition, lastPosition, listener);

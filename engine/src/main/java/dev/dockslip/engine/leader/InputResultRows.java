@@ -29,7 +29,7 @@ final class InputResultRows {
     return value == null ? null : decodeResult(position, value);
   }
 
-  /** Selects the replies of {@code request} from one page of its producer's outcomes. */
+  /** Selects the replied, failed and waiting inputs of {@code request} from one page. */
   static Response.FailedInputs listReplies(
       Request.ListFailedInputs request, Session session, PurgePage page) {
     byte[] prefix = startKey(Producer.createId(request.producer(), session)).toByteArray();
@@ -39,19 +39,19 @@ final class InputResultRows {
             request.pageToken().length > 0
                 ? request.pageToken()
                 : new ByteWriter().writeLong(request.firstPosition()).toByteArray());
-    List<InputResult> replies = new ArrayList<>();
+    List<InputResult> results = new ArrayList<>();
     for (PurgePage.Row row : slice.rows()) {
       InputResult result =
           decodeResult(
               new ByteReader(row.key(), prefix.length, Long.BYTES).readLong(), row.value());
       if (result.position() > request.lastPosition()) {
-        return new Response.FailedInputs(replies, new byte[0]);
-      } else if (result.status() == InputResult.Status.REPLIED) {
-        replies.add(result);
+        return new Response.FailedInputs(results, new byte[0]);
+      } else if (result.status() != InputResult.Status.REFUSED) {
+        results.add(result);
       }
     }
     return new Response.FailedInputs(
-        replies, slice.nextPosition() == null ? new byte[0] : slice.nextPosition());
+        results, slice.nextPosition() == null ? new byte[0] : slice.nextPosition());
   }
 
   /** Stores the first outcome of the producer's latest input. */

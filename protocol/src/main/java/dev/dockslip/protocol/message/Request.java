@@ -346,7 +346,8 @@ public sealed interface Request extends Message {
    * Lists the inputs of a named producer that are dead letters, from {@code firstPosition} to
    * {@code lastPosition}. Answered by {@link Response.FailedInputs}, from cluster format 3 on.
    *
-   * @param listsReplies whether to list the inputs with a stored reply instead
+   * @param listsReplies whether to list the stored outcomes instead: replies, failures, and the
+   *     inputs that still wait
    * @param pageToken empty, or the previous page's {@code nextPageToken}
    */
   record ListFailedInputs(

@@ -154,7 +154,7 @@ final class BatchRequest implements BodyHandler {
     }
     long firstPosition = lines.getFirst().submission().position();
     return producer
-        .readEarlierReplies(firstPosition, getLastPosition(lines), results::addEarlierOutcome)
+        .readRetainedOutcomes(firstPosition, getLastPosition(lines), results::addEarlierOutcome)
         .thenCompose(_ -> producer.readEarlierFailures(firstPosition, results::addEarlierOutcome));
   }
 

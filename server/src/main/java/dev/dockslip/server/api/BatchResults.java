@@ -8,6 +8,7 @@ import dev.dockslip.server.http.Json;
 import dev.dockslip.server.http.MemoryReservation;
 import dev.dockslip.server.journal.PayloadJson;
 import dev.dockslip.server.ndjson.EventLineParser.Line;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -46,9 +47,12 @@ final class BatchResults {
   private final boolean awaitsProcessing;
   private final MemoryReservation memory;
   private final SortedMap<Integer, RawValue> resultsByLine = new TreeMap<>();
+
+  /** A recent dead letter is reported twice, because its outcome is retained too. */
+  private final BitSet failedLineNumbers = new BitSet();
+
   private boolean hasReservedBytes;
   private int duplicateCount;
-  private int failedCount;
   private boolean isProcessed = true;
 
   BatchResults(
@@ -69,7 +73,7 @@ final class BatchResults {
     }
   }
 
-  /** Takes in the failure or reply of a duplicate, unless no line has {@code position}. */
+  /** Takes in the current outcome of a duplicate, unless no line has {@code position}. */
   void addEarlierOutcome(Outcome outcome, long position) {
     int index =
         Collections.binarySearch(
@@ -87,26 +91,27 @@ final class BatchResults {
             isProcessed ? Outcome.Status.PROCESSED : Outcome.Status.ACCEPTED,
             lines.size(),
             duplicateCount,
-            failedCount,
+            failedLineNumbers.cardinality(),
             Math.max(resumePosition, lines.isEmpty() ? 0 : lines.getLast().submission().position()),
             List.copyOf(resultsByLine.values())));
   }
 
   private void addResult(Line line, Outcome outcome) {
-    failedCount += outcome.status() == Outcome.Status.FAILED ? 1 : 0;
     if (outcome.reply() != null || outcome.error() != null) {
       byte[] result = encodeResult(line, outcome, /* omitsDetail= */ false);
       putResult(
           line,
+          outcome,
           tryReserveBytes(result.length)
               ? result
               : encodeResult(line, outcome, /* omitsDetail= */ true));
     } else if (outcome.status() == Outcome.Status.ACCEPTED && awaitsProcessing) {
-      putResult(line, encodeResult(line, outcome, /* omitsDetail= */ false));
+      putResult(line, outcome, encodeResult(line, outcome, /* omitsDetail= */ false));
     }
   }
 
-  private void putResult(Line line, byte[] result) {
+  private void putResult(Line line, Outcome outcome, byte[] result) {
+    failedLineNumbers.set(line.number(), outcome.status() == Outcome.Status.FAILED);
     resultsByLine.put(line.number(), new RawValue(new String(result, UTF_8)));
   }
 

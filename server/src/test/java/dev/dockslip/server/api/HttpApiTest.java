@@ -21,7 +21,6 @@ import dev.dockslip.client.Submission;
 import dev.dockslip.server.ScriptedCluster;
 import dev.dockslip.server.Step;
 import dev.dockslip.server.http.RawHttp;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -517,7 +516,6 @@ class HttpApiTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "REPLIES-F6", message = "outcomes of the retry")
   void retriedBatchListsItsWaitingEvent() {
     String path = "/v1/keys/script/retried-waiting";
     String line = createLine(1, "retried-waiting", RECORD.with("x"));
@@ -535,7 +533,6 @@ class HttpApiTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "REPLIES-F6", message = "outcomes of the retry")
   void retriedBatchReportsItsPurgedEvent() {
     String path = "/v1/keys/script/retried-purge";
     String line = createLine(1, "retried-purge", RECORD.with("x"));
