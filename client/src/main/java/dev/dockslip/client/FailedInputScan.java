@@ -3,16 +3,23 @@ package dev.dockslip.client;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.function.IntToLongFunction;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a producer's inputs among the dead letters, or its retained replies, with one request per
+ * Finds a producer's inputs among the dead letters, or its retained outcomes, with one request per
  * partition in flight.
  */
 final class FailedInputScan {
+  private static final int MAX_SMALL_PAGE_DETAIL_BYTES = 32 << 10;
+
+  private record Range(int partition, String producer, long firstPosition, long lastPosition) {}
+
   private final Router router;
   private final boolean listsReplies;
+  private final IntSupplier maxReplyBytes;
   private final ObjLongConsumer<Outcome> listener;
   private final CompletableFuture<Void> result;
   private int remainingPartitionCount;
@@ -20,10 +27,12 @@ final class FailedInputScan {
   FailedInputScan(
       Router router,
       boolean listsReplies,
+      IntSupplier maxReplyBytes,
       ObjLongConsumer<Outcome> listener,
       CompletableFuture<Void> result) {
     this.router = router;
     this.listsReplies = listsReplies;
+    this.maxReplyBytes = maxReplyBytes;
     this.listener = listener;
     this.result = result;
   }
@@ -49,28 +58,57 @@ final class FailedInputScan {
       String producer, long firstPosition, IntToLongFunction lastPositions) {
     remainingPartitionCount = router.getRoutes().size();
     for (Route route : router.getRoutes()) {
+      int partition = route.getPartition();
       requestPage(
-          new Request.ListFailedInputs(
-              route.getPartition(),
-              producer,
-              firstPosition,
-              lastPositions.applyAsLong(route.getPartition()),
-              listsReplies,
-              new byte[0]));
+          new Range(partition, producer, firstPosition, lastPositions.applyAsLong(partition)),
+          new byte[0]);
     }
   }
 
-  private void requestPage(Request.ListFailedInputs request) {
-    new PartitionCall<>(
-            router,
-            request,
-            Response.FailedInputs.class,
-            page -> handlePage(request, page),
-            result::completeExceptionally)
-        .start(router.getRequestTimeout());
+  private void enqueuePage(Range range, byte[] pageToken) {
+    router
+        .getOutcomePageQueue(range.partition())
+        .addRead(
+            new OutcomePageQueue.PageRead(
+                () -> createRequest(range, pageToken),
+                page -> handlePage(range, pageToken, page),
+                result::completeExceptionally));
   }
 
-  private void handlePage(Request.ListFailedInputs request, Response.FailedInputs page) {
+  private void requestPage(Range range, byte[] pageToken) {
+    Request.ListFailedInputs request = createRequest(range, pageToken);
+    if (request != null) {
+      new PartitionCall<>(
+              router,
+              request,
+              Response.FailedInputs.class,
+              page -> handlePage(range, pageToken, page),
+              result::completeExceptionally)
+          .start(router.getRequestTimeout());
+    }
+  }
+
+  /** Returns null if the scan has ended. */
+  private Request.@Nullable ListFailedInputs createRequest(Range range, byte[] pageToken) {
+    if (result.isDone()) {
+      return null;
+    }
+    try {
+      return new Request.ListFailedInputs(
+          range.partition(),
+          range.producer(),
+          range.firstPosition(),
+          range.lastPosition(),
+          listsReplies,
+          Math.max(0, maxReplyBytes.getAsInt()),
+          pageToken);
+    } catch (Exception | Error failure) {
+      result.completeExceptionally(failure);
+      return null;
+    }
+  }
+
+  private void handlePage(Range range, byte[] pageToken, Response.FailedInputs page) {
     if (result.isDone()) {
       return;
     }
@@ -81,16 +119,19 @@ final class FailedInputScan {
       return;
     }
     if (page.nextPageToken().length > 0) {
-      requestPage(
-          new Request.ListFailedInputs(
-              request.partition(),
-              request.producer(),
-              request.firstPosition(),
-              request.lastPosition(),
-              listsReplies,
-              page.nextPageToken()));
+      // The leader keeps the first page small, so its size does not predict that of the second.
+      if (listsReplies && (pageToken.length == 0 || isLargePage(page))) {
+        enqueuePage(range, page.nextPageToken());
+      } else {
+        requestPage(range, page.nextPageToken());
+      }
     } else if (--remainingPartitionCount == 0) {
       result.complete(null);
     }
+  }
+
+  private static boolean isLargePage(Response.FailedInputs page) {
+    return page.results().stream().mapToLong(input -> input.detail().length).sum()
+        > MAX_SMALL_PAGE_DETAIL_BYTES;
   }
 }

@@ -6,6 +6,7 @@ import dev.dockslip.api.KeyType;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -81,7 +82,8 @@ public final class Producer implements AutoCloseable {
    */
   public CompletableFuture<Void> readEarlierFailures(
       long firstPosition, ObjLongConsumer<Outcome> listener) {
-    return readEarlierOutcomes(/* listsReplies= */ false, firstPosition, Long.MAX_VALUE, listener);
+    return readEarlierOutcomes(
+        /* listsReplies= */ false, firstPosition, Long.MAX_VALUE, () -> 0, listener);
   }
 
   /** Like {@link #readRetainedOutcomes}, for the inputs with a reply only. */
@@ -90,6 +92,7 @@ public final class Producer implements AutoCloseable {
     return readRetainedOutcomes(
         firstPosition,
         lastPosition,
+        () -> Integer.MAX_VALUE,
         (outcome, position) -> {
           if (outcome.reply() != null) {
             listener.accept(outcome, position);
@@ -101,17 +104,26 @@ public final class Producer implements AutoCloseable {
    * Like {@link #readEarlierFailures}, for the inputs up to {@code lastPosition} that still wait,
    * or whose reply or failure is still {@linkplain ProducerSettings#withRetainedReplies retained}.
    * That includes purged inputs and discarded dead letters.
+   *
+   * @param maxReplyBytes called on the event loop before each page. An input with a longer reply is
+   *     reported as {@code PROCESSED} without it. One that was processed without a reply is not
+   *     reported
    */
   public CompletableFuture<Void> readRetainedOutcomes(
-      long firstPosition, long lastPosition, ObjLongConsumer<Outcome> listener) {
+      long firstPosition,
+      long lastPosition,
+      IntSupplier maxReplyBytes,
+      ObjLongConsumer<Outcome> listener) {
     Ranges.checkRange("lastPosition", lastPosition, firstPosition, Long.MAX_VALUE);
-    return readEarlierOutcomes(/* listsReplies= */ true, firstPosition, lastPosition, listener);
+    return readEarlierOutcomes(
+        /* listsReplies= */ true, firstPosition, lastPosition, maxReplyBytes, listener);
   }
 
   private CompletableFuture<Void> readEarlierOutcomes(
       boolean listsReplies,
       long firstPosition,
       long lastPosition,
+      IntSupplier maxReplyBytes,
       ObjLongConsumer<Outcome> listener) {
     Ranges.checkRange("firstPosition", firstPosition, 1L, Long.MAX_VALUE);
     ProducerIdentity identity = session.getIdentity();
@@ -122,7 +134,7 @@ public final class Producer implements AutoCloseable {
         .getLoop()
         .startOperation(
             result ->
-                new FailedInputScan(router, listsReplies, listener, result)
+                new FailedInputScan(router, listsReplies, maxReplyBytes, listener, result)
                     .start(
                         identity.name(),
                         firstPosition,

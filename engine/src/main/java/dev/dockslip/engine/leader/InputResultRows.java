@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class InputResultRows {
   private static final InputResult.Status[] STATUSES = InputResult.Status.values();
 
+  /** A client requests the first pages of all its scans at once, and later ones one at a time. */
+  private static final int MAX_FIRST_PAGE_DETAIL_BYTES = 16 << 10;
+
   private record StoredResult(long position, InputResult.Status status) {}
 
   private final Journal journal;
@@ -31,27 +34,47 @@ final class InputResultRows {
 
   /** Selects the replied, failed and waiting inputs of {@code request} from one page. */
   static Response.FailedInputs listReplies(
-      Request.ListFailedInputs request, Session session, PurgePage page) {
+      Request.ListFailedInputs request, Session session, LeaderContext context) {
     byte[] prefix = startKey(Producer.createId(request.producer(), session)).toByteArray();
+    boolean isFirstPage = request.pageToken().length == 0;
     PurgePage.Slice slice =
-        page.readRows(
-            prefix,
-            request.pageToken().length > 0
-                ? request.pageToken()
-                : new ByteWriter().writeLong(request.firstPosition()).toByteArray());
+        isFirstPage
+            ? new PurgePage(context, MAX_FIRST_PAGE_DETAIL_BYTES)
+                .readRows(prefix, createPageToken(request.firstPosition()))
+            : new PurgePage(context).readRows(prefix, request.pageToken());
     List<InputResult> results = new ArrayList<>();
+    long detailBytes = 0;
     for (PurgePage.Row row : slice.rows()) {
-      InputResult result =
-          decodeResult(
-              new ByteReader(row.key(), prefix.length, Long.BYTES).readLong(), row.value());
-      if (result.position() > request.lastPosition()) {
+      long position = new ByteReader(row.key(), prefix.length, Long.BYTES).readLong();
+      if (position > request.lastPosition()) {
         return new Response.FailedInputs(results, new byte[0]);
-      } else if (result.status() != InputResult.Status.REFUSED) {
+      }
+      InputResult result =
+          omitLongReply(decodeResult(position, row.value()), request.maxReplyBytes());
+      detailBytes += result.detail().length;
+      if (isFirstPage && detailBytes > MAX_FIRST_PAGE_DETAIL_BYTES) {
+        return new Response.FailedInputs(results, createPageToken(position));
+      }
+      if (result.status() != InputResult.Status.REFUSED) {
         results.add(result);
       }
     }
+    byte[] nextPageToken = slice.nextPosition();
     return new Response.FailedInputs(
-        results, slice.nextPosition() == null ? new byte[0] : slice.nextPosition());
+        results,
+        nextPageToken == null || new ByteReader(nextPageToken).readLong() > request.lastPosition()
+            ? new byte[0]
+            : nextPageToken);
+  }
+
+  private static InputResult omitLongReply(InputResult result, int maxReplyBytes) {
+    return result.status() == InputResult.Status.REPLIED && result.detail().length > maxReplyBytes
+        ? new InputResult(result.position(), InputResult.Status.PROCESSED, new byte[0])
+        : result;
+  }
+
+  private static byte[] createPageToken(long position) {
+    return new ByteWriter().writeLong(position).toByteArray();
   }
 
   /** Stores the first outcome of the producer's latest input. */

@@ -88,7 +88,7 @@ final class RequestRouter {
             context.respondAfterCommit(
                 caller,
                 list.listsReplies()
-                    ? InputResultRows.listReplies(list, caller.session(), new PurgePage(context))
+                    ? InputResultRows.listReplies(list, caller.session(), context)
                     : DeadLetters.listFailedInputs(list, caller.session(), new PurgePage(context)));
         case Request.ControlKey control ->
             context.respondAfterCommit(caller, commands.controlKey(getKeyId(control), control));

@@ -347,7 +347,8 @@ public sealed interface Request extends Message {
    * {@code lastPosition}. Answered by {@link Response.FailedInputs}, from cluster format 3 on.
    *
    * @param listsReplies whether to list the stored outcomes instead: replies, failures, and the
-   *     inputs that still wait
+   *     inputs that still wait. Their first page is small, and may be empty
+   * @param maxReplyBytes an input with a longer reply is listed as {@code PROCESSED}, without it
    * @param pageToken empty, or the previous page's {@code nextPageToken}
    */
   record ListFailedInputs(
@@ -356,6 +357,7 @@ public sealed interface Request extends Message {
       long firstPosition,
       long lastPosition,
       boolean listsReplies,
+      int maxReplyBytes,
       byte[] pageToken)
       implements ToPartition {}
 

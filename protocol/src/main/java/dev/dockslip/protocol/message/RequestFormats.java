@@ -189,6 +189,7 @@ final class RequestFormats {
                       .writeVarint(request.firstPosition())
                       .writeVarint(request.lastPosition())
                       .writeBoolean(request.listsReplies())
+                      .writeVarint(request.maxReplyBytes())
                       .writeBytes(request.pageToken()),
               reader ->
                   new Request.ListFailedInputs(
@@ -197,6 +198,7 @@ final class RequestFormats {
                       reader.readVarint(),
                       reader.readVarint(),
                       reader.readBoolean(),
+                      reader.readVarintAsInt(),
                       reader.readBytes())),
           new MessageFormat<>(
               11,

@@ -154,7 +154,11 @@ final class BatchRequest implements BodyHandler {
     }
     long firstPosition = lines.getFirst().submission().position();
     return producer
-        .readRetainedOutcomes(firstPosition, getLastPosition(lines), results::addEarlierOutcome)
+        .readRetainedOutcomes(
+            firstPosition,
+            getLastPosition(lines),
+            results::getMaxReplyBytes,
+            results::addEarlierOutcome)
         .thenCompose(_ -> producer.readEarlierFailures(firstPosition, results::addEarlierOutcome));
   }
 

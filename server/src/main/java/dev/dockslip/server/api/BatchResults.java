@@ -52,6 +52,7 @@ final class BatchResults {
   private final BitSet failedLineNumbers = new BitSet();
 
   private boolean hasReservedBytes;
+  private int maxReplyBytes = Integer.MAX_VALUE;
   private int duplicateCount;
   private boolean isProcessed = true;
 
@@ -80,9 +81,20 @@ final class BatchResults {
             lines,
             new Line(0, lines.getFirst().submission().withPosition(position)),
             Comparator.comparingLong(line -> line.submission().position()));
-    if (index >= 0) {
+    if (index < 0) {
+      return;
+    }
+    if (outcome.status() == Outcome.Status.PROCESSED && outcome.reply() == null) {
+      // The partition has omitted a reply above maxReplyBytes.
+      putResultWithoutDetail(lines.get(index), outcome);
+    } else {
       addResult(lines.get(index), outcome);
     }
+  }
+
+  /** Returns a length below that of every reply that did not fit. Longer ones need not be read. */
+  int getMaxReplyBytes() {
+    return maxReplyBytes;
   }
 
   ApiResponse createResponse() {
@@ -99,15 +111,21 @@ final class BatchResults {
   private void addResult(Line line, Outcome outcome) {
     if (outcome.reply() != null || outcome.error() != null) {
       byte[] result = encodeResult(line, outcome, /* omitsDetail= */ false);
-      putResult(
-          line,
-          outcome,
-          tryReserveBytes(result.length)
-              ? result
-              : encodeResult(line, outcome, /* omitsDetail= */ true));
+      if (tryReserveBytes(result.length)) {
+        putResult(line, outcome, result);
+      } else {
+        putResultWithoutDetail(line, outcome);
+      }
     } else if (outcome.status() == Outcome.Status.ACCEPTED && awaitsProcessing) {
       putResult(line, outcome, encodeResult(line, outcome, /* omitsDetail= */ false));
     }
+  }
+
+  private void putResultWithoutDetail(Line line, Outcome outcome) {
+    if (outcome.reply() != null) {
+      maxReplyBytes = Math.clamp(outcome.reply().length - 1L, 0, maxReplyBytes);
+    }
+    putResult(line, outcome, encodeResult(line, outcome, /* omitsDetail= */ true));
   }
 
   private void putResult(Line line, Outcome outcome, byte[] result) {

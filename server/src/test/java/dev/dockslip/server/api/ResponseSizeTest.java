@@ -49,6 +49,12 @@ class ResponseSizeTest {
 
   @Test
   void batchOmitsTheRepliesThatExceedItsMemory() {
+    assertBatchOmitsSomeReplies();
+    // The same batch again is a retry, which reads the retained replies.
+    assertBatchOmitsSomeReplies();
+  }
+
+  private static void assertBatchOmitsSomeReplies() {
     String body =
         IntStream.rangeClosed(1, 20)
             .mapToObj(position -> createLine(position, "replies", PAD_REPLY.with("10000")))

@@ -3,15 +3,16 @@ package dev.dockslip.verification.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.client.ClientSettings;
+import dev.dockslip.client.Outcome;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
+import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 class RetainedReplyTest extends SimulatedScenario {
   private static final int EVENT_COUNT = 24;
   private static final Duration COMMIT_LATENCY = Duration.ofMillis(50);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
   private List<Producer> sources = List.of();
   private int replyCount;
@@ -35,7 +37,7 @@ class RetainedReplyTest extends SimulatedScenario {
         connectClient(
             new SimulatedClient(cluster, "http"),
             cluster.getClientAddresses(),
-            ClientSettings.DEFAULTS.withRequestTimeout(Duration.ofSeconds(5)));
+            ClientSettings.DEFAULTS.withRequestTimeout(REQUEST_TIMEOUT));
     sources = createNames("source", 30).stream().map(this::submitBatchAndReopen).toList();
     delayResponses();
   }
@@ -48,15 +50,57 @@ class RetainedReplyTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(
-      bugs = "REPLIES-F4",
-      type = CompletionException.class,
-      message = "ListFailedInputs.*did not succeed.*unsent responses")
   void concurrentReadsComplete() {
     var reads = sources.stream().map(this::readReplies).toList();
     reads.forEach(this::awaitResult);
 
     assertThat(replyCount).isEqualTo(sources.size() * EVENT_COUNT);
+  }
+
+  @Test
+  void repliesAboveTheLimitAreListedWithoutTheirBytes() {
+    List<Outcome> outcomes = new ArrayList<>();
+
+    awaitResult(
+        sources
+            .getFirst()
+            .readRetainedOutcomes(
+                1, EVENT_COUNT, () -> 1_000, (outcome, _) -> outcomes.add(outcome)));
+
+    assertThat(outcomes)
+        .hasSize(EVENT_COUNT)
+        .containsOnly(new Outcome(Outcome.Status.PROCESSED, null, null));
+  }
+
+  @Test
+  void queuedReadsOfAnUnavailablePartitionFailAfterOneTimeout() {
+    var reads = sources.stream().map(this::readReplies).toList();
+    pollUntil("the first reply is read", () -> replyCount > 0);
+
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    runFor(REQUEST_TIMEOUT.plusSeconds(1));
+
+    assertThat(reads)
+        .allMatch(CompletableFuture::isDone)
+        .anyMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  @Test
+  void failedReadDoesNotBlockTheOthers() {
+    var failedRead =
+        sources
+            .getFirst()
+            .readEarlierReplies(
+                1,
+                EVENT_COUNT,
+                (_, _) -> {
+                  throw new IllegalStateException("listener failure");
+                });
+
+    awaitResult(readReplies(sources.getLast()));
+
+    assertThat(failedRead).isCompletedExceptionally();
+    assertThat(replyCount).isEqualTo(EVENT_COUNT);
   }
 
   private Producer submitBatchAndReopen(String name) {
