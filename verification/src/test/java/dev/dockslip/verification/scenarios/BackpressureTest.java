@@ -16,6 +16,7 @@ import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -285,18 +286,63 @@ class BackpressureTest extends SimulatedScenario {
     assertThat(isAnswered).as("the small listing is answered").isTrue();
   }
 
+  @Test
+  @ExpectedFailure(bugs = "REPLIES-F5", message = "the small fetch is answered")
+  void smallFetchIsAnsweredWhileLargeReadsFillTheMemoryForResponses() {
+    assertThat(fetchBehindLargeReads("text")).as("the small fetch is answered").isTrue();
+  }
+
+  @Test
+  void largeFetchIsRefusedWhileLargeReadsFillTheMemoryForResponses() {
+    assertThat(fetchBehindLargeReads(createRandomText(100_000)))
+        .as("the large fetch is answered")
+        .isFalse();
+  }
+
+  private boolean fetchBehindLargeReads(String emit) {
+    return readBehindLargeReads(
+            () -> {
+              Response.Claimed claim =
+                  connectToLeader()
+                      .exchangeRequest(
+                          new Request.Claim(0, LOG.name(), "reader"), Response.Claimed.class);
+              processEvent("emitter", emit);
+              return new Request.Fetch(
+                  0,
+                  LOG.name(),
+                  "reader",
+                  claim.epoch(),
+                  /* afterSequence= */ 0,
+                  claim.historyId(),
+                  /* maxBytes= */ 1 << 20,
+                  /* maxWaitMillis= */ 0);
+            })
+        .getLast();
+  }
+
   private static Request createKeyRead(String key) {
     return new Request.ReadKey(0, ITEMS.name(), key, "text");
   }
 
   /** Returns whether each of three large reads, and {@code lastRequest}, is answered. */
   private List<Boolean> readBehindLargeReads(Request lastRequest) {
+    return readBehindLargeReads(() -> lastRequest);
+  }
+
+  private List<Boolean> readBehindLargeReads(Supplier<Request> lastRequestSupplier) {
     nodeSettings = nodeSettings.withMaxBufferBytes(4 << 20);
     ValueState<String> text = ValueState.of("text", String.class);
-    eventHandler = (context, event) -> context.state(text).set(event);
+    eventHandler =
+        (context, event) -> {
+          context.state(text).set(event);
+          if (context.key().equals("emitter")) {
+            context.emit(LOG, event);
+          }
+        };
     startCluster();
     processEvent("large", createRandomText(500_000));
     processEvent("small", "text");
+    Request lastRequest = lastRequestSupplier.get();
     RawConnection connection = connectToLeader();
 
     Request largeRead = createKeyRead("large");
@@ -309,7 +355,10 @@ class BackpressureTest extends SimulatedScenario {
         .map(connection::awaitResponse)
         .map(
             response ->
-                response instanceof Response.KeyState || response instanceof Response.OpenCalls)
+                response instanceof Response.KeyState
+                    || response instanceof Response.OpenCalls
+                    || (response instanceof Response.Emits(long _, byte[] emits)
+                        && emits.length > 0))
         .toList();
   }
 
