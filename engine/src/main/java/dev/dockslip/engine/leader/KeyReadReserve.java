@@ -1,11 +1,10 @@
 package dev.dockslip.engine.leader;
 
-import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.util.LinkedHashSet;
 import java.util.function.Supplier;
 
-/** Answers the small reads of keys while large ones have used up the memory for responses. */
+/** Answers small reads while large ones have used up the memory for responses. */
 final class KeyReadReserve {
   private static final int MAX_RESERVED_BYTES = 128 << 10;
   private static final int MAX_LARGE_READ_COUNT = 128;
@@ -13,7 +12,7 @@ final class KeyReadReserve {
   private final LeaderContext context;
 
   /** Refused reads, whose retries are refused again without computing their responses. */
-  private final LinkedHashSet<Request> largeReads = new LinkedHashSet<>();
+  private final LinkedHashSet<Object> largeReads = new LinkedHashSet<>();
 
   private int reservedBytes;
 
@@ -21,13 +20,14 @@ final class KeyReadReserve {
     this.context = context;
   }
 
-  void answerRead(Caller caller, Request request, Supplier<Response> query) {
+  /** {@code readId} is equal for all attempts of one read. */
+  void answerRead(Caller caller, Object readId, Supplier<Response> query) {
     if (!context.host().getResponseMemory().isHalfExhausted()
         || reservedBytes >= MAX_RESERVED_BYTES
-        || largeReads.contains(request)) {
+        || largeReads.contains(readId)) {
       context.checkUnsentResponses(/* isRead= */ true);
       context.respondAfterCommit(caller, query.get());
-      largeReads.remove(request);
+      largeReads.remove(readId);
       return;
     }
     Response response = query.get();
@@ -38,7 +38,7 @@ final class KeyReadReserve {
       context.journal().afterCommit(() -> reservedBytes -= byteCount);
       return;
     }
-    largeReads.add(request);
+    largeReads.add(readId);
     if (largeReads.size() > MAX_LARGE_READ_COUNT) {
       largeReads.removeFirst();
     }

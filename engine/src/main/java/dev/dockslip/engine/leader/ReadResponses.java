@@ -11,29 +11,29 @@ import java.util.Set;
  */
 public final class ReadResponses {
   private static final long RETRY_AFTER_MILLIS = 10;
-  private static final int MAX_SMALL_RESPONSE_BYTES = 64 << 10;
-  private static final Set<Class<? extends Response>> TYPES =
+  static final int MAX_SMALL_RESPONSE_BYTES = 64 << 10;
+  private static final Set<Class<? extends Response>> RESERVED_TYPES =
       Set.of(
           Response.KeyState.class,
           Response.MapEntries.class,
-          Response.JournalPage.class,
-          Response.ReplayPage.class,
-          Response.Keys.class,
           Response.Failures.class,
+          Response.FailedInputs.class,
           Response.OpenCalls.class,
           Response.Emits.class,
           Response.PeekedEmits.class);
+  private static final Set<Class<? extends Response>> LOG_SCAN_TYPES =
+      Set.of(Response.JournalPage.class, Response.ReplayPage.class, Response.Keys.class);
 
   private ReadResponses() {}
 
   public static boolean containsType(Class<?> type) {
-    return TYPES.contains(type);
+    return RESERVED_TYPES.contains(type) || LOG_SCAN_TYPES.contains(type);
   }
 
   /** Returns whether {@link KeyReadReserve} bounds {@code response}. */
   public static boolean isSmallKeyRead(Response response, int responseBytes) {
     return responseBytes <= MAX_SMALL_RESPONSE_BYTES
-        && (response instanceof Response.KeyState || response instanceof Response.MapEntries);
+        && RESERVED_TYPES.contains(response.getClass());
   }
 
   public static Response.Failure createRefusal(int responseBytes) {

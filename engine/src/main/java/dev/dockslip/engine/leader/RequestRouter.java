@@ -1,9 +1,12 @@
 package dev.dockslip.engine.leader;
 
 import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.protocol.message.Frame;
+import dev.dockslip.protocol.message.FrameCodec;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.util.function.Supplier;
+import java.util.zip.CRC32C;
 
 /** Passes each request to the part of the leader that serves it. */
 final class RequestRouter {
@@ -17,6 +20,10 @@ final class RequestRouter {
   private final Calls calls;
   private final Purges purges;
   private final KeyReadReserve readReserve;
+
+  /** For fetches and listings, which would otherwise use up the reserve of key reads. */
+  private final KeyReadReserve bulkReadReserve;
+
   private final Supplier<Response> statusSupplier;
   private final LogScanQueue scans;
 
@@ -39,15 +46,13 @@ final class RequestRouter {
     this.calls = calls;
     this.purges = purges;
     readReserve = new KeyReadReserve(context);
+    bulkReadReserve = new KeyReadReserve(context);
     this.statusSupplier = statusSupplier;
   }
 
   /** Answers and refusals alike wait for a commit, because they reflect speculative rows. */
   void routeRequest(Caller caller, Request.ToPartition request, long arrivalNanos, int byteCount) {
     try {
-      if (isBulkRead(request)) {
-        context.checkUnsentResponses(/* isRead= */ true);
-      }
       switch (request) {
         case Request.Produce _,
             Request.SubmitEvent _,
@@ -58,8 +63,8 @@ final class RequestRouter {
         }
         case Request.AnnounceInputs announcement ->
             admission.announceInputs(caller, announcement, arrivalNanos);
-        case Request.Fetch fetch -> subscriptions.fetchEmits(caller, fetch);
-        case Request.PeekEmits peek -> subscriptions.peekEmits(caller, peek);
+        case Request.Fetch fetch -> subscriptions.fetchEmits(caller, fetch, bulkReadReserve);
+        case Request.PeekEmits peek -> subscriptions.peekEmits(caller, peek, bulkReadReserve);
         case Request.JoinSubscription join ->
             context.host().respond(caller, consumerGroups.joinSubscription(join));
         case Request.Claim claim ->
@@ -83,13 +88,16 @@ final class RequestRouter {
                 caller,
                 () -> new RecentKeyScan(list.limit(), context.journal().estimateOpenIndex()));
         case Request.ListFailures list ->
-            context.respondAfterCommit(caller, queries.listFailures(list));
+            answerListing(caller, list, () -> queries.listFailures(list));
         case Request.ListFailedInputs list ->
-            context.respondAfterCommit(
+            answerListing(
                 caller,
-                list.listsReplies()
-                    ? InputResultRows.listReplies(list, caller.session(), context)
-                    : DeadLetters.listFailedInputs(list, caller.session(), new PurgePage(context)));
+                list,
+                () ->
+                    list.listsReplies()
+                        ? InputResultRows.listReplies(list, caller.session(), context)
+                        : DeadLetters.listFailedInputs(
+                            list, caller.session(), new PurgePage(context)));
         case Request.ControlKey control ->
             context.respondAfterCommit(caller, commands.controlKey(getKeyId(control), control));
         case Request.ResolveCall resolve ->
@@ -98,7 +106,7 @@ final class RequestRouter {
             context.respondAfterCommit(
                 caller, calls.timeouts().stopCall(getKeyId(stop), stop.callId()));
         case Request.ListOpenCalls list ->
-            context.respondAfterCommit(caller, calls.queries().listOpenCalls(list));
+            answerListing(caller, list, () -> calls.queries().listOpenCalls(list));
         case Request.Purge purge -> context.respondAfterCommit(caller, purges.purgePage(purge));
         case Request.EnableCalls _ -> runCommand(caller, this::enableCalls);
         case Request.GetPartitionStatus _ ->
@@ -109,12 +117,11 @@ final class RequestRouter {
     }
   }
 
-  private static boolean isBulkRead(Request request) {
-    return request instanceof Request.Fetch
-        || request instanceof Request.PeekEmits
-        || request instanceof Request.ListFailedInputs
-        || request instanceof Request.ListFailures
-        || request instanceof Request.ListOpenCalls;
+  private void answerListing(Caller caller, Request request, Supplier<Response> query) {
+    // Page tokens are arrays, so repeated requests are not equal.
+    CRC32C checksum = new CRC32C();
+    checksum.update(FrameCodec.encode(new Frame(/* requestId= */ 1, request)));
+    bulkReadReserve.answerRead(caller, checksum.getValue(), query);
   }
 
   private Response.ClaimResult claimIfCurrent(Request.ConditionalClaim request) {

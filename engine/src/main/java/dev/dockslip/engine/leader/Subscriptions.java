@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 
 /** Serves consumers: claims, long-polling fetches and peeks, and acknowledgements. */
 final class Subscriptions {
@@ -26,7 +27,11 @@ final class Subscriptions {
   private record WaitingFetch(Caller caller, Request.Fetch request, long deadlineNanos) {}
 
   private record WaitingPeek(
-      Caller caller, EmitStream output, long afterSequence, long deadlineNanos) {}
+      Caller caller, EmitStream output, long afterSequence, long deadlineNanos) {
+    long getPreviousSequence() {
+      return Math.max(afterSequence, output.getTrimmedSequence());
+    }
+  }
 
   private final LeaderContext context;
   private final Streams streams;
@@ -58,7 +63,7 @@ final class Subscriptions {
         cursor.epoch(), cursor.sequence(), output.getHistoryId(cursor.sequence()));
   }
 
-  void fetchEmits(Caller caller, Request.Fetch request) {
+  void fetchEmits(Caller caller, Request.Fetch request, KeyReadReserve reserve) {
     EmitStream output =
         getClaimedOutput(request, request.epoch(), request.afterSequence(), request.historyId());
     if (request.afterSequence() < output.getTrimmedSequence()) {
@@ -75,13 +80,15 @@ final class Subscriptions {
     endWaitingFetch(request);
     WaitingFetch fetch =
         new WaitingFetch(caller, request, computeDeadline(request.maxWaitMillis()));
-    if (!answerIfReady(fetch)) {
+    if (isReady(fetch)) {
+      answerOnArrival(caller, request, reserve, maxBytes -> readEmits(fetch, maxBytes));
+    } else {
       waitingFetches.put(createFetchKey(request), fetch);
       output.setCommitListener(this::answerWaitingFetches);
     }
   }
 
-  void peekEmits(Caller caller, Request.PeekEmits request) {
+  void peekEmits(Caller caller, Request.PeekEmits request, KeyReadReserve reserve) {
     EmitStream output = streams.getOutput(request.output());
     if (request.historyId() != StreamHistory.NO_ID) {
       output.checkCursor(request.afterSequence(), request.historyId());
@@ -97,7 +104,9 @@ final class Subscriptions {
             output,
             Math.min(request.afterSequence(), output.getCommittedSequence()),
             computeDeadline(request.maxWaitMillis()));
-    if (!answerIfReady(peek)) {
+    if (isReady(peek)) {
+      answerOnArrival(caller, request, reserve, maxBytes -> readEmits(peek, maxBytes));
+    } else {
       waitingPeeks.add(peek);
       output.setCommitListener(this::answerWaitingFetches);
     }
@@ -142,40 +151,71 @@ final class Subscriptions {
   }
 
   /** Emits are read only once committed, so the answer needs no further commit. */
+  private void answerOnArrival(
+      Caller caller, Request request, KeyReadReserve reserve, IntFunction<Response> reader) {
+    if (context.host().getResponseMemory().isHalfExhausted()) {
+      // A page that this limit shortens is too large for the reserve, and is refused.
+      reserve.answerRead(
+          caller, request, () -> reader.apply(ReadResponses.MAX_SMALL_RESPONSE_BYTES));
+    } else {
+      context.host().respond(caller, reader.apply(MAX_FETCH_BYTES));
+    }
+  }
+
+  /**
+   * One commit can end thousands of waits, so small pages are refused too. Their retries can use
+   * the reserve.
+   */
+  private void answerAfterWait(Caller caller, IntFunction<Response> reader) {
+    try {
+      context.checkUnsentResponses(/* isRead= */ false);
+      context.host().respond(caller, reader.apply(MAX_FETCH_BYTES));
+    } catch (RequestException exception) {
+      context.host().respond(caller, exception.toFailure());
+    }
+  }
+
   private boolean answerIfReady(WaitingFetch fetch) {
-    Request.Fetch request = fetch.request();
-    EmitStream output = streams.getOutput(request.output());
-    if (request.afterSequence() == output.getCommittedSequence()
-        && context.clock().getNanoTime() - fetch.deadlineNanos() < 0) {
+    if (!isReady(fetch)) {
       return false;
     }
-    byte[] emits =
-        output.readEmits(
-            request.afterSequence(), Math.clamp(request.maxBytes(), 1, MAX_FETCH_BYTES));
-    context
-        .host()
-        .respond(
-            fetch.caller(),
-            new Response.Emits(output.getHistoryIdAfterRead(request.afterSequence()), emits));
+    answerAfterWait(fetch.caller(), maxBytes -> readEmits(fetch, maxBytes));
     return true;
   }
 
   private boolean answerIfReady(WaitingPeek peek) {
-    EmitStream output = peek.output();
-    long previousSequence = Math.max(peek.afterSequence(), output.getTrimmedSequence());
-    if (previousSequence == output.getCommittedSequence()
-        && context.clock().getNanoTime() - peek.deadlineNanos() < 0) {
+    if (!isReady(peek)) {
       return false;
     }
-    context
-        .host()
-        .respond(
-            peek.caller(),
-            new Response.PeekedEmits(
-                previousSequence,
-                output.getHistoryIdAfterRead(previousSequence),
-                output.readEmits(previousSequence, MAX_PEEK_BYTES)));
+    answerAfterWait(peek.caller(), maxBytes -> readEmits(peek, maxBytes));
     return true;
+  }
+
+  private boolean isReady(WaitingFetch fetch) {
+    Request.Fetch request = fetch.request();
+    return request.afterSequence() != streams.getOutput(request.output()).getCommittedSequence()
+        || context.clock().getNanoTime() - fetch.deadlineNanos() >= 0;
+  }
+
+  private boolean isReady(WaitingPeek peek) {
+    return peek.getPreviousSequence() != peek.output().getCommittedSequence()
+        || context.clock().getNanoTime() - peek.deadlineNanos() >= 0;
+  }
+
+  private Response readEmits(WaitingFetch fetch, int maxBytes) {
+    Request.Fetch request = fetch.request();
+    EmitStream output = streams.getOutput(request.output());
+    byte[] emits =
+        output.readEmits(request.afterSequence(), Math.clamp(request.maxBytes(), 1, maxBytes));
+    return new Response.Emits(output.getHistoryIdAfterRead(request.afterSequence()), emits);
+  }
+
+  private static Response readEmits(WaitingPeek peek, int maxBytes) {
+    long previousSequence = peek.getPreviousSequence();
+    return new Response.PeekedEmits(
+        previousSequence,
+        peek.output().getHistoryIdAfterRead(previousSequence),
+        peek.output().readEmits(previousSequence, Math.min(MAX_PEEK_BYTES, maxBytes)));
   }
 
   private long computeDeadline(long maxWaitMillis) {

@@ -276,7 +276,6 @@ class BackpressureTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "REPLIES-F5", message = "the small listing is answered")
   void smallListingIsAnsweredWhileLargeReadsFillTheMemoryForResponses() {
     Request listing = new Request.ListOpenCalls(0, 0, new byte[0]);
 
@@ -287,7 +286,6 @@ class BackpressureTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "REPLIES-F5", message = "the small fetch is answered")
   void smallFetchIsAnsweredWhileLargeReadsFillTheMemoryForResponses() {
     assertThat(fetchBehindLargeReads("text")).as("the small fetch is answered").isTrue();
   }
