@@ -21,7 +21,6 @@ import dev.dockslip.client.Submission;
 import dev.dockslip.server.ScriptedCluster;
 import dev.dockslip.server.Step;
 import dev.dockslip.server.http.RawHttp;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -517,7 +516,6 @@ class HttpApiTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "REPLIES-F6", message = "outcomes of the retry")
   void retriedBatchListsItsWaitingEvent() {
     String path = "/v1/keys/script/retried-waiting";
     String line = createLine(1, "retried-waiting", RECORD.with("x"));
@@ -532,6 +530,26 @@ class HttpApiTest {
     assertThat(result.get("results").findValuesAsString("outcome"))
         .as("outcomes of the retry")
         .containsExactly("accepted");
+  }
+
+  @Test
+  void retriedBatchReportsItsPurgedEvent() {
+    String path = "/v1/keys/script/retried-purge";
+    String line = createLine(1, "retried-purge", RECORD.with("x"));
+    String query = "producer=retried-purge&acknowledgement=accepted";
+    selectNode().post(path + "/pause", "").expectStatus(200);
+    selectNode().submitBatch(query, line).expectStatus(200);
+    JsonNode waitingResult = selectNode().submitBatch(query, line).expectStatus(200);
+    selectNode().post(path + "/inbox/purge", "").expectStatus(200);
+    selectNode().post(path + "/retry", "").expectStatus(200);
+
+    JsonNode result = selectNode().submitBatch(query, line).expectStatus(200);
+
+    assertThat(waitingResult.get("results")).as("results at acknowledgement=accepted").isEmpty();
+    assertThat(result.get("results").findValuesAsString("outcome"))
+        .as("outcomes of the retry")
+        .containsExactly("failed");
+    assertThat(result.get("failed_count").asInt()).isEqualTo(1);
   }
 
   @Test
