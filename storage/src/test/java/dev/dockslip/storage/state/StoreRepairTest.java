@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -98,6 +99,37 @@ final class StoreRepairTest {
       assertRows(store.openPartition(0));
       assertRows(store.openPartition(1));
     }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "DELTA-F1", message = "checkpoint of the restored partition")
+  void restoredCopyWithADamagedManifestKeepsItsRows() throws IOException {
+    byte[] bytes = Files.readAllBytes(findManifest());
+    bytes[0] ^= (byte) 0xFF;
+    Files.write(findManifest(), bytes);
+
+    StoreDirectory.deleteCorruptionMarker(directory);
+
+    try (RocksDbStateStore store = openStore()) {
+      PartitionStore partition = store.openPartition(1);
+      assertThat(partition.getCheckpoint())
+          .as("checkpoint of the restored partition")
+          .isNotEqualTo(Checkpoint.EMPTY);
+      assertRows(partition);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "DELTA-F5", message = "link to the store")
+  void repairKeepsALinkedStoreOnItsVolume() throws IOException {
+    Path link = Files.createSymbolicLink(directory.resolveSibling("link"), directory);
+    Files.writeString(directory.resolve("CORRUPT"), "checksum mismatch");
+
+    try (RocksDbStateStore store = StoreRepair.openOrRepair(link, SETTINGS, /* hashSeed= */ 0)) {
+      assertRows(store.openPartition(1));
+    }
+
+    assertThat(link).as("link to the store").isSymbolicLink();
   }
 
   @Test

@@ -3,7 +3,10 @@ package dev.dockslip.verification.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.FormatVersions;
+import dev.dockslip.raft.Terms;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
@@ -15,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Node 1 starts with a copy, after a recovery from node 3 that listed it as lost. */
 class LateCopyTest extends RecoveryScenario {
+  private static final int METADATA_VERSION = 1;
   private static final int FILLER_EVENT_BYTES = 32 << 10;
 
   /** These have one event. */
@@ -48,6 +52,29 @@ class LateCopyTest extends RecoveryScenario {
   void newerCopyStaysIntactIfTheLeaderJoinedAfterTwoRecoveries() {
     startClusterAndCopy(FormatVersions.MAX);
     recoverTwiceAndElectNode2(olderCopies);
+
+    assertNewerCopyStaysIntact(/* isTrusted= */ false);
+  }
+
+  /** Such a leader answers a query for the recovery point with its last entry. */
+  @Test
+  @ExpectedFailure(bugs = "MIRROR-F2", message = "events in the copy")
+  void newerCopyStaysIntactIfTheLeaderLacksTheRecoveryPoint() {
+    startClusterAndCopy(FormatVersions.MIN);
+    recoverFromNode3(olderCopies);
+    exceedLogRetention();
+    long term = getNode(3).getLeadingTerm(0);
+    long lastIndex = getNode(3).getStatus().getFirst().lastIndex();
+    getNode(3).kill();
+    getNode(3)
+        .putLogMetadata(
+            "replication/recovery-point/0/" + Terms.getRecoveryId(term),
+            new ByteWriter()
+                .writeByte(METADATA_VERSION)
+                .writeVarint(lastIndex)
+                .writeVarint(term)
+                .toByteArray());
+    startNodes(3);
 
     assertNewerCopyStaysIntact(/* isTrusted= */ false);
   }

@@ -88,6 +88,15 @@ public final class SimulatedNode {
         });
   }
 
+  /** Overwrites a value of the log's metadata on this node, which must be down. */
+  public void putLogMetadata(String name, byte[] value) {
+    updateLog(
+        log -> {
+          log.putMetadata(name, value);
+          return true;
+        });
+  }
+
   /** Starts a process on the current storage, unless one is running. */
   public void start() {
     if (process == null) {
