@@ -9,7 +9,9 @@ import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ShutdownDeadlineTest extends SimulatedScenario {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final List<String> KEYS = createNames("key", 300);
+  private static final Duration SLOW_LINK_TIMEOUT = Duration.ofSeconds(10);
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -41,6 +44,20 @@ class ShutdownDeadlineTest extends SimulatedScenario {
     cluster.getNodes().forEach(node -> node.stallDisk(TimeUnit.MINUTES.toNanos(1)));
 
     assertThat(shutDownNodes(cluster.getNodes(), () -> {})).isLessThan(TIMEOUT.plusSeconds(4));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 6})
+  @ExpectedFailure(bugs = "SHUTDOWN-F2", message = "\"unknown\"")
+  void handoverWaitsForResultsThatAllArriveBeforeTheFirstCommit(int partitionCount) {
+    this.partitionCount = partitionCount;
+    startCallsOnSlowLinks();
+    SimulatedNode leader = findLeader();
+
+    Duration duration = shutDownNodes(List.of(leader), () -> {});
+
+    restartAndAssertOneAttemptPerKey(List.of(leader));
+    assertThat(duration).isLessThan(SLOW_LINK_TIMEOUT.plusSeconds(3));
   }
 
   @Test
@@ -92,13 +109,37 @@ class ShutdownDeadlineTest extends SimulatedScenario {
         .isTrue();
   }
 
+  /** All responses fit into memory, and a node's results need about 8 s to replicate. */
+  private void startCallsOnSlowLinks() {
+    services.latency = Duration.ofMillis(500);
+    byte[] randomBytes = new byte[225_000]; // Log entries are compressed.
+    new SplittableRandom(1).nextBytes(randomBytes);
+    startCalls(createSlowLinkKeys(), SLOW_LINK_TIMEOUT, Base64.getEncoder().encode(randomBytes));
+    cluster.getNetwork().limitBandwidth(3e6);
+  }
+
+  private List<String> createSlowLinkKeys() {
+    return createNames("key", 80 * Math.min(partitionCount, 3));
+  }
+
+  private void restartAndAssertOneAttemptPerKey(List<SimulatedNode> nodes) {
+    cluster.getNetwork().limitBandwidth(Double.POSITIVE_INFINITY);
+    nodes.forEach(SimulatedNode::start);
+    assertEmitsOfEach(createSlowLinkKeys(), "answered");
+    assertThat(services.getAttempts()).hasSameSizeAs(createSlowLinkKeys());
+  }
+
   private void startCallsWithLargeResponses() {
     nodeSettings = nodeSettings.withMaxBufferBytes(16 << 20);
-    paymentPolicy = ServicePolicy.DEFAULT.withTimeout(TIMEOUT).withAtMostOnceDelivery();
-    textPolicy = ServicePolicy.DEFAULT.withTimeout(TIMEOUT);
     services.reservesMemory = true;
     services.latency = Duration.ofMillis(1_900);
-    services.responder = _ -> new AttemptResult.Definite(0, new byte[300_000]);
+    startCalls(KEYS, TIMEOUT, new byte[300_000]);
+  }
+
+  private void startCalls(List<String> keys, Duration timeout, byte[] responseBody) {
+    paymentPolicy = ServicePolicy.DEFAULT.withTimeout(timeout).withAtMostOnceDelivery();
+    textPolicy = ServicePolicy.DEFAULT.withTimeout(timeout);
+    services.responder = _ -> new AttemptResult.Definite(0, responseBody);
     eventHandler =
         (context, event) -> {
           try {
@@ -109,10 +150,10 @@ class ShutdownDeadlineTest extends SimulatedScenario {
           }
         };
     startCluster();
-    for (String key : KEYS) {
+    for (String key : keys) {
       var _ = submitEvent(key, "event");
     }
-    waitUntil("all calls are sent", () -> services.getAttempts().size() == KEYS.size());
+    waitUntil("all calls are sent", () -> services.getAttempts().size() == keys.size());
   }
 
   private Duration shutDownWithSlowDisks(List<SimulatedNode> nodes) {

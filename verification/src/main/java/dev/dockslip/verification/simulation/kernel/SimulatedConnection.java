@@ -10,9 +10,11 @@ import org.jspecify.annotations.Nullable;
 /** One end of a connection, with the segments that it has sent and its peer has not received. */
 public final class SimulatedConnection implements Connection {
   private static final double MIN_LATENCY_MILLIS = 0.05;
+  private static final long PARTIAL_FRAME_INTERVAL_NANOS = 100_000_000;
 
   private enum SegmentType {
     OPEN,
+    PARTIAL_FRAME,
     FRAME,
     CLOSE
   }
@@ -32,6 +34,7 @@ public final class SimulatedConnection implements Connection {
   private @Nullable SimulatedConnection peer;
   private long queuedBytes;
   private long stalledUntilNanos;
+  private long transmissionEndNanos;
   private boolean isDeliveryScheduled;
   private boolean isClosed;
 
@@ -129,7 +132,14 @@ public final class SimulatedConnection implements Connection {
   private void enqueue(SegmentType type, byte[] frame) {
     long latencyNanos =
         simulator.drawNanos(MIN_LATENCY_MILLIS, network.getSettings().maxLatencyMillis());
-    segments.add(new Segment(type, frame, simulator.getNowNanos() + latencyNanos));
+    long startNanos = Math.max(transmissionEndNanos, simulator.getNowNanos());
+    transmissionEndNanos = startNanos + network.computeTransmissionNanos(frame.length);
+    for (long nanos = startNanos + PARTIAL_FRAME_INTERVAL_NANOS;
+        nanos < transmissionEndNanos;
+        nanos += PARTIAL_FRAME_INTERVAL_NANOS) {
+      segments.add(new Segment(SegmentType.PARTIAL_FRAME, new byte[0], nanos + latencyNanos));
+    }
+    segments.add(new Segment(type, frame, transmissionEndNanos + latencyNanos));
     queuedBytes += frame.length;
     scheduleDelivery(latencyNanos);
   }
@@ -178,6 +188,8 @@ public final class SimulatedConnection implements Connection {
       if (!isClosed && receiver.segments.isEmpty()) {
         receiver.enqueue(SegmentType.CLOSE, new byte[0]);
       }
+    } else if (segment.type() == SegmentType.PARTIAL_FRAME) {
+      receiver.process.runTask(() -> receiver.listener.onPartialFrame(receiver));
     } else {
       if (isClosed) {
         simulator.incrementCounter("network.frames_delivered_after_close");

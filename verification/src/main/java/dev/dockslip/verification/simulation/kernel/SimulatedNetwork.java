@@ -42,6 +42,7 @@ public final class SimulatedNetwork {
   private final Set<String> poweredOffHosts = new HashSet<>();
   private final Set<SimulatedConnection> openConnections = new LinkedHashSet<>();
   private int connectionCount;
+  private double bytesPerSecond = Double.POSITIVE_INFINITY;
 
   public SimulatedNetwork(Simulator simulator, Settings settings) {
     this.simulator = simulator;
@@ -92,9 +93,18 @@ public final class SimulatedNetwork {
         new Link(sourceHost, targetHost), (link, count) -> count == 1 ? null : count - 1);
   }
 
+  /** Limits each direction of each connection to {@code bytesPerSecond}, for later frames. */
+  public void limitBandwidth(double bytesPerSecond) {
+    this.bytesPerSecond = bytesPerSecond;
+  }
+
   /** Returns the open ends of all connections, oldest first. */
   public List<SimulatedConnection> getOpenConnections() {
     return List.copyOf(openConnections);
+  }
+
+  long computeTransmissionNanos(int byteCount) {
+    return (long) (byteCount * 1e9 / bytesPerSecond);
   }
 
   boolean isReachable(String sourceHost, String targetHost) {
