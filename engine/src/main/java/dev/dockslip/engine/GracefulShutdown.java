@@ -1,8 +1,6 @@
 package dev.dockslip.engine;
 
-import dev.dockslip.api.Application;
 import dev.dockslip.engine.call.CallScheduler;
-import dev.dockslip.engine.call.ServiceBindings;
 import dev.dockslip.engine.replication.ReplicationHost;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Frame;
@@ -26,7 +24,6 @@ public final class GracefulShutdown {
   private final ReplicationHost replication;
   private final EventLoop eventLoop;
   private final CallScheduler callScheduler;
-  private final long maxAttemptNanos;
   private long deadlineNanos;
   private boolean isStarted;
   private boolean isComplete;
@@ -34,17 +31,8 @@ public final class GracefulShutdown {
   private long reportExpiryNanos;
 
   GracefulShutdown(
-      int nodeId,
-      ReplicationHost replication,
-      EventLoop eventLoop,
-      CallScheduler callScheduler,
-      Application application) {
+      int nodeId, ReplicationHost replication, EventLoop eventLoop, CallScheduler callScheduler) {
     this.callScheduler = callScheduler;
-    maxAttemptNanos =
-        new ServiceBindings(application)
-            .listAll().stream()
-                .mapToLong(service -> service.policy().timeout().toNanos())
-                .reduce(0, Math::max);
     this.nodeId = nodeId;
     this.replication = replication;
     this.eventLoop = eventLoop;
@@ -55,7 +43,8 @@ public final class GracefulShutdown {
   /** Makes the node finish its call attempts and hand over its partitions, from now on. */
   public void start() {
     isStarted = true;
-    deadlineNanos = eventLoop.getNanoTime() + maxAttemptNanos + HANDOVER_TIMEOUT_NANOS;
+    deadlineNanos =
+        eventLoop.getNanoTime() + callScheduler.getMaxTimeoutNanos() + HANDOVER_TIMEOUT_NANOS;
     replication.startHandover();
   }
 

@@ -121,9 +121,7 @@ public final class Node {
             environment.random(),
             metrics,
             settings.maxBufferBytes());
-    shutdown =
-        new GracefulShutdown(
-            nodeId, replication, environment.eventLoop(), callScheduler, application);
+    shutdown = new GracefulShutdown(nodeId, replication, environment.eventLoop(), callScheduler);
     previews = new Previews(environment.eventLoop());
     shortages = new ShortageReports(nodeId, environment, replication::sendToNode);
     clients = new ClientConnections(nodeId, application, partitions, controlPlane, previews);

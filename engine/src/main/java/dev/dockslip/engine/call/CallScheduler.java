@@ -22,6 +22,7 @@ public final class CallScheduler {
 
   private final PermitNetwork network;
   private final EventLoop eventLoop;
+  private final long maxTimeoutNanos;
 
   /** Creates a scheduler whose responses take up to a quarter of {@code maxBufferBytes}. */
   public CallScheduler(
@@ -35,6 +36,11 @@ public final class CallScheduler {
     ResponseBudget.Pool responsePool = new ResponseBudget.Pool(maxBufferBytes / 4);
     this.network = network;
     this.eventLoop = eventLoop;
+    maxTimeoutNanos =
+        new ServiceBindings(application)
+            .listAll().stream()
+                .mapToLong(service -> service.policy().timeout().toNanos())
+                .reduce(0, Math::max);
     application
         .services()
         .forEach(
@@ -73,6 +79,20 @@ public final class CallScheduler {
   /** Returns whether a call's result has committed within the last seconds. */
   public boolean hasRecentCommit() {
     return queues.values().stream().anyMatch(ServiceQueue::hasRecentCommit);
+  }
+
+  /** Returns the longest timeout of a service in any application version, or 0 without one. */
+  public long getMaxTimeoutNanos() {
+    return maxTimeoutNanos;
+  }
+
+  /**
+   * Returns whether a handover that has waited for {@code waitNanos} should continue to wait for a
+   * result of {@code owner}. Partitions share their links, so any owner's commit shows progress.
+   */
+  public boolean hasCommittableResult(CallOwner owner, long waitNanos) {
+    return (waitNanos < maxTimeoutNanos || hasRecentCommit())
+        && queues.values().stream().anyMatch(queue -> queue.hasUncommittedResult(owner));
   }
 
   /** Returns the time until the last attempt of {@code owner} times out, or 0 if it has none. */

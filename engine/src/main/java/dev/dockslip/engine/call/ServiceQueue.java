@@ -176,6 +176,10 @@ final class ServiceQueue {
     return !commitTimesByOwner.isEmpty();
   }
 
+  boolean hasUncommittedResult(CallOwner owner) {
+    return responseBudget.hasUncommittedResult(owner);
+  }
+
   /**
    * See {@link CallScheduler#getRemainingAttemptNanos}. An unsent attempt counts as 1 ns, and so
    * does a result that waits behind others that are committing.

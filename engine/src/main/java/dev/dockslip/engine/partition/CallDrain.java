@@ -3,6 +3,7 @@ package dev.dockslip.engine.partition;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -12,12 +13,14 @@ import org.jspecify.annotations.Nullable;
  * starts only the attempts that would time out before one in flight does. Runs on the event loop.
  */
 final class CallDrain {
-  /** A leader that cannot commit within this time is replaced without its last results. */
+  /** How long the last commit may take, beyond the wait for uncommitted results. */
   private static final long COMMIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final LongSupplier remainingAttemptNanos;
+  private final LongPredicate hasCommittableResult;
   private final Consumer<Runnable> commitBarrier;
   private boolean isActive;
+  private long startNanos;
   private long attemptDeadlineNanos;
 
   /** Null until the last attempt has ended. */
@@ -28,18 +31,27 @@ final class CallDrain {
    *
    * @param remainingAttemptNanos returns the time until the last attempt times out, or 0 if none is
    *     in progress
+   * @param hasCommittableResult returns whether an uncommitted result is still expected to commit
+   *     after a wait of that many nanoseconds
    * @param commitBarrier runs its argument once all results that were reported have committed
    */
-  CallDrain(LongSupplier remainingAttemptNanos, Consumer<Runnable> commitBarrier) {
+  CallDrain(
+      LongSupplier remainingAttemptNanos,
+      LongPredicate hasCommittableResult,
+      Consumer<Runnable> commitBarrier) {
     this.remainingAttemptNanos = remainingAttemptNanos;
+    this.hasCommittableResult = hasCommittableResult;
     this.commitBarrier = commitBarrier;
   }
 
   /** Starts or continues the drain, and returns whether the handover may proceed. */
   boolean advance(long nowNanos) {
-    isActive = true;
+    if (!isActive) {
+      isActive = true;
+      startNanos = nowNanos;
+    }
     if (areResultsCommitted != null) {
-      return isComplete() || nowNanos - attemptDeadlineNanos >= COMMIT_TIMEOUT_NANOS;
+      return isComplete() || hasCommitTimedOut(nowNanos);
     }
     long remainingNanos = remainingAttemptNanos.getAsLong();
     attemptDeadlineNanos = nowNanos + remainingNanos;
@@ -49,6 +61,11 @@ final class CallDrain {
       commitBarrier.accept(() -> isCommitted.set(true));
     }
     return false;
+  }
+
+  private boolean hasCommitTimedOut(long nowNanos) {
+    return nowNanos - attemptDeadlineNanos >= COMMIT_TIMEOUT_NANOS
+        && !hasCommittableResult.test(nowNanos - startNanos - COMMIT_TIMEOUT_NANOS);
   }
 
   void cancel() {

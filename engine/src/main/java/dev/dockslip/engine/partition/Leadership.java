@@ -64,6 +64,9 @@ final class Leadership implements LeaderHost {
     callDrain =
         new CallDrain(
             () -> services.callScheduler().getRemainingAttemptNanos(this),
+            waitNanos ->
+                !partition.isStalled()
+                    && services.callScheduler().hasCommittableResult(this, waitNanos),
             callback ->
                 post(
                     () -> {

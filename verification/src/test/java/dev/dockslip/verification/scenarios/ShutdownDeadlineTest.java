@@ -48,7 +48,6 @@ class ShutdownDeadlineTest extends SimulatedScenario {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 6})
-  @ExpectedFailure(bugs = "SHUTDOWN-F2", message = "\"unknown\"")
   void handoverWaitsForResultsThatAllArriveBeforeTheFirstCommit(int partitionCount) {
     this.partitionCount = partitionCount;
     startCallsOnSlowLinks();
