@@ -55,7 +55,24 @@ class ShutdownDeadlineTest extends SimulatedScenario {
 
     Duration duration = shutDownNodes(List.of(leader), () -> {});
 
-    restartAndAssertOneAttemptPerKey(List.of(leader));
+    restartAndAssertOneAttemptPerKey(leader);
+    assertThat(duration).isLessThan(SLOW_LINK_TIMEOUT.plusSeconds(3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 1_500})
+  @ExpectedFailure(bugs = "SHUTDOWN-F1", message = "\"unknown\"")
+  void followersWaitForALeaderWhoseReportsAreQueuedBehindResults(int signalDelayMillis) {
+    startCallsOnSlowLinks();
+    runFor(Duration.ofMillis(signalDelayMillis));
+    List<SimulatedNode> followers = findFollowers();
+    SimulatedNode leader = findLeader();
+
+    Duration duration = shutDownNodes(cluster.getNodes(), () -> {});
+    followers.forEach(SimulatedNode::start);
+    runFor(Duration.ofSeconds(10));
+
+    restartAndAssertOneAttemptPerKey(leader);
     assertThat(duration).isLessThan(SLOW_LINK_TIMEOUT.plusSeconds(3));
   }
 
@@ -121,9 +138,9 @@ class ShutdownDeadlineTest extends SimulatedScenario {
     return createNames("key", 80 * Math.min(partitionCount, 3));
   }
 
-  private void restartAndAssertOneAttemptPerKey(List<SimulatedNode> nodes) {
+  private void restartAndAssertOneAttemptPerKey(SimulatedNode node) {
     cluster.getNetwork().limitBandwidth(Double.POSITIVE_INFINITY);
-    nodes.forEach(SimulatedNode::start);
+    node.start();
     assertEmitsOfEach(createSlowLinkKeys(), "answered");
     assertThat(services.getAttempts()).hasSameSizeAs(createSlowLinkKeys());
   }
