@@ -15,8 +15,11 @@ import java.util.concurrent.TimeUnit;
  */
 public final class GracefulShutdown {
   private static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-  private static final long REPORT_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long HANDOVER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** The wait for a peer that has not reported ends this long before the deadline. */
+  private static final long EXIT_MARGIN_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private static final byte[] REPORT =
       FrameCodec.encode(new Frame(Frame.NOTIFICATION_ID, new Response.HandoverPending()));
 
@@ -24,11 +27,12 @@ public final class GracefulShutdown {
   private final ReplicationHost replication;
   private final EventLoop eventLoop;
   private final CallScheduler callScheduler;
+  private final PeerHandovers peerHandovers;
+  private long startNanos;
   private long deadlineNanos;
   private boolean isStarted;
   private boolean isComplete;
   private long nextReportNanos;
-  private long reportExpiryNanos;
 
   GracefulShutdown(
       int nodeId, ReplicationHost replication, EventLoop eventLoop, CallScheduler callScheduler) {
@@ -37,14 +41,15 @@ public final class GracefulShutdown {
     this.replication = replication;
     this.eventLoop = eventLoop;
     nextReportNanos = eventLoop.getNanoTime();
-    reportExpiryNanos = nextReportNanos;
+    peerHandovers = new PeerHandovers(replication);
   }
 
   /** Makes the node finish its call attempts and hand over its partitions, from now on. */
   public void start() {
     isStarted = true;
-    deadlineNanos =
-        eventLoop.getNanoTime() + callScheduler.getMaxTimeoutNanos() + HANDOVER_TIMEOUT_NANOS;
+    startNanos = eventLoop.getNanoTime();
+    deadlineNanos = startNanos + callScheduler.getMaxTimeoutNanos() + HANDOVER_TIMEOUT_NANOS;
+    peerHandovers.tick(startNanos, startNanos, replication.getPlacement());
     replication.startHandover();
   }
 
@@ -54,7 +59,7 @@ public final class GracefulShutdown {
 
   /** Returns whether the node should exit although the shutdown is not complete. */
   public boolean hasTimedOut() {
-    return isStarted && isOverdue() && eventLoop.getNanoTime() - reportExpiryNanos >= 0;
+    return isStarted && isOverdue() && !peerHandovers.hasPendingHandover();
   }
 
   /** Responses that have arrived are finite, so the wait for their commits ends. */
@@ -67,16 +72,25 @@ public final class GracefulShutdown {
       return;
     }
     boolean isHandoverComplete = replication.isHandoverComplete();
-    isComplete = isHandoverComplete && nowNanos - reportExpiryNanos >= 0;
+    peerHandovers.tick(nowNanos, startNanos, placement);
+    isComplete = isHandoverComplete && !isAwaitingPeers(nowNanos);
     if (!isHandoverComplete && !isOverdue() && nowNanos - nextReportNanos >= 0) {
       nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
       placement.members().stream()
           .filter(member -> member.id() != nodeId)
-          .forEach(member -> replication.sendToNode(member.id(), REPORT));
+          .forEach(member -> replication.sendNoticeToNode(member.id(), REPORT));
     }
   }
 
-  void onReport() {
-    reportExpiryNanos = eventLoop.getNanoTime() + REPORT_LIFETIME_NANOS;
+  void onReport(int peerId) {
+    peerHandovers.addReport(peerId, eventLoop.getNanoTime());
+  }
+
+  private boolean isAwaitingPeers(long nowNanos) {
+    boolean hasServices = callScheduler.getMaxTimeoutNanos() > 0;
+    return peerHandovers.hasPendingHandover()
+        || (hasServices
+            && peerHandovers.mayHaveUnreportedHandover()
+            && deadlineNanos - nowNanos > EXIT_MARGIN_NANOS);
   }
 }

@@ -30,7 +30,7 @@ record PeerMessages(
     } else if (frame.message() instanceof Response.ShortageReport report) {
       shortages.onReport(peerId, report.shortage());
     } else if (frame.message() instanceof Response.HandoverPending) {
-      shutdown.onReport();
+      shutdown.onReport(peerId);
     } else if (frame.message() instanceof PermitMessage message) {
       callScheduler.handlePermitMessage(peerId, message);
     } else if (frame.message() instanceof Response.NodeStatus report) {

@@ -30,6 +30,9 @@ final class InboundLink implements PeerConnections.Handler {
   /** A group without a message among this many pings has stopped sending, and is not delayed. */
   private static final int SILENT_GROUP_PING_COUNT = 5;
 
+  /** Two seconds. A peer that sends no byte for longer has failed, and is not merely delayed. */
+  private static final int MAX_SILENT_TICKS = 40;
+
   /** Delays that are at most this far apart count as one. */
   private static final long MAX_DELAY_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -49,6 +52,7 @@ final class InboundLink implements PeerConnections.Handler {
   private @Nullable Ping lastPing;
   private long pingCount;
   private long ticksSincePing;
+  private long silentTicks;
   private long reportedRoundTripNanos;
   private boolean hasReceivedSinceTick;
   private long delayStartNanos;
@@ -88,7 +92,19 @@ final class InboundLink implements PeerConnections.Handler {
       sendPong(lastPing);
       reportDelay();
     }
+    silentTicks = hasReceivedSinceTick ? 0 : silentTicks + 1;
     hasReceivedSinceTick = false;
+  }
+
+  /** Returns null if the link is down or silent. */
+  @Nullable InboundProgress findProgress() {
+    if (lastPing == null || silentTicks > MAX_SILENT_TICKS) {
+      return null;
+    }
+    PeerDelay delay = host.getPeerDelay(peerId);
+    return new InboundProgress(
+        pingCount,
+        Math.max(delay.getQueueingNanos(host.loop.getNanoTime()), delay.getRoundTripNanos()));
   }
 
   void savePeerPosition() {

@@ -225,6 +225,22 @@ public final class ReplicationHost {
     }
   }
 
+  /** Like {@link #sendToNode}, for a few bytes that a backed-up connection must not drop. */
+  public void sendNoticeToNode(int nodeId, byte[] message) {
+    if (host.isReplicationPeer(nodeId) && host.isConnected(nodeId)) {
+      host.getOutboundLink(nodeId).send(new PeerMessage.Application(message));
+    } else {
+      sendToNode(nodeId, message);
+    }
+  }
+
+  /** Returns null unless {@code nodeId} shares a group with this node, and its messages arrive. */
+  public @Nullable InboundProgress findInboundProgress(int nodeId) {
+    return host.isReplicationPeer(nodeId)
+        ? inboundConnections.getLink(nodeId).findProgress()
+        : null;
+  }
+
   /**
    * If this node leads {@code partition}, starts to hand it over to the replica on {@code nodeId}.
    */

@@ -61,7 +61,6 @@ class ShutdownDeadlineTest extends SimulatedScenario {
 
   @ParameterizedTest
   @ValueSource(ints = {100, 1_500})
-  @ExpectedFailure(bugs = "SHUTDOWN-F1", message = "\"unknown\"")
   void followersWaitForALeaderWhoseReportsAreQueuedBehindResults(int signalDelayMillis) {
     startCallsOnSlowLinks();
     runFor(Duration.ofMillis(signalDelayMillis));
@@ -77,7 +76,6 @@ class ShutdownDeadlineTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "SHUTDOWN-F1", message = "\"unknown\"")
   void followersWaitForALeaderWhoseFirstReportIsDelayed() {
     startCallsWithLargeResponses();
     String leaderHost = findLeader().getHost();
@@ -95,6 +93,16 @@ class ShutdownDeadlineTest extends SimulatedScenario {
     nodes.forEach(SimulatedNode::start);
 
     assertEmitsOfEach(KEYS, "answered");
+  }
+
+  @Test
+  void silentPeerDoesNotDelayTheExitUntilTheDeadline() {
+    startCluster();
+    List<SimulatedNode> followers = findFollowers();
+    followers.getLast().losePower();
+
+    assertThat(shutDownNodes(List.of(followers.getFirst()), () -> {}))
+        .isLessThan(Duration.ofSeconds(3));
   }
 
   @Test
