@@ -11,7 +11,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Decides when a node that shuts down may exit: once its own handover is complete, and those of the
- * peers that shut down with it. They need its replicas to commit their last call results.
+ * peers that shut down with it. They need its replicas to commit their last call results. A peer
+ * that is signalled later does not extend the deadline.
  */
 public final class GracefulShutdown {
   private static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -59,7 +60,9 @@ public final class GracefulShutdown {
 
   /** Returns whether the node should exit although the shutdown is not complete. */
   public boolean hasTimedOut() {
-    return isStarted && isOverdue() && !peerHandovers.hasPendingHandover();
+    return isStarted
+        && isOverdue()
+        && !peerHandovers.hasCommittingConcurrentHandover(eventLoop.getNanoTime());
   }
 
   /** Responses that have arrived are finite, so the wait for their commits ends. */

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.api.CallOutcomeUnknownException;
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.engine.spi.AttemptResult;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.time.Instant;
@@ -106,7 +105,6 @@ class ShutdownDeadlineTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "SHUTDOWN-F3", message = "first node is running after its deadline")
   void laterShutdownsOfPeersDoNotExtendTheDeadline() {
     partitionCount = 3;
     paymentPolicy = ServicePolicy.DEFAULT.withTimeout(Duration.ofSeconds(10));
