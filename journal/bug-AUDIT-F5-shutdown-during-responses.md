@@ -20,4 +20,6 @@ one took 7.6 s. Closing now lifts the throttling first. `cancelAllBackgroundWork
 
 **Tests.** `ShutdownDeadlineTest`; `DiskSpaceTest.abortLiftsTheThrottlingOfCompactions`.
 
+**Expected failure.** `ShutdownDeadlineTest.shutdownDuringABurstKeepsBothItsResultsAndItsDeadline` shows the exceeded bound.
+
 **Cost.** Such a shutdown takes as long as the replication of its responses. A supervisor that kills the node earlier causes a failover.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.api.CallOutcomeUnknownException;
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.time.Instant;
@@ -34,6 +35,22 @@ class ShutdownDeadlineTest extends SimulatedScenario {
     assertEmitsOfEach(KEYS, "answered");
     assertThat(services.getAttempts()).hasSameSizeAs(KEYS);
     assertThat(duration).isGreaterThan(TIMEOUT.plusSeconds(3));
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "AUDIT-F5", message = "exceeds the bound")
+  void shutdownDuringABurstKeepsBothItsResultsAndItsDeadline() {
+    startCallsWithLargeResponses();
+    SimulatedNode leader = findLeader();
+
+    Duration duration = shutDownWithSlowDisks(List.of(leader));
+    leader.start();
+
+    assertEmitsOfEach(KEYS, "answered");
+    Duration maxDuration = TIMEOUT.plusSeconds(3).plusMillis(400); // Exits are polled.
+    assertThat(duration)
+        .withFailMessage("The shutdown took %s, which exceeds the bound %s", duration, maxDuration)
+        .isLessThanOrEqualTo(maxDuration);
   }
 
   @Test
