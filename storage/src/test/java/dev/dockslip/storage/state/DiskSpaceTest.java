@@ -7,6 +7,7 @@ import static dev.dockslip.storage.state.TestRows.writeRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,11 +28,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
 
 /** Compactions and checkpoints of a store whose disk is nearly full. */
 final class DiskSpaceTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final long THROTTLED_BYTES_PER_SECOND = 1_000;
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final Map<String, Long> sampledSegmentBytes = new HashMap<>();
@@ -101,6 +104,37 @@ final class DiskSpaceTest {
     database.abortCompactions();
 
     assertThat(database.options.rateLimiter.getBytesPerSecond()).isEqualTo(256 << 20);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "SHUTDOWN-F4", message = "time until the abort returns")
+  void abortLiftsAThrottlingThatStartsAfterIt() {
+    RateLimiter limiter = database.options.rateLimiter;
+    database.run("abort compactions", RocksDB::abortAllCompactions);
+    for (int index = 1; index <= RocksDbOptions.LEVEL0_COMPACTION_FILE_COUNT + 8; index++) {
+      writeRows(store, index, createRandomRows("k" + index + "-", 100));
+    }
+    long requestCount = limiter.getTotalRequests();
+    limiter.setBytesPerSecond(THROTTLED_BYTES_PER_SECOND);
+    database.run("resume compactions", RocksDB::resumeAllCompactions);
+    waitUntil("the compaction writes", () -> limiter.getTotalRequests() > requestCount);
+
+    Thread aborter = Thread.ofPlatform().daemon().start(database::abortCompactions);
+
+    try {
+      waitUntil(
+          "the abort returns",
+          () -> {
+            // Like RocksDB's tuning after an idle time, but to a rate that makes no progress.
+            if (limiter.getBytesPerSecond() > THROTTLED_BYTES_PER_SECOND) {
+              LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(6)); // One refill period.
+              limiter.setBytesPerSecond(THROTTLED_BYTES_PER_SECOND);
+            }
+            return !aborter.isAlive();
+          });
+    } finally {
+      database.options.raiseCompactionRate();
+    }
   }
 
   @Test
