@@ -1,13 +1,14 @@
-# SHUTDOWN-F4: a compaction that starts as the store closes delays the exit (open)
+# SHUTDOWN-F4: a compaction that starts as the store closes delays the exit
 
 **Found by** the independent shutdown tester. A node exited 23 s and 35 s after it had closed its links, against MEMBER-7. In
 the second run, thread dumps showed `abortAllCompactions`, while a compaction of 490 MB ran to its end, at 12 MB/s at first.
 
 **Cause, inferred from the rates.** The rate limiter has `autoTune`, and drops to a twentieth at the first request after an idle
-time. That undoes `raiseCompactionRate` in `Database.abortCompactions`. Raising the rate repeatedly until the abort returns may fix
-it. The other callers of `raiseCompactionRate` may be affected too.
+time. That undoes `raiseCompactionRate` in `Database.abortCompactions`.
 
-**No fix was tried.**
+**Fix.** `RocksDbOptions.runAtMaxCompactionRate` raises the rate every 5 ms until the abort returns. The other callers of
+`raiseCompactionRate` are unchanged: the wait of a checkpoint already repeats it, and the rest promise no duration.
 
-**No test yet.** The trigger is a race with RocksDB's native threads, and the limiter uses real time, so virtual time cannot show
-it. No test was attempted in the time available.
+**Test.** `DiskSpaceTest.abortLiftsAThrottlingThatStartsAfterIt` lowers the rate during the abort, as the tuning does.
+
+**Cost.** None. RocksDB still notices the abort late with large rows, but runs at up to 256 MiB/s until then.

@@ -259,12 +259,7 @@ final class Database implements AutoCloseable {
 
   /** An automatic compaction of large rows notices the abort late, so it must not be throttled. */
   void abortCompactions() {
-    runCleanup(
-        "abort compactions",
-        db -> {
-          options.raiseCompactionRate();
-          db.abortAllCompactions();
-        });
+    runCleanup("abort compactions", db -> options.runAtMaxCompactionRate(db::abortAllCompactions));
   }
 
   /** Waits for running operations, and then frees all native objects. */

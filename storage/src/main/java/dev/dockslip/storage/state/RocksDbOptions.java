@@ -1,5 +1,7 @@
 package dev.dockslip.storage.state;
 
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyOptions;
@@ -88,6 +90,19 @@ final class RocksDbOptions implements AutoCloseable {
   /** Lets compaction run at its highest rate, until RocksDB finds that it needs less. */
   void raiseCompactionRate() {
     rateLimiter.setBytesPerSecond(MAX_COMPACTION_BYTES_PER_SECOND);
+  }
+
+  /** Raises the rate throughout {@code action}, since RocksDB lowers it after an idle time. */
+  void runAtMaxCompactionRate(Runnable action) {
+    raiseCompactionRate();
+    try (var executor =
+        Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().name("compaction-rate").factory())) {
+      var _ =
+          executor.scheduleWithFixedDelay(
+              this::raiseCompactionRate, 0, RATE_LIMIT_PERIOD_MICROS, TimeUnit.MICROSECONDS);
+      action.run();
+    }
   }
 
   @Override

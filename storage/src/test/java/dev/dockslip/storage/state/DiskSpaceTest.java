@@ -7,7 +7,6 @@ import static dev.dockslip.storage.state.TestRows.writeRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -107,7 +106,6 @@ final class DiskSpaceTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "SHUTDOWN-F4", message = "time until the abort returns")
   void abortLiftsAThrottlingThatStartsAfterIt() {
     RateLimiter limiter = database.options.rateLimiter;
     database.run("abort compactions", RocksDB::abortAllCompactions);
