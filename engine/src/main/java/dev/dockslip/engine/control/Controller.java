@@ -40,9 +40,11 @@ final class Controller {
 
   private final ClusterSettings settings;
   private final ReportTable reports = new ReportTable();
+  private final SlowReceivers slowReceivers = new SlowReceivers(reports);
   private final NodeLatencies latencies = new NodeLatencies();
   private final LeaderBalancer leaderBalancer = new LeaderBalancer(latencies);
   private final MoveScheduler moves;
+  private final Map<Integer, Response.DiskUsage> diskUsages = new HashMap<>();
   private final AddressChanges addressChanges = new AddressChanges();
 
   /** For each node, the version in which this controller last set its state for an operator. */
@@ -58,6 +60,7 @@ final class Controller {
   private List<Placement.Member> plannedMembers = List.of();
   private long membersChangeNanos;
   private boolean isBalancePlanned;
+  private long planExpiryNanos = Long.MAX_VALUE;
 
   Controller(ClusterSettings settings, Placement placement) {
     this.settings = settings;
@@ -135,6 +138,10 @@ final class Controller {
     }
   }
 
+  void handleDiskUsage(int nodeId, Response.DiskUsage usage) {
+    diskUsages.put(nodeId, usage);
+  }
+
   List<Integer> listSilentMemberIds(Placement placement) {
     long minTimeNanos = nowNanos - MAX_REPORT_AGE_INTERVALS * getReportIntervalNanos(placement);
     return placement.members().stream()
@@ -163,8 +170,10 @@ final class Controller {
       recordRecoveries(placement, draft, minTimeNanos);
     }
     if (!draft.hasChanges()) {
-      updatePlan(placement);
-      moves.scheduleMoves(placement, lowDiskIds, draft, nowNanos, minTimeNanos);
+      Set<Integer> excludedIds = new TreeSet<>(lowDiskIds);
+      excludedIds.addAll(slowReceivers.updateSlowIds(placement, nowNanos, minTimeNanos));
+      updatePlan(placement, excludedIds);
+      moves.scheduleMoves(placement, excludedIds, draft, nowNanos, minTimeNanos);
     }
     if (!draft.hasChanges()) {
       keepHotPartitionLeaders(placement, draft, minTimeNanos);
@@ -240,7 +249,8 @@ final class Controller {
     }
   }
 
-  private void updatePlan(Placement placement) {
+  /** Plans as if all nodes of {@code excludedIds} were low on disk space. */
+  private void updatePlan(Placement placement, Set<Integer> excludedIds) {
     boolean hasMembershipChanged = !placement.members().equals(plannedMembers);
     if (hasMembershipChanged) {
       plannedMembers = placement.members();
@@ -249,12 +259,18 @@ final class Controller {
     boolean isBalanceDue = nowNanos - membersChangeNanos >= settings.rebalanceDelay().toNanos();
     if (hasMembershipChanged
         || isBalanceDue != isBalancePlanned
-        || !lowDiskIds.equals(plannedLowDiskIds)) {
-      plannedLowDiskIds = lowDiskIds;
+        || nowNanos >= planExpiryNanos
+        || !excludedIds.equals(plannedLowDiskIds)) {
+      plannedLowDiskIds = excludedIds;
       isBalancePlanned = isBalanceDue;
+      ReceiverCapacity capacity = new ReceiverCapacity(placement, excludedIds, diskUsages);
       moves.setPlan(
           ReplicaPlanner.planMoves(
-              placement, lowDiskIds, listHotPartitions(placement), isBalanceDue));
+              placement, excludedIds, capacity, listHotPartitions(placement), isBalanceDue));
+      planExpiryNanos =
+          capacity.hasFoundShortage()
+              ? nowNanos + getReportIntervalNanos(placement)
+              : Long.MAX_VALUE;
     }
   }
 

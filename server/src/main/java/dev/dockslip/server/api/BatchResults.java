@@ -8,6 +8,7 @@ import dev.dockslip.server.http.Json;
 import dev.dockslip.server.http.MemoryReservation;
 import dev.dockslip.server.journal.PayloadJson;
 import dev.dockslip.server.ndjson.EventLineParser.Line;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -46,9 +47,13 @@ final class BatchResults {
   private final boolean awaitsProcessing;
   private final MemoryReservation memory;
   private final SortedMap<Integer, RawValue> resultsByLine = new TreeMap<>();
+
+  /** A recent dead letter is reported twice, because its outcome is retained too. */
+  private final BitSet failedLineNumbers = new BitSet();
+
   private boolean hasReservedBytes;
+  private int maxReplyBytes = Integer.MAX_VALUE;
   private int duplicateCount;
-  private int failedCount;
   private boolean isProcessed = true;
 
   BatchResults(
@@ -69,16 +74,27 @@ final class BatchResults {
     }
   }
 
-  /** Takes in the failure or reply of a duplicate, unless no line has {@code position}. */
+  /** Takes in the current outcome of a duplicate, unless no line has {@code position}. */
   void addEarlierOutcome(Outcome outcome, long position) {
     int index =
         Collections.binarySearch(
             lines,
             new Line(0, lines.getFirst().submission().withPosition(position)),
             Comparator.comparingLong(line -> line.submission().position()));
-    if (index >= 0) {
+    if (index < 0) {
+      return;
+    }
+    if (outcome.status() == Outcome.Status.PROCESSED && outcome.reply() == null) {
+      // The partition has omitted a reply above maxReplyBytes.
+      putResultWithoutDetail(lines.get(index), outcome);
+    } else {
       addResult(lines.get(index), outcome);
     }
+  }
+
+  /** Returns a length below that of every reply that did not fit. Longer ones need not be read. */
+  int getMaxReplyBytes() {
+    return maxReplyBytes;
   }
 
   ApiResponse createResponse() {
@@ -87,26 +103,33 @@ final class BatchResults {
             isProcessed ? Outcome.Status.PROCESSED : Outcome.Status.ACCEPTED,
             lines.size(),
             duplicateCount,
-            failedCount,
+            failedLineNumbers.cardinality(),
             Math.max(resumePosition, lines.isEmpty() ? 0 : lines.getLast().submission().position()),
             List.copyOf(resultsByLine.values())));
   }
 
   private void addResult(Line line, Outcome outcome) {
-    failedCount += outcome.status() == Outcome.Status.FAILED ? 1 : 0;
     if (outcome.reply() != null || outcome.error() != null) {
       byte[] result = encodeResult(line, outcome, /* omitsDetail= */ false);
-      putResult(
-          line,
-          tryReserveBytes(result.length)
-              ? result
-              : encodeResult(line, outcome, /* omitsDetail= */ true));
+      if (tryReserveBytes(result.length)) {
+        putResult(line, outcome, result);
+      } else {
+        putResultWithoutDetail(line, outcome);
+      }
     } else if (outcome.status() == Outcome.Status.ACCEPTED && awaitsProcessing) {
-      putResult(line, encodeResult(line, outcome, /* omitsDetail= */ false));
+      putResult(line, outcome, encodeResult(line, outcome, /* omitsDetail= */ false));
     }
   }
 
-  private void putResult(Line line, byte[] result) {
+  private void putResultWithoutDetail(Line line, Outcome outcome) {
+    if (outcome.reply() != null) {
+      maxReplyBytes = Math.clamp(outcome.reply().length - 1L, 0, maxReplyBytes);
+    }
+    putResult(line, outcome, encodeResult(line, outcome, /* omitsDetail= */ true));
+  }
+
+  private void putResult(Line line, Outcome outcome, byte[] result) {
+    failedLineNumbers.set(line.number(), outcome.status() == Outcome.Status.FAILED);
     resultsByLine.put(line.number(), new RawValue(new String(result, UTF_8)));
   }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.engine.control.ClusterSettings;
 import dev.dockslip.protocol.Placement.MemberState;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -24,7 +23,6 @@ class DegradedDiskTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "RACKS-F3", message = "input refusal.*disk")
   void rebuildThatFillsItsReceiverLeavesOtherPartitionsAvailable() {
     assertRebuildRefusesNoInput(/* copyFillsDisk= */ true);
   }
@@ -35,7 +33,6 @@ class DegradedDiskTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "RACKS-F1", message = "the partition has a leader")
   void drainBesideALowDiskSurvivesTheLossOfItsZone() {
     assertDrainSurvivesZoneLoss(/* isDiskSpaceLow= */ true);
   }
@@ -46,7 +43,6 @@ class DegradedDiskTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "RACKS-F2", message = "replicas after the rebuild")
   void rebuildLeavesASlowReceiver() {
     assertRebuildCompletes(SLOW_WRITE_LATENCY);
   }
@@ -57,7 +53,6 @@ class DegradedDiskTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "REPLIES-F2", message = "partitions without a leader")
   void failoverWithASlowVoterCompletes() {
     assertFailoverCompletes(SLOW_WRITE_LATENCY);
   }
@@ -119,6 +114,7 @@ class DegradedDiskTest extends SimulatedScenario {
     partitionCount = 8;
     startCluster();
     delayWrites(3, writeLatency);
+    reportSyncProgress(3, writeLatency.dividedBy(3));
     submitEventsFor(Duration.ofSeconds(6));
 
     getNode(1).kill();
@@ -133,6 +129,12 @@ class DegradedDiskTest extends SimulatedScenario {
   private void delayWrites(int nodeId, Duration writeLatency) {
     getNode(nodeId).stallDisk(writeLatency.toNanos());
     simulator.schedule(FAST_WRITE_LATENCY.toNanos(), () -> delayWrites(nodeId, writeLatency));
+  }
+
+  /** Without progress, a write of over a second counts as a stalled disk. */
+  private void reportSyncProgress(int nodeId, Duration syncLatency) {
+    getNode(nodeId).reportSyncProgress();
+    simulator.schedule(syncLatency.toNanos(), () -> reportSyncProgress(nodeId, syncLatency));
   }
 
   private void submitEventsFor(Duration duration) {
