@@ -1,8 +1,6 @@
 package dev.dockslip.engine;
 
-import dev.dockslip.api.Application;
 import dev.dockslip.engine.call.CallScheduler;
-import dev.dockslip.engine.call.ServiceBindings;
 import dev.dockslip.engine.replication.ReplicationHost;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Frame;
@@ -13,12 +11,16 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Decides when a node that shuts down may exit: once its own handover is complete, and those of the
- * peers that shut down with it. They need its replicas to commit their last call results.
+ * peers that shut down with it. They need its replicas to commit their last call results. A peer
+ * that is signalled later does not extend the deadline.
  */
 public final class GracefulShutdown {
   private static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-  private static final long REPORT_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long HANDOVER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** The wait for a peer that has not reported ends this long before the deadline. */
+  private static final long EXIT_MARGIN_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private static final byte[] REPORT =
       FrameCodec.encode(new Frame(Frame.NOTIFICATION_ID, new Response.HandoverPending()));
 
@@ -26,36 +28,29 @@ public final class GracefulShutdown {
   private final ReplicationHost replication;
   private final EventLoop eventLoop;
   private final CallScheduler callScheduler;
-  private final long maxAttemptNanos;
+  private final PeerHandovers peerHandovers;
+  private long startNanos;
   private long deadlineNanos;
   private boolean isStarted;
   private boolean isComplete;
   private long nextReportNanos;
-  private long reportExpiryNanos;
 
   GracefulShutdown(
-      int nodeId,
-      ReplicationHost replication,
-      EventLoop eventLoop,
-      CallScheduler callScheduler,
-      Application application) {
+      int nodeId, ReplicationHost replication, EventLoop eventLoop, CallScheduler callScheduler) {
     this.callScheduler = callScheduler;
-    maxAttemptNanos =
-        new ServiceBindings(application)
-            .listAll().stream()
-                .mapToLong(service -> service.policy().timeout().toNanos())
-                .reduce(0, Math::max);
     this.nodeId = nodeId;
     this.replication = replication;
     this.eventLoop = eventLoop;
     nextReportNanos = eventLoop.getNanoTime();
-    reportExpiryNanos = nextReportNanos;
+    peerHandovers = new PeerHandovers(replication);
   }
 
   /** Makes the node finish its call attempts and hand over its partitions, from now on. */
   public void start() {
     isStarted = true;
-    deadlineNanos = eventLoop.getNanoTime() + maxAttemptNanos + HANDOVER_TIMEOUT_NANOS;
+    startNanos = eventLoop.getNanoTime();
+    deadlineNanos = startNanos + callScheduler.getMaxTimeoutNanos() + HANDOVER_TIMEOUT_NANOS;
+    peerHandovers.tick(startNanos, startNanos, replication.getPlacement());
     replication.startHandover();
   }
 
@@ -65,7 +60,9 @@ public final class GracefulShutdown {
 
   /** Returns whether the node should exit although the shutdown is not complete. */
   public boolean hasTimedOut() {
-    return isStarted && isOverdue() && eventLoop.getNanoTime() - reportExpiryNanos >= 0;
+    return isStarted
+        && isOverdue()
+        && !peerHandovers.hasCommittingConcurrentHandover(eventLoop.getNanoTime());
   }
 
   /** Responses that have arrived are finite, so the wait for their commits ends. */
@@ -78,16 +75,25 @@ public final class GracefulShutdown {
       return;
     }
     boolean isHandoverComplete = replication.isHandoverComplete();
-    isComplete = isHandoverComplete && nowNanos - reportExpiryNanos >= 0;
+    peerHandovers.tick(nowNanos, startNanos, placement);
+    isComplete = isHandoverComplete && !isAwaitingPeers(nowNanos);
     if (!isHandoverComplete && !isOverdue() && nowNanos - nextReportNanos >= 0) {
       nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
       placement.members().stream()
           .filter(member -> member.id() != nodeId)
-          .forEach(member -> replication.sendToNode(member.id(), REPORT));
+          .forEach(member -> replication.sendNoticeToNode(member.id(), REPORT));
     }
   }
 
-  void onReport() {
-    reportExpiryNanos = eventLoop.getNanoTime() + REPORT_LIFETIME_NANOS;
+  void onReport(int peerId) {
+    peerHandovers.addReport(peerId, eventLoop.getNanoTime());
+  }
+
+  private boolean isAwaitingPeers(long nowNanos) {
+    boolean hasServices = callScheduler.getMaxTimeoutNanos() > 0;
+    return peerHandovers.hasPendingHandover()
+        || (hasServices
+            && peerHandovers.mayHaveUnreportedHandover()
+            && deadlineNanos - nowNanos > EXIT_MARGIN_NANOS);
   }
 }

@@ -182,6 +182,10 @@ final class ServiceQueue {
     return eventLoop.getNanoTime() - lastCommitNanos < MAX_COMMIT_INTERVAL_NANOS;
   }
 
+  boolean hasUncommittedResult(CallOwner owner) {
+    return responseBudget.hasUncommittedResult(owner);
+  }
+
   /**
    * See {@link CallScheduler#getRemainingAttemptNanos}. An unsent attempt counts as 1 ns, and so
    * does a result that waits behind others that are committing.

@@ -9,7 +9,9 @@ import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ShutdownDeadlineTest extends SimulatedScenario {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final List<String> KEYS = createNames("key", 300);
+  private static final Duration SLOW_LINK_TIMEOUT = Duration.ofSeconds(10);
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -35,6 +38,22 @@ class ShutdownDeadlineTest extends SimulatedScenario {
   }
 
   @Test
+  @ExpectedFailure(bugs = "AUDIT-F5", message = "exceeds the bound")
+  void shutdownDuringABurstKeepsBothItsResultsAndItsDeadline() {
+    startCallsWithLargeResponses();
+    SimulatedNode leader = findLeader();
+
+    Duration duration = shutDownWithSlowDisks(List.of(leader));
+    leader.start();
+
+    assertEmitsOfEach(KEYS, "answered");
+    Duration maxDuration = TIMEOUT.plusSeconds(3).plusMillis(400); // Exits are polled.
+    assertThat(duration)
+        .withFailMessage("The shutdown took %s, which exceeds the bound %s", duration, maxDuration)
+        .isLessThanOrEqualTo(maxDuration);
+  }
+
+  @Test
   void nodesThatCannotCommitDoNotWaitForEachOther() {
     partitionCount = 3;
     startCallsWithLargeResponses();
@@ -43,8 +62,36 @@ class ShutdownDeadlineTest extends SimulatedScenario {
     assertThat(shutDownNodes(cluster.getNodes(), () -> {})).isLessThan(TIMEOUT.plusSeconds(4));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 6})
+  void handoverWaitsForResultsThatAllArriveBeforeTheFirstCommit(int partitionCount) {
+    this.partitionCount = partitionCount;
+    startCallsOnSlowLinks();
+    SimulatedNode leader = findLeader();
+
+    Duration duration = shutDownNodes(List.of(leader), () -> {});
+
+    restartAndAssertOneAttemptPerKey(leader);
+    assertThat(duration).isLessThan(SLOW_LINK_TIMEOUT.plusSeconds(3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 1_500})
+  void followersWaitForALeaderWhoseReportsAreQueuedBehindResults(int signalDelayMillis) {
+    startCallsOnSlowLinks();
+    runFor(Duration.ofMillis(signalDelayMillis));
+    List<SimulatedNode> followers = findFollowers();
+    SimulatedNode leader = findLeader();
+
+    Duration duration = shutDownNodes(cluster.getNodes(), () -> {});
+    followers.forEach(SimulatedNode::start);
+    runFor(Duration.ofSeconds(10));
+
+    restartAndAssertOneAttemptPerKey(leader);
+    assertThat(duration).isLessThan(SLOW_LINK_TIMEOUT.plusSeconds(3));
+  }
+
   @Test
-  @ExpectedFailure(bugs = "SHUTDOWN-F1", message = "\"unknown\"")
   void followersWaitForALeaderWhoseFirstReportIsDelayed() {
     startCallsWithLargeResponses();
     String leaderHost = findLeader().getHost();
@@ -65,7 +112,16 @@ class ShutdownDeadlineTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "SHUTDOWN-F3", message = "first node is running after its deadline")
+  void silentPeerDoesNotDelayTheExitUntilTheDeadline() {
+    startCluster();
+    List<SimulatedNode> followers = findFollowers();
+    followers.getLast().losePower();
+
+    assertThat(shutDownNodes(List.of(followers.getFirst()), () -> {}))
+        .isLessThan(Duration.ofSeconds(3));
+  }
+
+  @Test
   void laterShutdownsOfPeersDoNotExtendTheDeadline() {
     partitionCount = 3;
     paymentPolicy = ServicePolicy.DEFAULT.withTimeout(Duration.ofSeconds(10));
@@ -92,13 +148,37 @@ class ShutdownDeadlineTest extends SimulatedScenario {
         .isTrue();
   }
 
+  /** All responses fit into memory, and a node's results need about 8 s to replicate. */
+  private void startCallsOnSlowLinks() {
+    services.latency = Duration.ofMillis(500);
+    byte[] randomBytes = new byte[225_000]; // Log entries are compressed.
+    new SplittableRandom(1).nextBytes(randomBytes);
+    startCalls(createSlowLinkKeys(), SLOW_LINK_TIMEOUT, Base64.getEncoder().encode(randomBytes));
+    cluster.getNetwork().limitBandwidth(3e6);
+  }
+
+  private List<String> createSlowLinkKeys() {
+    return createNames("key", 80 * Math.min(partitionCount, 3));
+  }
+
+  private void restartAndAssertOneAttemptPerKey(SimulatedNode node) {
+    cluster.getNetwork().limitBandwidth(Double.POSITIVE_INFINITY);
+    node.start();
+    assertEmitsOfEach(createSlowLinkKeys(), "answered");
+    assertThat(services.getAttempts()).hasSameSizeAs(createSlowLinkKeys());
+  }
+
   private void startCallsWithLargeResponses() {
     nodeSettings = nodeSettings.withMaxBufferBytes(16 << 20);
-    paymentPolicy = ServicePolicy.DEFAULT.withTimeout(TIMEOUT).withAtMostOnceDelivery();
-    textPolicy = ServicePolicy.DEFAULT.withTimeout(TIMEOUT);
     services.reservesMemory = true;
     services.latency = Duration.ofMillis(1_900);
-    services.responder = _ -> new AttemptResult.Definite(0, new byte[300_000]);
+    startCalls(KEYS, TIMEOUT, new byte[300_000]);
+  }
+
+  private void startCalls(List<String> keys, Duration timeout, byte[] responseBody) {
+    paymentPolicy = ServicePolicy.DEFAULT.withTimeout(timeout).withAtMostOnceDelivery();
+    textPolicy = ServicePolicy.DEFAULT.withTimeout(timeout);
+    services.responder = _ -> new AttemptResult.Definite(0, responseBody);
     eventHandler =
         (context, event) -> {
           try {
@@ -109,10 +189,10 @@ class ShutdownDeadlineTest extends SimulatedScenario {
           }
         };
     startCluster();
-    for (String key : KEYS) {
+    for (String key : keys) {
       var _ = submitEvent(key, "event");
     }
-    waitUntil("all calls are sent", () -> services.getAttempts().size() == KEYS.size());
+    waitUntil("all calls are sent", () -> services.getAttempts().size() == keys.size());
   }
 
   private Duration shutDownWithSlowDisks(List<SimulatedNode> nodes) {
