@@ -11,6 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells an operator what the replicas of a node wait for, and what would end the wait. */
 final class WaitReasons {
+  private static final String FORCE_RECOVER_ADVICE =
+      ", or else 'dockslip force-recover' on a survivor";
+  private static final String CONTROL_GROUP_LOSS_REASON =
+      "no leader; an election needs a majority of intact replicas; if a majority has lost its data, recover the partitions first, and then see 'A control group without data' in docs/cluster.md";
+
   private final HostContext host;
   private final SeedRotation seedRotation;
 
@@ -51,7 +56,7 @@ final class WaitReasons {
     host.retainedCopies.forEach(
         (group, copy) ->
             groupsByReason.computeIfAbsent(copy.describeWait(), _ -> new ArrayList<>()).add(group));
-    groupsByReason.forEach((reason, groups) -> reasons.add(formatGroups(groups) + ": " + reason));
+    groupsByReason.forEach((reason, groups) -> reasons.add(formatReason(reason, groups)));
     return reasons;
   }
 
@@ -74,7 +79,8 @@ final class WaitReasons {
           + (unreachableIds.isEmpty() ? "" : ", and nodes " + unreachableIds + " are unreachable")
           + (voters == null
               ? ""
-              : "; if a majority has lost its data, run 'dockslip trust-data-directory' on each copy, or else 'dockslip force-recover' on a survivor");
+              : "; if a majority has lost its data, run 'dockslip trust-data-directory' on each copy"
+                  + FORCE_RECOVER_ADVICE);
     }
     if (replica.isRecovering()) {
       return "copying from the leader";
@@ -92,10 +98,18 @@ final class WaitReasons {
           case NO_RESPONSE ->
               " do not respond, and may hold newer data; start them, with empty directories if their data is lost";
           case RECOVERING ->
-              " are a majority and may all have lost data; run 'dockslip trust-data-directory' on those with a copy, or else 'dockslip force-recover' on a survivor";
+              " are a majority and may all have lost data; run 'dockslip trust-data-directory' on those with a copy"
+                  + FORCE_RECOVER_ADVICE;
           case NEWER_LOG ->
               " hold newer data and must lead; run 'dockslip trust-data-directory' on those with a copy";
         };
+  }
+
+  /** A forced recovery for the control group alone would also restart partitions that serve. */
+  private static String formatReason(String reason, List<Integer> groups) {
+    boolean isControlGroupLoss =
+        groups.equals(List.of(Placement.CONTROL_GROUP_ID)) && reason.endsWith(FORCE_RECOVER_ADVICE);
+    return formatGroups(groups) + ": " + (isControlGroupLoss ? CONTROL_GROUP_LOSS_REASON : reason);
   }
 
   private static String formatGroups(List<Integer> groups) {

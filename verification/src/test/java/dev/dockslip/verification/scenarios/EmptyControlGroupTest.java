@@ -17,7 +17,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Follows "Two histories" and then "A control group without data" in docs/cluster.md. */
 class EmptyControlGroupTest extends RecoveryScenario {
   @Test
-  @ExpectedFailure(bugs = "RUNBOOK-F1", message = "wait reasons")
   void waitReasonNamesTheProcedureThatKeepsAllEvents() {
     recoverPartitionsFromCopy(1);
 
@@ -88,7 +87,10 @@ class EmptyControlGroupTest extends RecoveryScenario {
   }
 
   private void assertControlGroupCompletesMoves() {
-    assertThat(cluster.getNodes()).flatMap(SimulatedNode::listWaitReasons).as("wait reasons").isEmpty();
+    assertThat(cluster.getNodes())
+        .flatMap(SimulatedNode::listWaitReasons)
+        .as("wait reasons")
+        .isEmpty();
     waitUntil(
         "no group moves",
         () ->
