@@ -7,8 +7,8 @@ replicas was rebuilt in 145 s, and a healthy spare stayed empty. `status` gave n
 was ineligible or low on disk space.
 
 **Fix.** `SlowReceivers` counts the time in which the receiver of a repair or drain reports no wait reason, and yet is not promoted.
-After 30 s the controller logs the node, and plans as if its disk were low, for 5 minutes or until it is promoted. A move leaves
-at most two slow receivers, because its leader may be the cause.
+After 30 s the controller logs the node, and plans as if its disk were low, for 5 minutes or until it is promoted. A move that
+has left two receivers has no timeout, because its leader may be the cause.
 
 **Rejected.** A timeout for the whole move would restart the copy of every large partition.
 

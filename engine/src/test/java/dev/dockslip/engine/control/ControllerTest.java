@@ -139,6 +139,7 @@ final class ControllerTest {
   @Test
   void rebuildThatNoReceiverKeepsUpWithStopsCopyingAndResumesLater() {
     startCluster(15);
+    runningIds.forEach(nodeId -> setAvailableBytes(nodeId, 100 * PARTITION_BYTES));
     isSlowLearner = _ -> true;
 
     runningIds.remove(5);
