@@ -122,6 +122,8 @@ final class ObservedCallback extends AllocationWindow {
     if (thread.getName().equals(threadName)) {
       Error error =
           new Error("the application crashed the JVM of process " + ProcessHandle.current().pid());
+      // These frames are the sampler's. CrashReport logs those of the crashed thread.
+      error.setStackTrace(new StackTraceElement[0]);
       guarded.reportViolation(callbackId, new Violation(error, /* isConclusive= */ true));
     }
   }

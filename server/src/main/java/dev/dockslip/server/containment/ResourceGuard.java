@@ -93,7 +93,10 @@ final class ResourceGuard {
       crashReport
           .findCrashedThreadName()
           .ifPresent(
-              name -> longCallbacks.forEach(callback -> callback.reportCrashIfOnThread(name)));
+              name -> {
+                longCallbacks.forEach(callback -> callback.reportCrashIfOnThread(name));
+                crashReport.logStackTraceIfWritten();
+              });
     }
     HeapReserve.restoreIfFreed();
     StopRequest.removeInvalidRequests();

@@ -43,6 +43,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ContainmentTest {
   private static final String FATAL_ERROR_FIELDS =
       "\"level\":\"ERROR\",\"logger\":\"" + DockslipServer.class.getName() + "\"";
+  private static final String NATIVE_CALL_FRAME = "FaultyApplication.callNativeFunction";
 
   private static LocalCluster cluster;
   private static DockslipClient client;
@@ -117,6 +118,7 @@ class ContainmentTest {
     boolean isCrash =
         action == Action.CRASH_IN_NATIVE_CODE || action == Action.ABORT_IN_NATIVE_CODE;
     int earlierCrashCount = countCrashReports();
+    long earlierFrameCount = countLogLines(NATIVE_CALL_FRAME);
 
     var outcome = submitEvent(key, entryPoint, action);
     waitUntil("the key is paused", () -> isPaused(key));
@@ -125,6 +127,8 @@ class ContainmentTest {
     assertThat(readKey(key).error()).contains(expectedError);
     if (isCrash) {
       waitUntil("the crashed process has exited", () -> countLostNodes() > 0);
+      assertThat(countLogLines(NATIVE_CALL_FRAME) - earlierFrameCount).as("stack traces").isOne();
+      assertThat(countLogLines("ObservedCallback.reportCrash")).isZero();
     }
     assertThat(awaitCount(submitEvent(key + "-other", EntryPoint.HANDLER, Action.RETURN))).isOne();
     assertThat(awaitResult(client.getStateReader().readValue(KEYS, key, COUNT))).isEmpty();
@@ -230,8 +234,19 @@ class ContainmentTest {
   }
 
   private static boolean hasLogged(LocalNode node, String text) {
+    return readLog(node).contains(text);
+  }
+
+  private static long countLogLines(String text) {
+    return cluster.getNodes().stream()
+        .flatMap(node -> readLog(node).lines())
+        .filter(line -> line.contains(text))
+        .count();
+  }
+
+  private static String readLog(LocalNode node) {
     try {
-      return Files.readString(node.getLogFile(), StandardCharsets.ISO_8859_1).contains(text);
+      return Files.readString(node.getLogFile(), StandardCharsets.ISO_8859_1);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
