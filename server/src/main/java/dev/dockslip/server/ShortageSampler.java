@@ -80,7 +80,7 @@ final class ShortageSampler {
               configuration.maxRowIndexBytes());
       case DISK_RESERVE ->
           LOGGER.warn(
-              "The free space of {} is nearly used up; running no handler and receiving no snapshot. Enlarge the volume or lower log.retention",
+              "The free space of {} is nearly used up; running no handler and receiving no snapshot. Enlarge the volume, or restart with a lower log.retention before the disk is full",
               configuration.dataDirectory());
       case ROW_INDEX_RESERVE ->
           LOGGER.warn(

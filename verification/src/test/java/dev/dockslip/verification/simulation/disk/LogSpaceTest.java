@@ -6,6 +6,7 @@ import dev.dockslip.raft.Entry;
 import dev.dockslip.storage.log.LogWindow;
 import dev.dockslip.storage.log.PartitionLog;
 import dev.dockslip.storage.log.WriteAheadLog;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.disk.LogProcess.CheckpointRequest;
 import java.io.IOException;
 import java.util.List;
@@ -63,6 +64,35 @@ final class LogSpaceTest {
     assertThat(disk.getUsedBytes()).isBetween((long) RETENTION_BYTES, 19L * SEGMENT_BYTES);
     assertThat(countRequests(0)).isBetween(18, 22);
     assertThat(process.readEntries(0)).hasSizeGreaterThan(ENTRIES_PER_RETENTION * 7 / 8);
+  }
+
+  @Test
+  void lowerRetentionFreesSpaceOnAnEnlargedDisk() throws IOException {
+    checkRestartAfterFullDisk(/* addedCapacityBytes= */ 2 * SEGMENT_BYTES);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "RUNBOOK-F2", message = "failure after the restart.*No space left")
+  void lowerRetentionFreesSpaceOnAFullDisk() throws IOException {
+    checkRestartAfterFullDisk(/* addedCapacityBytes= */ 0);
+  }
+
+  private void checkRestartAfterFullDisk(int addedCapacityBytes) throws IOException {
+    int capacityBytes = 12 * SEGMENT_BYTES;
+    disk.setCapacityBytes(capacityBytes);
+    runBusyPartition(ENTRIES_PER_RETENTION);
+    assertThat(process.failure).hasMessage("No space left on device");
+    disk.losePower();
+    disk.setCapacityBytes(capacityBytes + addedCapacityBytes);
+
+    process =
+        new LogProcess(disk, new WriteAheadLog.Settings(SEGMENT_BYTES, 4 * SEGMENT_BYTES, 2000));
+    PartitionLog log = process.store.getLog(0);
+    log.release(log.getLastIndex());
+    runBusyPartition(ENTRIES_PER_RETENTION);
+
+    assertThat(process.failure).as("failure after the restart").isNull();
+    assertThat(disk.getUsedBytes()).isLessThan(capacityBytes - 2L * SEGMENT_BYTES);
   }
 
   @Test
