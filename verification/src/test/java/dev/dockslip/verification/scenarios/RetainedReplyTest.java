@@ -7,6 +7,7 @@ import dev.dockslip.client.Outcome;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
@@ -55,6 +56,19 @@ class RetainedReplyTest extends SimulatedScenario {
     reads.forEach(this::awaitResult);
 
     assertThat(replyCount).isEqualTo(sources.size() * EVENT_COUNT);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "RETRY-F1", message = "finished reads")
+  void concurrentReadsOfSmallRepliesDoNotWaitForEachOther() {
+    eventHandler = (context, _) -> context.reply("x".repeat(1_000));
+    var smallSources = createNames("small", 30).stream().map(this::submitBatchAndReopen).toList();
+
+    var reads = smallSources.stream().map(this::readReplies).toList();
+    runFor(COMMIT_LATENCY.multipliedBy(10));
+
+    assertThat(reads).as("finished reads").allMatch(CompletableFuture::isDone);
+    assertThat(replyCount).isEqualTo(smallSources.size() * EVENT_COUNT);
   }
 
   @Test
