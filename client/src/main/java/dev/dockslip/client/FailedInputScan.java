@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  * partition in flight.
  */
 final class FailedInputScan {
-  private static final int MAX_SMALL_PAGE_DETAIL_BYTES = 32 << 10;
-
   private record Range(int partition, String producer, long firstPosition, long lastPosition) {}
 
   private final Router router;
@@ -65,16 +63,6 @@ final class FailedInputScan {
     }
   }
 
-  private void enqueuePage(Range range, byte[] pageToken) {
-    router
-        .getOutcomePageQueue(range.partition())
-        .addRead(
-            new OutcomePageQueue.PageRead(
-                () -> createRequest(range, pageToken),
-                page -> handlePage(range, pageToken, page),
-                result::completeExceptionally));
-  }
-
   private void requestPage(Range range, byte[] pageToken) {
     Request.ListFailedInputs request = createRequest(range, pageToken);
     if (request != null) {
@@ -82,7 +70,7 @@ final class FailedInputScan {
               router,
               request,
               Response.FailedInputs.class,
-              page -> handlePage(range, pageToken, page),
+              page -> handlePage(range, page),
               result::completeExceptionally)
           .start(router.getRequestTimeout());
     }
@@ -108,7 +96,7 @@ final class FailedInputScan {
     }
   }
 
-  private void handlePage(Range range, byte[] pageToken, Response.FailedInputs page) {
+  private void handlePage(Range range, Response.FailedInputs page) {
     if (result.isDone()) {
       return;
     }
@@ -119,19 +107,9 @@ final class FailedInputScan {
       return;
     }
     if (page.nextPageToken().length > 0) {
-      // The leader keeps the first page small, so its size does not predict that of the second.
-      if (listsReplies && (pageToken.length == 0 || isLargePage(page))) {
-        enqueuePage(range, page.nextPageToken());
-      } else {
-        requestPage(range, page.nextPageToken());
-      }
+      requestPage(range, page.nextPageToken());
     } else if (--remainingPartitionCount == 0) {
       result.complete(null);
     }
-  }
-
-  private static boolean isLargePage(Response.FailedInputs page) {
-    return page.results().stream().mapToLong(input -> input.detail().length).sum()
-        > MAX_SMALL_PAGE_DETAIL_BYTES;
   }
 }

@@ -49,7 +49,6 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
   private final Network network;
   private final Map<Integer, NodeLink> linksByNodeId = new LinkedHashMap<>();
   private final Map<Integer, Route> routesByPartition = new LinkedHashMap<>();
-  private final Map<Integer, OutcomePageQueue> pageQueuesByPartition = new LinkedHashMap<>();
   private final List<NodeObserver> observers = new CopyOnWriteArrayList<>();
 
   /** Those of every node seen so far, because nodes differ during a deployment. Thread-safe. */
@@ -105,10 +104,6 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
 
   Route getRoute(int partition) {
     return requireNonNull(routesByPartition.get(partition), "unknown partition");
-  }
-
-  OutcomePageQueue getOutcomePageQueue(int partition) {
-    return pageQueuesByPartition.computeIfAbsent(partition, unused -> new OutcomePageQueue(this));
   }
 
   List<NodeLink> getReadyLinks() {

@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 final class InputResultRows {
   private static final InputResult.Status[] STATUSES = InputResult.Status.values();
 
-  /** A client requests the first pages of all its scans at once, and later ones one at a time. */
-  private static final int MAX_FIRST_PAGE_DETAIL_BYTES = 16 << 10;
-
   private record StoredResult(long position, InputResult.Status status) {}
 
   private final Journal journal;
@@ -36,14 +33,14 @@ final class InputResultRows {
   static Response.FailedInputs listReplies(
       Request.ListFailedInputs request, Session session, LeaderContext context) {
     byte[] prefix = startKey(Producer.createId(request.producer(), session)).toByteArray();
-    boolean isFirstPage = request.pageToken().length == 0;
     PurgePage.Slice slice =
-        isFirstPage
-            ? new PurgePage(context, MAX_FIRST_PAGE_DETAIL_BYTES)
-                .readRows(prefix, createPageToken(request.firstPosition()))
-            : new PurgePage(context).readRows(prefix, request.pageToken());
+        new PurgePage(context)
+            .readRows(
+                prefix,
+                request.pageToken().length > 0
+                    ? request.pageToken()
+                    : createPageToken(request.firstPosition()));
     List<InputResult> results = new ArrayList<>();
-    long detailBytes = 0;
     for (PurgePage.Row row : slice.rows()) {
       long position = new ByteReader(row.key(), prefix.length, Long.BYTES).readLong();
       if (position > request.lastPosition()) {
@@ -51,10 +48,6 @@ final class InputResultRows {
       }
       InputResult result =
           omitLongReply(decodeResult(position, row.value()), request.maxReplyBytes());
-      detailBytes += result.detail().length;
-      if (isFirstPage && detailBytes > MAX_FIRST_PAGE_DETAIL_BYTES) {
-        return new Response.FailedInputs(results, createPageToken(position));
-      }
       if (result.status() != InputResult.Status.REFUSED) {
         results.add(result);
       }

@@ -22,25 +22,20 @@ final class PurgePage {
 
   private final Journal journal;
   private final int maxRowCount;
-  private final int maxByteCount;
   private int rowCount;
   private long byteCount;
   private long deletedCount;
   private boolean isWaiting;
 
   PurgePage(LeaderContext context) {
-    this(context, Limits.MAX_PAYLOAD_BYTES);
-  }
-
-  /** The page ends with the row that reaches {@code maxByteCount}. */
-  PurgePage(LeaderContext context, int maxByteCount) {
-    this.maxByteCount = maxByteCount;
     journal = context.journal();
     maxRowCount = context.limits().pageRowCount();
   }
 
   boolean isFull() {
-    return rowCount >= maxRowCount || byteCount >= maxByteCount || journal.isEntryFull();
+    return rowCount >= maxRowCount
+        || byteCount >= Limits.MAX_PAYLOAD_BYTES
+        || journal.isEntryFull();
   }
 
   /** Reads as many rows as fit the page. A position is a row key without the table's prefix. */

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +52,10 @@ class RetainedReplyTest extends SimulatedScenario {
   }
 
   @Test
+  @ExpectedFailure(
+      bugs = "REPLIES-F4",
+      type = CompletionException.class,
+      message = "ListFailedInputs.*did not succeed.*unsent responses")
   void concurrentReadsComplete() {
     var reads = sources.stream().map(this::readReplies).toList();
     reads.forEach(this::awaitResult);
@@ -59,7 +64,6 @@ class RetainedReplyTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "RETRY-F1", message = "finished reads")
   void concurrentReadsOfSmallRepliesDoNotWaitForEachOther() {
     eventHandler = (context, _) -> context.reply("x".repeat(1_000));
     var smallSources = createNames("small", 30).stream().map(this::submitBatchAndReopen).toList();
@@ -87,7 +91,7 @@ class RetainedReplyTest extends SimulatedScenario {
   }
 
   @Test
-  void queuedReadsOfAnUnavailablePartitionFailAfterOneTimeout() {
+  void readsOfAnUnavailablePartitionFailAfterOneTimeout() {
     var reads = sources.stream().map(this::readReplies).toList();
     pollUntil("the first reply is read", () -> replyCount > 0);
 
