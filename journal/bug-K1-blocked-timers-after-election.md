@@ -11,6 +11,7 @@ Urgency was only in the leader's memory. A successor found no hint, so the key w
 other key is runnable, so an outage of a service with many waiting keys causes no scan.
 
 **Test.** `BufferedInputTest.newLeaderRunsTheKeysOfBlockedTimersAheadOfTheBacklog`. Without the fix, its last timer fires 16.8 s after the election.
+On real processes, an independent tester measured 42 and 44 s without the fix, and 5.8 to 8 s with it, against 4.4 s without an election.
 That this also caused the 49.6 s is inferred, and not traced.
 
 **Not changed.** A key whose call result committed just before an election also loses its precedence, unless it has a due timer.

@@ -1,4 +1,4 @@
-# REPLIES-F4: concurrent retries of batches with large replies timed out
+# REPLIES-F4: concurrent retries of batches with large replies timed out (partly fixed)
 
 **Found by** the independent tester of retained replies. Thirty producers each repeated a batch with 200 replies of 100 KB. In
 60 s, 188 attempts got status 504 and 4 succeeded. Fetches timed out too.
@@ -7,13 +7,13 @@
 occupy its memory for responses, and refused reads have no order. One page that was refused for 5 s failed its batch, whose next
 attempt started from the first page. Most of those replies were then dropped, because they exceeded the HTTP memory.
 
-**Fix.** A first page has at most 16 KiB of replies. A client reads second pages, and those after a large one, one at a time per
-partition (`OutcomePageQueue`), and a page's timeout starts when it is sent. Once a reply has not fit a batch's memory,
-`ListFailedInputs.maxReplyBytes` makes the leader omit the replies of that length or more.
+**Fix.** Once a reply has not fit a batch's memory, `ListFailedInputs.maxReplyBytes` makes the leader omit the replies of that
+length or more. The tester's case then took 5.9 s, without a 504.
 
-**Tests.** `RetainedReplyTest.concurrentReadsComplete` failed before. The other tests of that class and
-`ResponseSizeTest.batchOmitsTheRepliesThatExceedItsMemory` cover the queue's failures and the omission.
+**Failed attempt.** A small first page, and a queue per partition for the later ones, also fixed readers that need every reply. It
+caused [RETRY-F1](bug-RETRY-F1-serialized-retries.md), which needs far smaller replies, and was undone.
 
-**Attempts and cost.** Queueing every page was rejected: after a failover, each small retry would wait one commit for every
-earlier one. A retry with more than 16 KiB of replies on a partition takes one more request there. If a queued page times out,
-those behind it fail too. The leader still reads omitted replies from its store.
+**Tests.** `RetainedReplyTest.repliesAboveTheLimitAreListedWithoutTheirBytes` and `ResponseSizeTest.batchOmitsTheRepliesThatExceedItsMemory`
+cover the omission. `RetainedReplyTest.concurrentReadsComplete` is the expected failure for the rest.
+
+**Cost.** The leader still reads omitted replies from its store.

@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Reads of large retained replies, with the request timeout of retried HTTP batches. */
@@ -27,11 +26,14 @@ class RetainedReplyTest extends SimulatedScenario {
   private List<Producer> sources = List.of();
   private int replyCount;
 
-  @BeforeEach
-  void storeReplies() {
+  private void storeLargeReplies() {
     partitionCount = 8;
     nodeSettings = nodeSettings.withMaxBufferBytes(2 << 20);
-    String reply = "x".repeat(100_000);
+    storeReplies(100_000);
+  }
+
+  private void storeReplies(int replyLength) {
+    String reply = "x".repeat(replyLength);
     eventHandler = (context, event) -> context.reply(event.equals("large") ? reply : event);
     startCluster();
     waitUntilNewestFormat();
@@ -46,6 +48,7 @@ class RetainedReplyTest extends SimulatedScenario {
 
   @Test
   void consecutiveReadsComplete() {
+    storeLargeReplies();
     sources.forEach(source -> awaitResult(readReplies(source)));
 
     assertThat(replyCount).isEqualTo(sources.size() * EVENT_COUNT);
@@ -57,6 +60,7 @@ class RetainedReplyTest extends SimulatedScenario {
       type = CompletionException.class,
       message = "ListFailedInputs.*did not succeed.*unsent responses")
   void concurrentReadsComplete() {
+    storeLargeReplies();
     var reads = sources.stream().map(this::readReplies).toList();
     reads.forEach(this::awaitResult);
 
@@ -65,18 +69,18 @@ class RetainedReplyTest extends SimulatedScenario {
 
   @Test
   void concurrentReadsOfSmallRepliesDoNotWaitForEachOther() {
-    eventHandler = (context, _) -> context.reply("x".repeat(1_000));
-    var smallSources = createNames("small", 30).stream().map(this::submitBatchAndReopen).toList();
+    storeReplies(1_000);
 
-    var reads = smallSources.stream().map(this::readReplies).toList();
+    var reads = sources.stream().map(this::readReplies).toList();
     runFor(COMMIT_LATENCY.multipliedBy(10));
 
     assertThat(reads).as("finished reads").allMatch(CompletableFuture::isDone);
-    assertThat(replyCount).isEqualTo(smallSources.size() * EVENT_COUNT);
+    assertThat(replyCount).isEqualTo(sources.size() * EVENT_COUNT);
   }
 
   @Test
   void repliesAboveTheLimitAreListedWithoutTheirBytes() {
+    storeLargeReplies();
     List<Outcome> outcomes = new ArrayList<>();
 
     awaitResult(
@@ -92,6 +96,7 @@ class RetainedReplyTest extends SimulatedScenario {
 
   @Test
   void readsOfAnUnavailablePartitionFailAfterOneTimeout() {
+    storeLargeReplies();
     var reads = sources.stream().map(this::readReplies).toList();
     pollUntil("the first reply is read", () -> replyCount > 0);
 
@@ -105,6 +110,7 @@ class RetainedReplyTest extends SimulatedScenario {
 
   @Test
   void failedReadDoesNotBlockTheOthers() {
+    storeLargeReplies();
     var failedRead =
         sources
             .getFirst()

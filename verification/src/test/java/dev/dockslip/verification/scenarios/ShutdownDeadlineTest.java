@@ -148,6 +148,18 @@ class ShutdownDeadlineTest extends SimulatedScenario {
         .isTrue();
   }
 
+  @Test
+  @ExpectedFailure(bugs = "SIGTERM-F1", message = "\"unknown\"")
+  void resultsCommitBeforeTheExitIfTheFirstCommitOutlastsTheServiceTimeout() {
+    startCallsOnSlowLinks();
+    cluster.getNetwork().limitBandwidth(1e5);
+    SimulatedNode leader = findLeader();
+
+    var _ = shutDownNodes(List.of(leader), () -> {});
+
+    restartAndAssertOneAttemptPerKey(leader);
+  }
+
   /** All responses fit into memory, and a node's results need about 8 s to replicate. */
   private void startCallsOnSlowLinks() {
     services.latency = Duration.ofMillis(500);

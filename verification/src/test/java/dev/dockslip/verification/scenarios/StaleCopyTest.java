@@ -249,6 +249,16 @@ class StaleCopyTest extends RecoveryScenario {
   }
 
   @Test
+  @ExpectedFailure(bugs = "RETRY-F2", message = "fired timers")
+  void openingAProducerDoesNotSetThePartitionsTimeFromAFastSurvivor() {
+    assertTimerFiresAfterRecoveryWithFastClock(
+        () -> {
+          startNodes(3);
+          producer = openProducer(ProducerSettings.named("source"));
+        });
+  }
+
+  @Test
   @ExpectedFailure(bugs = "DELTA-F3", message = "fired timers")
   void idleTimeBeforeAnOutageDoesNotDelayTheTimersOfASurvivor() {
     idleDuration = Duration.ofMinutes(2);
