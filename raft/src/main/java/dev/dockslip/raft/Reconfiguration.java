@@ -30,12 +30,7 @@ final class Reconfiguration {
       return;
     }
     List<Integer> voters = current.voters();
-    List<Integer> learners =
-        Stream.concat(
-                target.stream().filter(id -> !current.isVoter(id)),
-                current.learners().stream()
-                    .filter(id -> !target.contains(id) && isNeededForRedundancy(current, id)))
-            .toList();
+    List<Integer> learners = target.stream().filter(id -> !current.isVoter(id)).toList();
     if (generation != current.generation()
         || !Set.copyOf(learners).equals(Set.copyOf(current.learners()))) {
       leader.changeMembership(new Membership(voters, learners, generation));
@@ -43,7 +38,7 @@ final class Reconfiguration {
       removeVoter(current, target);
     } else {
       learners.stream()
-          .filter(id -> target.contains(id) && canPromoteLearner(current, id))
+          .filter(id -> canPromoteLearner(current, id))
           .findFirst()
           .ifPresent(
               id ->
@@ -91,23 +86,7 @@ final class Reconfiguration {
     return leader.listInSyncVoters().size() == current.voters().size();
   }
 
-  /** A replica that works is removed only while all voters work, so a move costs no redundancy. */
-  private boolean isNeededForRedundancy(Membership current, int leavingId) {
-    return getReplicator(leavingId).isInSync() && !areVotersInSync(current);
-  }
-
-  /**
-   * Returns whether a leaving voter should wait for its removal as a learner. It shares a zone with
-   * its replacement, and the two would be half of four voters. Every quorum of an even number of
-   * voters contains a quorum of the remaining ones, so the demotion costs no availability. A silent
-   * replacement, which is the last voter, may instead be removed by the next target.
-   */
-  private boolean canDemoteVoter(Membership current) {
-    int newestId = current.voters().getLast();
-    return current.voters().size() % 2 == 0
-        && (newestId == context.nodeId || getReplicator(newestId).getRemainingLease() > 0);
-  }
-
+  /** A voter that works is removed only while all others work, so a move costs no redundancy. */
   private void removeVoter(Membership current, List<Integer> target) {
     List<Integer> followers = removeId(current.voters(), context.nodeId);
     Optional<Integer> leavingId =
@@ -116,15 +95,13 @@ final class Reconfiguration {
             .min(Comparator.comparing(id -> getReplicator(id).isInSync()));
     if (leavingId.isEmpty()) {
       transferLeadership(target);
-      return;
-    }
-    List<Integer> voters = removeId(current.voters(), leavingId.get());
-    if (!isNeededForRedundancy(current, leavingId.get())) {
-      leader.changeMembership(new Membership(voters, current.learners(), current.generation()));
-    } else if (canDemoteVoter(current)) {
-      List<Integer> learners =
-          Stream.concat(current.learners().stream(), leavingId.stream()).toList();
-      leader.changeMembership(new Membership(voters, learners, current.generation()));
+    } else if (!getReplicator(leavingId.get()).isInSync()
+        || followers.stream().allMatch(id -> getReplicator(id).isInSync())) {
+      leader.changeMembership(
+          new Membership(
+              removeId(current.voters(), leavingId.get()),
+              current.learners(),
+              current.generation()));
     }
   }
 

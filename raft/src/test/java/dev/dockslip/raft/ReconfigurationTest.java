@@ -117,47 +117,6 @@ final class ReconfigurationTest extends GroupScenario {
     assertThat(leader.raft.getMembership().learners()).containsExactly(4);
   }
 
-  @Test
-  void leavingReplicaIsALearnerWhileAStayingOneLags() {
-    SimulatedNode leader = startGroup(4, 3);
-    SimulatedNode staying = getFollowers().getFirst();
-    SimulatedNode leaving = getFollowers().get(1);
-    List<Integer> target = List.of(leader.id, staying.id, 4);
-    staying.health = Health.LAGGING;
-
-    runMove(target, 100);
-    commitCommand(leader);
-    runMove(target, 10);
-
-    assertThat(leader.raft.getMembership().voters()).containsExactlyInAnyOrderElementsOf(target);
-    assertThat(leader.raft.getMembership().learners()).containsExactly(leaving.id);
-    assertThat(leaving.storage.getLastIndex()).isEqualTo(leader.storage.getLastIndex());
-
-    staying.health = Health.HEALTHY;
-    runMove(target, 20);
-    assertThat(leader.raft.getMembership().getMembers())
-        .containsExactlyInAnyOrderElementsOf(target);
-  }
-
-  @Test
-  void waitingMoveSurvivesTheLossOfItsLeavingReplicaAndItsNewLeader() {
-    SimulatedNode leaving = startGroup(4, 3);
-    SimulatedNode lagging = getFollowers().getFirst();
-    SimulatedNode healthy = getFollowers().get(1);
-    List<Integer> target = List.of(4, lagging.id, healthy.id);
-    group.nodes.forEach(node -> node.raft.setPreferredLeader(4, 0));
-    lagging.health = Health.LAGGING;
-    runMove(target, 200);
-    assertThat(group.getNode(4).isLeader()).isTrue();
-    assertThat(group.getNode(4).raft.getMembership().getMembers()).contains(leaving.id);
-
-    leaving.crash();
-    group.getNode(4).crash();
-    runMove(target, 100);
-
-    commitCommand(group.findLeader().orElseThrow());
-  }
-
   private SimulatedNode startGroupWithBacklog() {
     SimulatedNode leader = startGroup(4, 3);
     byte[] command = new byte[ENTRY_BYTES];

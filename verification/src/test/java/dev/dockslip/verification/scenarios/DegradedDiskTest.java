@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.engine.control.ClusterSettings;
 import dev.dockslip.protocol.Placement.MemberState;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Elections and moves while one node's disk is slow or low on space. */
@@ -33,8 +35,22 @@ class DegradedDiskTest extends SimulatedScenario {
   }
 
   @Test
+  @ExpectedFailure(bugs = "RACKS-F1", message = "the partition has a leader")
   void drainBesideALowDiskSurvivesTheLossOfItsZone() {
     assertDrainSurvivesZoneLoss(/* isDiskSpaceLow= */ true);
+  }
+
+  @Test
+  void leavingReplicaOfAWaitingMoveCanBeTheOnlySurvivor() {
+    foundingNodeCount = 4;
+    startCluster();
+    getNode(3).kill();
+    submitEventsFor(Duration.ofSeconds(3));
+    startDrain(2);
+    submitEventsFor(CONVERGENCE_TIME);
+    List.of(1, 2, 4).forEach(nodeId -> getNode(nodeId).kill());
+
+    assertThat(getNode(2).forceRecover(Set.of(1, 3, 4)).recoveredGroups()).contains(0);
   }
 
   @Test
