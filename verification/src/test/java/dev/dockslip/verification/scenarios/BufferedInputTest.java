@@ -168,6 +168,22 @@ class BufferedInputTest extends SimulatedScenario {
   }
 
   @Test
+  @ExpectedFailure(bugs = "CHAOS-F1", message = "timers that fired")
+  void plannedHandoverDoesNotLetALateInputCancelItsTimer() {
+    armTimers("late");
+    submitWork(60_000);
+    var _ = submitEvent("late", "work");
+    runFor(Duration.between(getTrueTime(), dueTime).plusMillis(300));
+    CompletableFuture<Outcome> outcome = submitEvent("late", "cancel");
+    runFor(Duration.ofMillis(100));
+
+    findLeader().transferLeadership(0, findFollowers().getFirst());
+    awaitProcessed(List.of(outcome));
+
+    assertThat(latenessByKey).as("timers that fired").containsOnlyKeys("late");
+  }
+
+  @Test
   void callResultDoesNotLetATimerOvertakeBufferedInput() {
     services.latency = Duration.ofMillis(2_100);
     armTimers("timely", "idle");

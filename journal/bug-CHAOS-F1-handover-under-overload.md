@@ -1,0 +1,17 @@
+# CHAOS-F1: a handover under overload lets a late input precede its timer (open)
+
+**Found by** the developers, with `bin/chaos overload --seed 42001`. No fault was injected. The live producer was 20 s behind when the controller
+gave a slow node's partition to another. The run had 1,061 violations of `TIMER_ORDER` and 498 of `TIMER_DEADLINE`. Its six printed examples all
+lie within 4 s after that handover, and the three late timers among them were 5.0 to 5.2 s late. One run of `3f50a6f` with that seed passed.
+
+**Cause.** [Announced inputs](bug-K8-slow-resend.md) exist only in the leader's memory. So that they still cancel their timers, the successor's grace period begins
+at the oldest announcement that a timer could wait for (AUDIT-F4). Every input that arrives or is announced in that period counts as that old,
+also one that was submitted after its timer's due time. Timers that have already waited for announced inputs wait for that period too.
+
+| option | why it was not tried |
+| --- | --- |
+| Announce each input's age | That is the sound fix. It changes the protocol and the meaning of a grace period, and no time was left to test that |
+| Postpone balancing while timers wait for announced inputs | A slow node, whose producers are always behind, would never shed a partition |
+| Undo the fix of AUDIT-F4 | Timers that were cancelled in time would fire. That is worse than accepting a ping that is a few seconds late |
+
+**Test.** `BufferedInputTest.plannedHandoverDoesNotLetALateInputCancelItsTimer` is the expected failure.
