@@ -2,6 +2,11 @@ package dev.dockslip.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.raft.Message.VoteKind;
+import dev.dockslip.raft.Message.VoteRequest;
+import dev.dockslip.raft.Message.VoteResponse;
+import dev.dockslip.testsupport.ExpectedFailure;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 final class ElectionTest extends GroupScenario {
@@ -142,6 +147,50 @@ final class ElectionTest extends GroupScenario {
   @Test
   void failsOverWithASlowVoterAmongFive() {
     assertFailoverWithASlowVoter(5);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "ELECT-F1", message = "the target wins")
+  void transferCompletesWithASlowVoterAmongFive() {
+    for (int seed = 0; seed < 100; seed++) {
+      SimulatedNode leader = startGroup(new SimulatedGroup(seed, 5, 5, 0));
+      SimulatedNode target = getFollowers().getLast();
+      getFollowers().get(2).fsyncMillis = 600 + 20L * seed;
+      getFollowers().subList(0, 2).forEach(SimulatedNode::crash);
+      long expectedTerm = leader.raft.getTerm() + 1;
+      leader.schedule(0, () -> leader.raft.transferLeadership(target.id));
+      group.runUntil(
+          "the target wins its first election, seed " + seed,
+          20_000,
+          () -> target.isLeader() && target.raft.getTerm() == expectedTerm);
+    }
+  }
+
+  /** Such a candidate ignores the votes of a term once it has requested pre-votes for the next. */
+  @Test
+  @ExpectedFailure(bugs = "ELECT-F4", message = "the candidate leads")
+  void candidateOfThePreviousReleaseWinsWithASlowVoter() {
+    SimulatedNode leader = startGroup(3, 3);
+    SimulatedNode candidate = getFollowers().getFirst();
+    SimulatedNode slowVoter = getFollowers().getLast();
+    group.isolateNode(slowVoter.id);
+    commitCommand(leader);
+    slowVoter.fsyncMillis = 900;
+    AtomicLong requestedTerm = new AtomicLong();
+    group.sendObserver =
+        (receiverId, message) -> {
+          if (receiverId == slowVoter.id && message instanceof VoteRequest request) {
+            requestedTerm.set(request.term());
+          }
+        };
+    group.dropFilter =
+        message ->
+            message instanceof VoteResponse response
+                && response.kind() == VoteKind.ELECTION
+                && response.term() < requestedTerm.get();
+    leader.crash();
+    group.unblockRoutes();
+    group.runUntil("the candidate leads", 20_000, candidate::isLeader);
   }
 
   @Test

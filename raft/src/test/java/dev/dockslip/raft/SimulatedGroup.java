@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** A Raft group on a simulated clock and an unreliable network, reproducible from a seed. */
@@ -33,6 +34,9 @@ final class SimulatedGroup {
 
   /** Sees every message that is sent. */
   BiConsumer<Integer, Message> sendObserver = (_, _) -> {};
+
+  /** Selects the messages that the network drops. */
+  Predicate<Message> dropFilter = _ -> false;
 
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(
@@ -81,6 +85,7 @@ final class SimulatedGroup {
   void send(int senderId, int receiverId, Message message) {
     sendObserver.accept(receiverId, message);
     if (blockedRoutes.contains(List.of(senderId, receiverId))
+        || dropFilter.test(message)
         || random.nextDouble() < lossProbability) {
       return;
     }

@@ -56,6 +56,16 @@ class LateCopyTest extends RecoveryScenario {
     assertNewerCopyStaysIntact(/* isTrusted= */ false);
   }
 
+  @Test
+  @ExpectedFailure(bugs = "ELECT-F2", message = "events in the copy")
+  void newerCopyStaysIntactIfTheLeaderLostItsLogAfterTwoRecoveries() {
+    startClusterAndCopy(FormatVersions.MAX);
+    recoverTwiceAndElectNode2(olderCopies);
+    deleteLogAndElectNode2();
+
+    assertNewerCopyStaysIntact(/* isTrusted= */ false);
+  }
+
   /** Such a leader answers a query for the recovery point with its last entry. */
   @Test
   @ExpectedFailure(bugs = "MIRROR-F2", message = "events in the copy")
@@ -123,6 +133,32 @@ class LateCopyTest extends RecoveryScenario {
     assertCopyRejoins(newerCopies, /* isTrusted= */ false);
   }
 
+  @Test
+  void equalCopyRejoinsIfTheLeaderLostItsLogAfterTwoRecoveries() {
+    startClusterAndCopy(FormatVersions.MAX);
+    recoverTwiceAndElectNode2(newerCopies);
+    deleteLogAndElectNode2();
+
+    assertCopyRejoins(newerCopies, /* isTrusted= */ false);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "ELECT-F3", message = "node 1 has joined")
+  void copyRejoinsIfItsNewerEntriesHoldNoEvent() {
+    startClusterAndCopy(FormatVersions.MAX);
+    assertThat(readCountWithNewClient()).isEqualTo(2);
+    transferLeadershipTo(findLeader().getId() % 3 + 1);
+    List<NodeStorage> copiesAfterTransfer = copyStorages(NodeStorage::copyFiles);
+    recoverFromNode3(newerCopies);
+
+    restoreNode1(copiesAfterTransfer, /* isTrusted= */ false);
+    getNode(1)
+        .expectFailure(error -> String.valueOf(error.getMessage()).contains("data is unchanged"));
+    startNodes(1, 2);
+
+    assertThat(getNode(1).isRunning()).as("node 1 has joined").isTrue();
+  }
+
   private void startClusterAndCopy(int formatVersion) {
     startsConsumer = false;
     startCluster(() -> restartWithFormat(formatVersion, cluster.getNodes()));
@@ -153,6 +189,23 @@ class LateCopyTest extends RecoveryScenario {
     startNodes(2);
     List.of(2, 3).forEach(id -> getNode(id).losePower());
     startNodes(2, 3);
+    transferLeadershipTo(2);
+  }
+
+  /** Node 2 keeps its state store, so its new log starts after the recoveries. */
+  private void deleteLogAndElectNode2() {
+    startNodes(1);
+    waitUntilReady();
+    getNode(2).kill();
+    getNode(2)
+        .replaceStorage(
+            new NodeStorage(
+                NodeStorage.createEmpty(simulator).logDisk(),
+                getNode(2).getStorage().stateStore()));
+    startNodes(2);
+    waitUntilReady();
+    getNode(1).kill();
+    runFor(Duration.ofSeconds(2));
     transferLeadershipTo(2);
   }
 
