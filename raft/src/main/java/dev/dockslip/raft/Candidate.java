@@ -58,6 +58,10 @@ final class Candidate implements Role {
     }
   }
 
+  boolean hasPendingElection() {
+    return pendingElection != null;
+  }
+
   boolean isPreVote() {
     return kind == VoteKind.PRE_VOTE;
   }

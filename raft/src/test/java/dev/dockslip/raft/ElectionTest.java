@@ -150,7 +150,6 @@ final class ElectionTest extends GroupScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "ELECT-F1", message = "the target wins")
   void transferCompletesWithASlowVoterAmongFive() {
     for (int seed = 0; seed < 100; seed++) {
       SimulatedNode leader = startGroup(new SimulatedGroup(seed, 5, 5, 0));
