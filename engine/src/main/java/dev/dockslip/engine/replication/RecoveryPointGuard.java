@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * between, from the newest to the oldest. Until it has them, it accepts nothing that replaces an
  * entry. It stores them, because it may lead after a snapshot, which does not include them.
  *
+ * <p>The points are lost with the log. A follower that has reached its leader's recovery id
+ * therefore queries the points that it lacks. This backfill delays no append or snapshot.
+ *
  * <p>Earlier releases store no points, and answer a query with their last entry. If a point is
  * unknown, the follower continues, and only the checks of {@link HistoryGuard} and Raft apply.
  */
@@ -39,6 +42,9 @@ final class RecoveryPointGuard {
 
   /** The recovery whose point is needed next, unless the local log has reached this id. */
   private int pendingRecoveryId;
+
+  /** The last term whose leader has no point that this replica lacks. */
+  private long backfilledTerm;
 
   /** The log position of the last stored point. */
   private long writtenPosition;
@@ -69,8 +75,12 @@ final class RecoveryPointGuard {
           leaderTerm = append.term();
           pendingRecoveryId = Terms.getRecoveryId(leaderTerm);
         }
-        sendQuery(senderId);
+        sendQuery(senderId, pendingRecoveryId);
         yield !append.entries().isEmpty() && append.previous().index() < log.getLastIndex();
+      }
+      case Append append when append.term() == raft.getTerm() -> {
+        queryMissingPoint(senderId);
+        yield false;
       }
       case RecoveryRequest request when isQueryNonce(request.nonce()) -> {
         EntryId point = findPoint((int) (request.nonce() - FIRST_QUERY_NONCE));
@@ -85,6 +95,7 @@ final class RecoveryPointGuard {
       }
       case RecoveryResponse response when isQueryNonce(response.nonce()) -> {
         handleResponse(senderId, response);
+        backfillPoint(senderId, response);
         yield true;
       }
       default -> false;
@@ -104,17 +115,14 @@ final class RecoveryPointGuard {
         && recoveryId > Terms.getRecoveryId(getLastId().term());
   }
 
-  private void sendQuery(int leaderId) {
-    transport.send(
-        leaderId, new RecoveryRequest(/* term= */ 0, FIRST_QUERY_NONCE + pendingRecoveryId));
+  private void sendQuery(int leaderId, int recoveryId) {
+    transport.send(leaderId, new RecoveryRequest(/* term= */ 0, FIRST_QUERY_NONCE + recoveryId));
   }
 
   private void handleResponse(int senderId, RecoveryResponse response) {
     if (response.term() != leaderTerm
         || response.nonce() != FIRST_QUERY_NONCE + pendingRecoveryId
-        || response.recovering()
-        || raft.getTerm() != leaderTerm
-        || raft.getLeaderId() != senderId
+        || !isFromLeader(senderId, response)
         || !isUnverified(leaderTerm)) {
       return;
     }
@@ -142,8 +150,63 @@ final class RecoveryPointGuard {
     }
     pendingRecoveryId = previousRecoveryId;
     if (isUnverified(leaderTerm)) {
-      sendQuery(senderId);
+      sendQuery(senderId, pendingRecoveryId);
     }
+  }
+
+  private boolean isBackfillPending() {
+    int recoveryId = Terms.getRecoveryId(raft.getTerm());
+    return recoveryId > 0
+        && raft.getTerm() != backfilledTerm
+        && groupId != Placement.CONTROL_GROUP_ID
+        && recoveryId == Terms.getRecoveryId(getLastId().term());
+  }
+
+  private void queryMissingPoint(int leaderId) {
+    if (!isBackfillPending()) {
+      return;
+    }
+    int recoveryId = findRecoveryIdWithoutPoint();
+    if (recoveryId == 0) {
+      backfilledTerm = raft.getTerm();
+    } else {
+      sendQuery(leaderId, recoveryId);
+    }
+  }
+
+  private void backfillPoint(int senderId, RecoveryResponse response) {
+    int recoveryId = (int) (response.nonce() - FIRST_QUERY_NONCE);
+    if (!isBackfillPending()
+        || !isFromLeader(senderId, response)
+        || recoveryId != findRecoveryIdWithoutPoint()) {
+      return;
+    }
+    if (Terms.getRecoveryId(response.last().term()) >= recoveryId) {
+      backfilledTerm = raft.getTerm(); // The leader does not know the point either.
+      return;
+    }
+    host.metadata.putRecoveryPoint(groupId, recoveryId, response.last());
+    host.scheduleFlush();
+    queryMissingPoint(senderId);
+  }
+
+  /** Returns the id of the log's newest recovery whose point is not stored, or 0 if all are. */
+  private int findRecoveryIdWithoutPoint() {
+    int recoveryId = Terms.getRecoveryId(getLastId().term());
+    while (recoveryId > 0) {
+      EntryId point = host.metadata.findRecoveryPoint(groupId, recoveryId);
+      if (point == null || Terms.getRecoveryId(point.term()) >= recoveryId) {
+        break;
+      }
+      recoveryId = Terms.getRecoveryId(point.term());
+    }
+    return recoveryId;
+  }
+
+  private boolean isFromLeader(int senderId, RecoveryResponse response) {
+    return response.term() == raft.getTerm()
+        && senderId == raft.getLeaderId()
+        && !response.recovering();
   }
 
   /** The journal also has the points of recoveries that an earlier release has applied. */

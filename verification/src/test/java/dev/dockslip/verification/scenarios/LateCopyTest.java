@@ -57,7 +57,6 @@ class LateCopyTest extends RecoveryScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "ELECT-F2", message = "events in the copy")
   void newerCopyStaysIntactIfTheLeaderLostItsLogAfterTwoRecoveries() {
     startClusterAndCopy(FormatVersions.MAX);
     recoverTwiceAndElectNode2(olderCopies);
