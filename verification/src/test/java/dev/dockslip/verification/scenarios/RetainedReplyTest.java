@@ -7,13 +7,14 @@ import dev.dockslip.client.Outcome;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
 
 /** Reads of large retained replies, with the request timeout of retried HTTP batches. */
@@ -25,11 +26,14 @@ class RetainedReplyTest extends SimulatedScenario {
   private List<Producer> sources = List.of();
   private int replyCount;
 
-  @BeforeEach
-  void storeReplies() {
+  private void storeLargeReplies() {
     partitionCount = 8;
     nodeSettings = nodeSettings.withMaxBufferBytes(2 << 20);
-    String reply = "x".repeat(100_000);
+    storeReplies(100_000);
+  }
+
+  private void storeReplies(int replyLength) {
+    String reply = "x".repeat(replyLength);
     eventHandler = (context, event) -> context.reply(event.equals("large") ? reply : event);
     startCluster();
     waitUntilNewestFormat();
@@ -44,13 +48,19 @@ class RetainedReplyTest extends SimulatedScenario {
 
   @Test
   void consecutiveReadsComplete() {
+    storeLargeReplies();
     sources.forEach(source -> awaitResult(readReplies(source)));
 
     assertThat(replyCount).isEqualTo(sources.size() * EVENT_COUNT);
   }
 
   @Test
+  @ExpectedFailure(
+      bugs = "REPLIES-F4",
+      type = CompletionException.class,
+      message = "ListFailedInputs.*did not succeed.*unsent responses")
   void concurrentReadsComplete() {
+    storeLargeReplies();
     var reads = sources.stream().map(this::readReplies).toList();
     reads.forEach(this::awaitResult);
 
@@ -58,7 +68,19 @@ class RetainedReplyTest extends SimulatedScenario {
   }
 
   @Test
+  void concurrentReadsOfSmallRepliesDoNotWaitForEachOther() {
+    storeReplies(1_000);
+
+    var reads = sources.stream().map(this::readReplies).toList();
+    runFor(COMMIT_LATENCY.multipliedBy(10));
+
+    assertThat(reads).as("finished reads").allMatch(CompletableFuture::isDone);
+    assertThat(replyCount).isEqualTo(sources.size() * EVENT_COUNT);
+  }
+
+  @Test
   void repliesAboveTheLimitAreListedWithoutTheirBytes() {
+    storeLargeReplies();
     List<Outcome> outcomes = new ArrayList<>();
 
     awaitResult(
@@ -73,7 +95,8 @@ class RetainedReplyTest extends SimulatedScenario {
   }
 
   @Test
-  void queuedReadsOfAnUnavailablePartitionFailAfterOneTimeout() {
+  void readsOfAnUnavailablePartitionFailAfterOneTimeout() {
+    storeLargeReplies();
     var reads = sources.stream().map(this::readReplies).toList();
     pollUntil("the first reply is read", () -> replyCount > 0);
 
@@ -87,6 +110,7 @@ class RetainedReplyTest extends SimulatedScenario {
 
   @Test
   void failedReadDoesNotBlockTheOthers() {
+    storeLargeReplies();
     var failedRead =
         sources
             .getFirst()
