@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.Placement.MemberState;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -105,7 +106,8 @@ final class ControllerTest {
   }
 
   @Test
-  void partitionFarAboveTheAverageSizeFillsAtMostTwoDisks() {
+  @ExpectedFailure(bugs = "MOVES-F2", message = "low disks")
+  void partitionFarAboveTheAverageSizeFillsAtMostOneDisk() {
     startCluster(15);
     partitionBytes = partition -> partition == 3 ? 100 * PARTITION_BYTES : PARTITION_BYTES;
     runningIds.forEach(nodeId -> setAvailableBytes(nodeId, 90 * PARTITION_BYTES));
@@ -113,7 +115,7 @@ final class ControllerTest {
     runningIds.remove(5);
     runFor(Duration.ofMinutes(4));
 
-    assertThat(lowDiskIds).hasSizeLessThanOrEqualTo(2);
+    assertThat(lowDiskIds).as("low disks").hasSizeLessThanOrEqualTo(1);
     assertThat(placement.listGroups(5))
         .extracting(Placement.Partition::id)
         .contains(3)
@@ -149,6 +151,34 @@ final class ControllerTest {
     isSlowLearner = _ -> false;
     runFor(Duration.ofMinutes(1));
     assertThat(placement.listGroups(5)).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "MOVES-F4", message = "replicas of the dead node")
+  void slowReceiverStopsNoOtherRebuildWithoutReportedSizes() {
+    startCluster(15);
+    isSlowLearner = nodeId -> nodeId == 2;
+    runningIds.remove(5);
+    runFor(Duration.ofMinutes(5));
+
+    runningIds.remove(9);
+    runFor(Duration.ofMinutes(5));
+
+    assertThat(placement.listGroups(9)).as("replicas of the dead node").isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "MOVES-F3", message = "replicas of the dead node")
+  void slowNewNodeDoesNotBlockARebuild() {
+    startCluster(9);
+    isSlowLearner = nodeId -> nodeId == 11;
+    runningIds.add(11);
+    runFor(Duration.ofMinutes(1));
+
+    runningIds.remove(5);
+    runFor(Duration.ofMinutes(10));
+
+    assertThat(placement.listGroups(5)).as("replicas of the dead node").isEmpty();
   }
 
   @Test
