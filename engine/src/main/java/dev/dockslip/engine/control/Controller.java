@@ -263,7 +263,7 @@ final class Controller {
         || !excludedIds.equals(plannedLowDiskIds)) {
       plannedLowDiskIds = excludedIds;
       isBalancePlanned = isBalanceDue;
-      ReceiverCapacity capacity = new ReceiverCapacity(placement, excludedIds, diskUsages);
+      ReceiverCapacity capacity = new ReceiverCapacity(placement, lowDiskIds, diskUsages);
       moves.setPlan(
           ReplicaPlanner.planMoves(
               placement, excludedIds, capacity, listHotPartitions(placement), isBalanceDue));

@@ -22,7 +22,7 @@ final class ReceiverCapacity {
   private static final int SAFETY_FACTOR = 2;
 
   /** After a partition has filled this many receivers, it is no longer assumed to be average. */
-  private static final int MAX_FILLED_RECEIVER_COUNT = 2;
+  private static final int MAX_FILLED_RECEIVER_COUNT = 1;
 
   private final Set<Integer> lowDiskIds;
   private final Map<Integer, DiskUsage> diskUsages;

@@ -106,7 +106,6 @@ final class ControllerTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "MOVES-F2", message = "low disks")
   void partitionFarAboveTheAverageSizeFillsAtMostOneDisk() {
     startCluster(15);
     partitionBytes = partition -> partition == 3 ? 100 * PARTITION_BYTES : PARTITION_BYTES;
@@ -154,7 +153,6 @@ final class ControllerTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "MOVES-F4", message = "replicas of the dead node")
   void slowReceiverStopsNoOtherRebuildWithoutReportedSizes() {
     startCluster(15);
     isSlowLearner = nodeId -> nodeId == 2;
