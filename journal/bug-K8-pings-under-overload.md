@@ -49,3 +49,6 @@ events of 4 kB, pings took up to 83 s, probably because the spill had used up it
 
 **Cost.** A timer whose key has a queued input can be later than before. The reserve adds a quarter to `limits.queued-input`, and its lookups take up to a
 tenth of an overloaded partition's time. A spill can take 1/64 of `limits.backlog` even when that is nearly full.
+
+**Later runs.** Two runs of `d134bca8`'s code had eight cores each, on a quieter host. With handlers of 20 µs and 0.5 ms, no cancelled timer fired, and the
+latest idle timers were 4.6 and 0.7 s late. The first still had 14 unplanned elections, whose cause was not traced, and a timer behind its key's input was 6.4 s late.

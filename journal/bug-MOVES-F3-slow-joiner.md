@@ -4,4 +4,4 @@
 
 **Cause.** Two balancing moves hold its receiver slots in `MoveScheduler`, and `SlowReceivers` times only running repairs.
 
-**No fix was tried.**
+**No fix was tried.** `ControllerTest.slowNewNodeDoesNotBlockARebuild` is the expected failure.

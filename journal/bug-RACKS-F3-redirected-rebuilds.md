@@ -20,6 +20,6 @@ The sizes were first optional fields of `NodeStatus`, but a truncated frame must
 **Tests.** `DegradedDiskTest.rebuildThatFillsItsReceiverLeavesOtherPartitionsAvailable` has no sizes. Three tests in `ControllerTest`,
 from `rebuildThatFitsNowhereFillsOneDiskAndResumesOnceANodeHasSpace` on, model them.
 
-**Cost and limits.** One more message per report. The estimate is a node's average partition: a far larger one can fill two receivers,
+**Cost and limits.** One more message per report. The estimate is a node's average partition: a far larger one can fill one receiver (two before the fix of MOVES-F2),
 after which it needs space for all data of its node. While a disk is low, a move that would barely fit waits. A filled receiver
 keeps its copy until its move ends, also if the dead node returns.

@@ -8,7 +8,7 @@ occupy its memory for responses, and refused reads have no order. One page that 
 attempt started from the first page. Most of those replies were then dropped, because they exceeded the HTTP memory.
 
 **Fix.** Once a reply has not fit a batch's memory, `ListFailedInputs.maxReplyBytes` makes the leader omit the replies of that
-length or more. The tester's case then took 5.9 s, without a 504.
+length or more. In four runs of the tester's case, all batches then succeeded, after 0, 0, 13 and 29 responses of 504.
 
 **Failed attempt.** A small first page, and a queue per partition for the later ones, also fixed readers that need every reply. It
 caused [RETRY-F1](bug-RETRY-F1-serialized-retries.md), which needs far smaller replies, and was undone.

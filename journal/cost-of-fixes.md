@@ -33,3 +33,17 @@ The same method and command without `--json`, for `29d1c557`. Every run was veri
 | Latest timer, ms | 1,073; 1,215; 778 | 2,132; 1,767; 1,823 |
 
 The median rate is 22% lower. The manifest mirror's thread takes 0.1 µs per event.
+
+## With all fixes, on 4 million keys
+
+[Performance](../docs/performance.md#this-version) has the runs of `e8d22d81`. An earlier set with the same command, whose vCPUs waited under 10 s
+per run, gave the same ratio of 75%:
+
+| at saturation | `3f50a6f` | `4dea6414` |
+| --- | --- | --- |
+| Events/s | 270,041; 271,319; 267,302 | 194,518; 237,379; 202,587 |
+| Commit p99, ms | 561; 488; 557 | 2,941; 2,144; 2,126 |
+| Latest timer, ms | 985; 953; 964 | 3,811; 4,440; 4,020 |
+
+The latest timers at saturation are four times as late as before, presumably because they wait up to 3 s for announced inputs. Two runs of
+`e8d22d81` exceeded 5 s, which is K1. Nothing was tuned.

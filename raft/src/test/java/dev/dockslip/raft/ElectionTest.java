@@ -6,6 +6,7 @@ import dev.dockslip.raft.Message.VoteKind;
 import dev.dockslip.raft.Message.VoteRequest;
 import dev.dockslip.raft.Message.VoteResponse;
 import dev.dockslip.testsupport.ExpectedFailure;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
@@ -163,6 +164,29 @@ final class ElectionTest extends GroupScenario {
           20_000,
           () -> target.isLeader() && target.raft.getTerm() == expectedTerm);
     }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "QUORUM-F1", message = "terms of the longest election")
+  void slowVoterDoesNotSynchronizeTheCandidates() {
+    long maxTermCount = 0;
+    for (int seed = 0; seed < 100; seed++) {
+      SimulatedNode leader = startGroup(new SimulatedGroup(seed, 5, 5, 0));
+      List<SimulatedNode> followers = getFollowers();
+      List<SimulatedNode> survivors = followers.subList(1, 4);
+      long firstTerm = leader.raft.getTerm();
+      survivors.forEach(node -> node.fsyncMillis = 90);
+      survivors.getLast().fsyncMillis = 600;
+      survivors.getLast().pause(4_000);
+      followers.getFirst().crash();
+      leader.crash();
+
+      group.runUntil(
+          "a survivor leads", 600_000, () -> survivors.stream().anyMatch(SimulatedNode::isLeader));
+      maxTermCount = Math.max(maxTermCount, survivors.getFirst().raft.getTerm() - firstTerm);
+    }
+
+    assertThat(maxTermCount).as("terms of the longest election").isLessThanOrEqualTo(5);
   }
 
   /** Such a candidate ignores the votes of a term once it has requested pre-votes for the next. */
