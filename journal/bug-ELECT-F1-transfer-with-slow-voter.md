@@ -6,4 +6,4 @@
   that the fix of [REPLIES-F2](bug-REPLIES-F2-slow-voter.md) lets a candidate count.
 - **Fix,** proposed by the tester: a pre-candidate with a pending election does not withdraw. Withdrawal only avoids split votes, so safety is unaffected.
 - **Test:** `ElectionTest.transferCompletesWithASlowVoterAmongFive`.
-- **Cost:** after a split vote, only the random timeouts separate the two candidates.
+- **Cost:** after a split vote, only the random timeouts separated the two candidates. That caused [QUORUM-F1](bug-QUORUM-F1-repeated-split-votes.md), whose fix narrows the rule.

@@ -58,8 +58,8 @@ final class Candidate implements Role {
     }
   }
 
-  boolean hasPendingElection() {
-    return pendingElection != null;
+  boolean hasPendingVoteOf(int voterId) {
+    return pendingElection != null && pendingElection.grantingIds.contains(voterId);
   }
 
   boolean isPreVote() {

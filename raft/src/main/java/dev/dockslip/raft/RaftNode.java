@@ -410,10 +410,10 @@ public final class RaftNode {
       }
       context.transport.send(senderId, grant);
       // Of two simultaneous pre-candidates one withdraws, so that the vote is not split.
-      // One with a pending election does not, because a follower would ignore its late votes.
+      // One that has the sender's vote does not, because a follower would ignore its late votes.
       if (context.getRole() instanceof Candidate candidate
           && candidate.isPreVote()
-          && !candidate.hasPendingElection()
+          && !candidate.hasPendingVoteOf(senderId)
           && (logOrder > 0 || senderId < context.nodeId)) {
         context.becomeFollower(getTerm());
       }

@@ -167,7 +167,6 @@ final class ElectionTest extends GroupScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "QUORUM-F1", message = "until a survivor leads")
   void slowVoterDoesNotSynchronizeTheCandidates() {
     long maxTermCount = 0;
     for (int seed = 0; seed < 100; seed++) {
