@@ -4,6 +4,9 @@
 gave a slow node's partition to another. The run had 1,061 violations of `TIMER_ORDER` and 498 of `TIMER_DEADLINE`. Its six printed examples all
 lie within 4 s after that handover, and the three late timers among them were 5.0 to 5.2 s late. One run of `3f50a6f` with that seed passed.
 
+Full runs of `kill`, `disk`, `interfaces` and `operator` later had 281 to 786 violations of `TIMER_ORDER` each. The first example of each lies within 1 s of a
+planned handover after a restart. So overload is not needed: any input that is queued at the last entry gives the successor a grace period of 2 s.
+
 **Cause.** [Announced inputs](bug-K8-slow-resend.md) exist only in the leader's memory. So that they still cancel their timers, the successor's grace period begins
 at the oldest announcement that a timer could wait for (AUDIT-F4). Every input that arrives or is announced in that period counts as that old,
 also one that was submitted after its timer's due time. Timers that have already waited for announced inputs wait for that period too.

@@ -1,4 +1,4 @@
-# MOVES-F2: one large partition fills two disks
+# MOVES-F2: one large partition fills two disks (partly fixed)
 
 **Found by** the independent tester of moves. The rebuild of a 150 MB partition among empty ones filled two nodes of one copyset,
 whose 12 partitions then refused input. `3f50a6f` passes this case.

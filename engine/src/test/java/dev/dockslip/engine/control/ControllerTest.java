@@ -180,6 +180,38 @@ final class ControllerTest {
   }
 
   @Test
+  @ExpectedFailure(bugs = "RECEIVER-F2", message = "low disks")
+  void severalPartitionsFarAboveTheAverageSizeFillAtMostOneDisk() {
+    startCluster(15);
+    List<Integer> largeIds =
+        placement.listGroups(5).stream().map(Placement.Partition::id).limit(3).toList();
+    partitionBytes = partition -> largeIds.contains(partition) ? 100 * PARTITION_BYTES : 0;
+    runningIds.forEach(nodeId -> setAvailableBytes(nodeId, 90 * PARTITION_BYTES));
+
+    runningIds.remove(5);
+    runFor(Duration.ofMinutes(4));
+
+    assertThat(lowDiskIds).as("low disks").hasSizeLessThanOrEqualTo(1);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "RECEIVER-F1", message = "replicas of the dead node")
+  void averagePartitionThatHasFilledAReceiverIsRebuiltOnANodeWithSpace() {
+    startCluster(15);
+    runningIds.forEach(nodeId -> setAvailableBytes(nodeId, PARTITION_BYTES / 2));
+    runningIds.remove(5);
+    maxDataBytes.remove(5); // A dead node reports no size.
+    runFor(Duration.ofMinutes(4));
+
+    runningIds.stream()
+        .filter(nodeId -> !lowDiskIds.contains(nodeId))
+        .forEach(nodeId -> setAvailableBytes(nodeId, 5 * PARTITION_BYTES));
+    runFor(Duration.ofMinutes(4));
+
+    assertThat(placement.listGroups(5)).as("replicas of the dead node").isEmpty();
+  }
+
+  @Test
   void onlySpareNodeGetsAllReplicasOnceItKeepsUp() {
     startCluster(4);
     isSlowLearner = _ -> true;
