@@ -51,6 +51,7 @@ final class FakeLogStore implements LogStore {
   private boolean isClosed;
   Listener listener;
   boolean isStalled;
+  boolean retainsReleasedEntries;
   int syncCount;
 
   FakeLogStore(FakeClock clock) {
@@ -196,7 +197,9 @@ final class FakeLogStore implements LogStore {
 
     @Override
     public List<Entry> getMembershipEntries() {
-      return List.of();
+      return entries.values().stream()
+          .filter(entry -> entry.type() == Entry.Type.MEMBERSHIP && entry.index() > getBaseIndex())
+          .toList();
     }
 
     @Override
@@ -225,7 +228,7 @@ final class FakeLogStore implements LogStore {
           0,
           () -> {
             long newBase = releasedIndex;
-            if (newBase > getBaseIndex()) {
+            if (newBase > getBaseIndex() && !retainsReleasedEntries) {
               write(contents -> contents.getEntries(partition).headMap(newBase).clear());
             }
           });

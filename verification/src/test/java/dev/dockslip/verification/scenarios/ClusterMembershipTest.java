@@ -15,6 +15,7 @@ import dev.dockslip.protocol.Placement.MemberState;
 import dev.dockslip.protocol.message.JournalRecord;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
@@ -118,6 +119,25 @@ class ClusterMembershipTest extends SimulatedScenario {
     awaitDrained(1);
     processEvents(KEYS, "after");
     assertEmitsOfEach(KEYS, "before", "after");
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "SIM-F1", message = "node 5 is dead")
+  void nodeThatHasMissedTheRemovalOfItsControllerReportsToTheNext() {
+    joiningNodeCount = 2;
+    startCluster();
+    awaitConvergence(_ -> client.getPlacement().members().size() == 5);
+    setMemberState(5, MemberState.DRAINING);
+    runFor(Duration.ofSeconds(5));
+
+    getNode(5).pause();
+    drainNode(1);
+    setMemberState(1, MemberState.REMOVED);
+    runFor(Duration.ofSeconds(3));
+    getNode(5).resume();
+    runFor(ClusterSettings.DEFAULT.deadNodeTimeout().plusMinutes(1));
+
+    assertThat(cluster.findNewestPlacement().findMember(5).dead()).as("node 5 is dead").isFalse();
   }
 
   @Test
