@@ -172,7 +172,8 @@ public final class ControlPlane {
   }
 
   private void sendReport(Placement placement) {
-    if (!replication.isConnected(controllerId)) {
+    // A removed node may stay connected, but its hint to the next controller is ignored.
+    if (!replication.isConnected(controllerId) || placement.isRemoved(controllerId)) {
       controllerId = 0;
     }
     int receiverId = getControllerId();

@@ -15,7 +15,6 @@ import dev.dockslip.protocol.Placement.MemberState;
 import dev.dockslip.protocol.message.JournalRecord;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
@@ -122,7 +121,6 @@ class ClusterMembershipTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "SIM-F1", message = "node 5 is dead")
   void nodeThatHasMissedTheRemovalOfItsControllerReportsToTheNext() {
     joiningNodeCount = 2;
     startCluster();
