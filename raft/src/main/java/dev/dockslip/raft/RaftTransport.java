@@ -9,10 +9,19 @@ public interface RaftTransport {
   boolean isWritable(int nodeId);
 
   /**
-   * Reports that a follower needs entries that are no longer retained. This repeats with every
-   * heartbeat until the follower's host has called {@link RaftNode#restoreSnapshot}.
+   * Reports that a follower needs entries that are no longer retained, or its initial snapshot.
+   * This repeats with every heartbeat until the follower's host has called {@link
+   * RaftNode#restoreSnapshot}.
    */
   void requestSnapshot(int nodeId);
+
+  /**
+   * Returns the index of the snapshot from which {@code nodeId} should start if its log is empty,
+   * or 0 if it may replay the whole log.
+   */
+  default long getInitialSnapshotIndex(int nodeId) {
+    return 0;
+  }
 
   /** Returns the sustained round trip to {@code nodeId}, or 0 if it is unknown. */
   default long getRoundTripNanos(int nodeId) {

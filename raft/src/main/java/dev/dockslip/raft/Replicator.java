@@ -121,8 +121,10 @@ final class Replicator {
     durableIndex = Math.min(durableIndex, response.hint().index());
     quorumIndex = Math.min(quorumIndex, durableIndex);
     boolean isRepeatedProbe = isProbing && index == nextIndex - 1;
-    rewindTo(index);
-    if (index < context.log.getBaseIndex()) {
+    long snapshotIndex =
+        response.hint().index() == 0 ? context.transport.getInitialSnapshotIndex(followerId) : 0;
+    rewindTo(Math.max(index, snapshotIndex));
+    if (index < Math.max(context.log.getBaseIndex(), snapshotIndex)) {
       context.transport.requestSnapshot(followerId);
     } else if (!isRepeatedProbe) {
       sendHeartbeat();

@@ -119,7 +119,9 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
   void tick(long now, boolean isDiskStalled) {
     commitQueue.tick(raft.getCommitIndex());
     // No leader hands over to a lagging replica, so a node that should not lead reports as one.
-    boolean isLagging = commitQueue.isLagging() || leaderChoice.avoidsLeadership(listener);
+    boolean isLagging =
+        (commitQueue.isLagging() && !isReplacingDeadVoter())
+            || leaderChoice.avoidsLeadership(listener);
     raft.tick(now, isDiskStalled ? Health.STALLED : isLagging ? Health.LAGGING : Health.HEALTHY);
     if (raft.isLeader() && !isSettled()) {
       raft.reconfigure(target, partition.generation());
@@ -280,6 +282,15 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     }
   }
 
+  /**
+   * A joining replica starts from the checkpoint even if the whole log is retained. A replay would
+   * have only its node's spare capacity, and until it ends, the replica lags and is not promoted.
+   * Any other replica replays, because its snapshot would lack the journal.
+   */
+  long getInitialSnapshotIndex(int followerId) {
+    return partition.joining().contains(followerId) ? checkpointIndex : 0;
+  }
+
   long countOutgoingSnapshots() {
     return snapshots.countActiveSenders();
   }
@@ -432,6 +443,19 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
         && membership.learners().isEmpty()
         && membership.voters().size() == target.size()
         && membership.voters().containsAll(target);
+  }
+
+  /**
+   * Such a learner is promoted once it has the log, even if a saturated node never applies its
+   * backlog. As a voter it reports that backlog again.
+   */
+  private boolean isReplacingDeadVoter() {
+    Membership membership = raft.getMembership();
+    return membership.learners().contains(host.nodeId)
+        && partition.leaving().stream()
+            .filter(membership::isVoter)
+            .map(host.placement::findMember)
+            .anyMatch(member -> member != null && member.dead());
   }
 
   /** A group that regrows after a recovery also asks its future voters, if a majority answers. */

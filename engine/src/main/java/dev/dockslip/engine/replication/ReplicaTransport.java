@@ -42,6 +42,11 @@ final class ReplicaTransport implements RaftTransport {
   }
 
   @Override
+  public long getInitialSnapshotIndex(int nodeId) {
+    return replica.getInitialSnapshotIndex(nodeId);
+  }
+
+  @Override
   public long getRoundTripNanos(int nodeId) {
     return host.getPeerDelay(nodeId).getRoundTripNanos();
   }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.raft.Health;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,7 +28,6 @@ final class MoveCatchUpTest extends ClusterScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CI-F5", message = "the move has settled")
   void joiningReplicaStartsFromTheCheckpointAndGetsTheWholeJournal() {
     getNode(1).getListener().writeCheckpoint();
     assertThat(getNode(1).logStore.getLog(0).getBaseIndex()).isZero();
@@ -46,7 +44,6 @@ final class MoveCatchUpTest extends ClusterScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CI-F5", message = "the move has settled")
   void replicaWithABacklogReplacesADeadVoterButDoesNotLead() {
     getNode(3).crash();
 
