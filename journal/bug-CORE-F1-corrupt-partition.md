@@ -10,7 +10,7 @@
 ## The manifest
 
 - **Symptom:** damage to RocksDB's manifest, which all partitions share, still cost all of them. A truncation could silently open an earlier state.
-- **Fix:** `ManifestMirror` copies the manifest's new bytes every 20 ms and on closing, with checksums. A start rewrites the parts of the manifest that differ, and a lost `CURRENT` file. A mirror of another manifest is ignored, and that of a restored directory is deleted.
+- **Fix:** `ManifestMirror` copies the manifest's new bytes every 20 ms and on closing, with checksums. A start rewrites the parts of the manifest that differ, and a lost `CURRENT` file. A mirror of another manifest is ignored, and that of a restored directory is [checked first](bug-DELTA-F1-mirror-of-a-copy.md).
 - **Rejected, by reading:** rebuilding from the table files. Ingested ones record neither their column family nor their sequence number. A synced mirror would add an fsync to each checkpoint.
 - **Tests:** `StoreRepairTest`, and `DiskRecoveryTest.dataSurvivesDamageToEveryNodesManifest`.
 - **Cost and limits:** a thread, and the manifest's size again. If the damage includes the last bytes before a crash, which the mirror lacks, the partitions that they concern are older or lost on that node. If the mirror is damaged too, or both other files are missing, the store is set aside whole, as before.

@@ -1,7 +1,11 @@
-# DELTA-F1: a restore deletes an intact manifest mirror (open)
+# DELTA-F1: a restore deleted an intact manifest mirror
 
 - **Found by** the independent tester of recent changes. A stopped node had 7 damaged bytes in its manifest. It repaired itself, but a trusted copy of its directory set the whole store aside and exited.
-- **Cause:** `StoreDirectory.deleteCorruptionMarker` deletes the [mirror](bug-CORE-F1-corrupt-partition.md) of every copied or trusted directory. A backup that is copied over a directory can leave the mirror of the discarded history behind.
-- **Considered, and not tried:** using that mirror only if the store cannot open without it. The discarded history's table files can be left behind too, so the store could then open with rows that its log never had. A sound fix needs an identity that the log and the mirror share.
-- **Test:** `StoreRepairTest.restoredCopyWithADamagedManifestKeepsItsRows` is the expected failure.
-- **Limits:** it matters only if no other replica or copy is intact. `3f50a6f` has no mirror at all.
+- **Cause:** `StoreDirectory.deleteCorruptionMarker` deleted the [mirror](bug-CORE-F1-corrupt-partition.md) of every copied or trusted directory, because it can be from another time than the other files.
+- **Fix:** each of the two ways to get such a mirror has its own check.
+  - A backup without a mirror, copied over a directory, leaves that of the discarded history. A node now writes `server/manifest-mirror` into its log once its store has a mirror. A copy whose log lacks that loses its mirror, as before.
+  - A file-by-file copy of a running node can have a mirror that names table files which were not copied. `ManifestRecords` verifies the manifest by RocksDB's own checksums. If it is intact, the mirror is created again from it. Otherwise the mirror stays, and the start repairs the manifest.
+- **Rejected, by reading:** using the mirror whenever the store cannot open without it. The discarded history's table files can be left behind too, so the store could open with rows that its log never had. RocksDB also opens a truncated manifest, and then deletes the later table files.
+- **Tests:** `StoreRepairTest.restoredCopyWithADamagedManifestKeepsItsRows` and the four tests after it, `DiskRecoveryTest.trustedCopiesRepairTheirManifests`, and `DockslipServerTest.trustDeletesAMirrorThatItsLogHasNotRecorded`.
+- **Cost:** one log record per directory. A copy's manifest is read and mirrored once or twice more.
+- **Limits:** a copy's manifest that was truncated exactly after a record equals an earlier intact one, and is not repaired. `3f50a6f` has no mirror at all.

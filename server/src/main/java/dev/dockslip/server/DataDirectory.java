@@ -32,6 +32,7 @@ import java.util.function.LongConsumer;
 final class DataDirectory {
   private static final String PLACEMENT_METADATA = "server/placement";
   private static final int PLACEMENT_FORMAT_VERSION = 1;
+  private static final String MANIFEST_MIRROR_METADATA = "server/manifest-mirror";
 
   private final ServerConfiguration configuration;
   private final Path path;
@@ -67,9 +68,13 @@ final class DataDirectory {
           }
           LogTrust.trustStore(
               log, configuration.nodeId(), configuration.placement(), Instant.now());
+          try {
+            // The log does not detect every restore.
+            prepareCopiedStore(log);
+          } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+          }
         });
-    // The log does not detect every restore.
-    StoreDirectory.deleteCorruptionMarker(path.resolve("state"));
   }
 
   ForcedRecovery.Result forceRecover(Set<Integer> lostIds) throws IOException {
@@ -123,13 +128,28 @@ final class DataDirectory {
             backgroundExecutor);
     if (log.getCondition() == LogStore.Condition.COPIED) {
       try {
-        StoreDirectory.deleteCorruptionMarker(path.resolve("state"));
+        prepareCopiedStore(log);
       } catch (IOException exception) {
         log.close();
         throw exception;
       }
     }
     return log;
+  }
+
+  /** Records in {@code log} that the state store, and so each later backup, has a mirror. */
+  void recordManifestMirror(LogStore log) {
+    if (log.getMetadata(MANIFEST_MIRROR_METADATA) == null) {
+      log.putMetadata(MANIFEST_MIRROR_METADATA, new byte[] {1});
+    }
+  }
+
+  /** A backup without a mirror, copied over a directory, leaves that of the discarded history. */
+  private void prepareCopiedStore(LogStore log) throws IOException {
+    if (log.getMetadata(MANIFEST_MIRROR_METADATA) == null) {
+      StoreDirectory.deleteManifestMirror(path.resolve("state"));
+    }
+    StoreDirectory.deleteCorruptionMarker(path.resolve("state"));
   }
 
   /**

@@ -191,14 +191,19 @@ public final class DockslipServer implements AutoCloseable {
     NodeEnvironment environment = createEnvironment(application, network);
     Node node =
         callOnEventLoop(
-            () ->
-                new Node(
-                    configuration.nodeId(),
-                    configuration.placement(),
-                    application,
-                    configuration.nodeSettings(),
-                    configuration.clusterSettings(),
-                    environment));
+            () -> {
+              Node newNode =
+                  new Node(
+                      configuration.nodeId(),
+                      configuration.placement(),
+                      application,
+                      configuration.nodeSettings(),
+                      configuration.clusterSettings(),
+                      environment);
+              // The node has read the log's position, by which peers detect a rollback.
+              dataDirectory.recordManifestMirror(environment.logStore());
+              return newNode;
+            });
     isNodeOpen = true;
     closeActions.push(() -> runOnEventLoop(() -> closeNode(node)));
     warmUp.join();

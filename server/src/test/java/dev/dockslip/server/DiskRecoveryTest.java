@@ -95,6 +95,20 @@ class DiskRecoveryTest {
   }
 
   @Test
+  void trustedCopiesRepairTheirManifests() throws IOException {
+    cluster.nodes.getNodes().forEach(LocalNode::stop);
+    for (LocalNode node : cluster.nodes.getNodes()) {
+      Files.writeString(
+          findFile(node.getDataDirectory().resolve("state/rocksdb"), "MANIFEST-"), "damaged");
+      DockslipServer.trustDataDirectory(ServerConfiguration.load(node.getConfigurationFile()));
+    }
+
+    cluster.nodes.start();
+
+    checkAllValues();
+  }
+
+  @Test
   void copiedClusterServesOnceItsDirectoriesAreTrusted() throws IOException {
     cluster.nodes.getNodes().forEach(LocalNode::stop);
     for (LocalNode node : cluster.nodes.getNodes()) {

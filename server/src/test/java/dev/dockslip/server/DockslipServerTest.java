@@ -25,6 +25,7 @@ import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -83,6 +84,17 @@ class DockslipServerTest {
       assertThat(requestStatus("DELETE", "/health/ready")).isEqualTo(405);
       assertThat(requestStatus("GET", "/other")).isEqualTo(404);
     }
+  }
+
+  @Test
+  void trustDeletesAMirrorThatItsLogHasNotRecorded() throws IOException {
+    DockslipServer.bootstrap(parseSettings());
+    Path state = Files.createDirectory(parseSettings().dataDirectory().resolve("state"));
+    Path mirror = Files.writeString(state.resolve("MIRROR"), "of a discarded history");
+
+    DockslipServer.trustDataDirectory(parseSettings());
+
+    assertThat(mirror).doesNotExist();
   }
 
   @Test

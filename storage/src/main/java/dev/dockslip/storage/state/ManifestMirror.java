@@ -62,6 +62,22 @@ final class ManifestMirror {
     }
   }
 
+  /**
+   * Recreates the mirror of a copied store if its manifest is intact. A copy of a running store can
+   * have a mirror that is newer than the other files.
+   */
+  static void recreateIfManifestIsIntact(StoreDirectory directory) throws IOException {
+    ManifestMirror mirror = new ManifestMirror(directory);
+    if (Files.exists(directory.manifestMirror) && mirror.isManifestIntact()) {
+      StoreDirectory.deleteManifestMirror(directory.root);
+      mirror.copyNewBytes();
+    }
+  }
+
+  private boolean isManifestIntact() throws IOException {
+    return ManifestRecords.areIntact(directory.database.resolve(readCurrentName()));
+  }
+
   /** Starts a thread that ends with {@code database}. Compactions also change the manifest. */
   void startPolling(Database database) {
     Thread.ofPlatform()

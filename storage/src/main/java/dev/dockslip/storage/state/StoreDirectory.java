@@ -101,13 +101,21 @@ public final class StoreDirectory {
 
   /**
    * Deletes the corruption marker of the closed store in {@code root}, whose files were replaced.
-   * If they are corrupt too, the read that finds it writes the marker again. Also deletes the
-   * {@link ManifestMirror}, which may be from another time than the other files.
+   * If they are corrupt too, the read that finds it writes the marker again. The {@link
+   * ManifestMirror} may be from another time than the other files, so it is kept only if the
+   * manifest needs a repair.
    */
   public static void deleteCorruptionMarker(Path root) throws IOException {
     StoreDirectory directory = new StoreDirectory(root);
-    boolean hadMirror = Files.deleteIfExists(directory.manifestMirror);
-    if (Files.deleteIfExists(directory.corruptionFile) || hadMirror) {
+    ManifestMirror.recreateIfManifestIsIntact(directory);
+    if (Files.deleteIfExists(directory.corruptionFile)) {
+      DurableFiles.syncPath(root);
+    }
+  }
+
+  /** Deletes the {@link ManifestMirror} of the closed store in {@code root}, if it has one. */
+  public static void deleteManifestMirror(Path root) throws IOException {
+    if (Files.deleteIfExists(new StoreDirectory(root).manifestMirror)) {
       DurableFiles.syncPath(root);
     }
   }

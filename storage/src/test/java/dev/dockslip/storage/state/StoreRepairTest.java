@@ -102,7 +102,6 @@ final class StoreRepairTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "DELTA-F1", message = "checkpoint of the restored partition")
   void restoredCopyWithADamagedManifestKeepsItsRows() throws IOException {
     byte[] bytes = Files.readAllBytes(findManifest());
     bytes[0] ^= (byte) 0xFF;
@@ -117,6 +116,74 @@ final class StoreRepairTest {
           .isNotEqualTo(Checkpoint.EMPTY);
       assertRows(partition);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void restoredCopyWithATruncatedOrDeletedManifestKeepsItsRows(
+      boolean isManifest, boolean isDeleted) throws IOException {
+    Path file = isManifest ? findManifest() : directory.resolve("rocksdb/CURRENT");
+    byte[] bytes = Files.readAllBytes(file);
+    Files.delete(file);
+    if (!isDeleted) {
+      Files.write(file, Arrays.copyOf(bytes, bytes.length - 1));
+    }
+
+    StoreDirectory.deleteCorruptionMarker(directory);
+
+    try (RocksDbStateStore store = openStore()) {
+      assertRows(store.openPartition(0));
+      assertRows(store.openPartition(1));
+    }
+  }
+
+  @Test
+  void intactManifestOfACopyIsNotExtendedFromANewerMirror() throws IOException {
+    byte[] copiedManifest;
+    try (RocksDbStateStore store = openStore()) {
+      copiedManifest = Files.readAllBytes(findManifest());
+      writeRows(store.openPartition(2));
+    }
+    Files.write(findManifest(), copiedManifest);
+
+    StoreDirectory.deleteCorruptionMarker(directory);
+    Files.writeString(findManifest(), "damaged after the restore");
+    StoreRepair.repairManifest(directory);
+
+    assertThat(findManifest()).hasBinaryContent(copiedManifest);
+  }
+
+  @Test
+  void everyDamagedByteOfAManifestIsDetected() throws IOException {
+    Path manifest = findManifest();
+    byte[] bytes = Files.readAllBytes(manifest);
+    assertThat(ManifestRecords.areIntact(manifest)).isTrue();
+    for (int index = 0; index < bytes.length; index++) {
+      byte[] damagedBytes = bytes.clone();
+      damagedBytes[index] ^= (byte) 0xFF;
+      Files.write(manifest, damagedBytes);
+
+      assertThat(ManifestRecords.areIntact(manifest)).as("damage at %d", index).isFalse();
+    }
+  }
+
+  @Test
+  void recordsThatSpanBlocksAreIntactUnlessTruncated() throws IOException {
+    int blockBytes = 32 << 10;
+    try (RocksDbStateStore store = openStore()) {
+      PartitionStore partition = store.openPartition(2);
+      RowCache rows = new RowCache(partition);
+      // The manifest holds each table file's largest key.
+      rows.put("z".repeat(3 * blockBytes).getBytes(UTF_8), VALUE);
+      partition.writeCheckpoint(new Checkpoint(1, 1), rows.freezeChanges());
+    }
+    byte[] bytes = Files.readAllBytes(findManifest());
+    assertThat(bytes).hasSizeGreaterThan(3 * blockBytes);
+    assertThat(ManifestRecords.areIntact(findManifest())).isTrue();
+
+    Files.write(findManifest(), Arrays.copyOf(bytes, 2 * blockBytes));
+
+    assertThat(ManifestRecords.areIntact(findManifest())).isFalse();
   }
 
   @Test
