@@ -36,7 +36,9 @@ final class ManifestRecords {
     }
     int type = 0;
     try (InputStream input = Files.newInputStream(file)) {
-      for (byte[] bytes; (bytes = input.readNBytes(BLOCK_BYTES)).length > 0; ) {
+      for (byte[] bytes = input.readNBytes(BLOCK_BYTES);
+          bytes.length > 0;
+          bytes = input.readNBytes(BLOCK_BYTES)) {
         ByteBuffer block = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
         while (block.remaining() >= HEADER_BYTES) {
           int checksum = block.getInt();
