@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.raft.Health;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,11 +37,34 @@ final class MoveCatchUpTest extends ClusterScenario {
     applyAtTheInputRate();
 
     assertThat(isMoveSettled()).as("the move has settled").isTrue();
-    var window = getNode(4).getListener().replica.openCommittedWindow(1, Long.MAX_VALUE);
-    for (long index = 1; index <= getNode(4).getListener().deliveredIndex; index++) {
-      assertThat(window.readEntry(index)).as("entry %d", index).isNotNull();
+    assertWholeJournal();
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CATCHUP-F1", message = "journal entry 1")
+  void receiverThatCrashesBeforeItsJournalIsDurableGetsItAgain() {
+    stallReceiverDuringItsSnapshot();
+    clock.runFor(1_000);
+
+    getNode(4).crash();
+    getNode(4).start();
+    clock.runUntil("the move has settled", 10_000, this::isMoveSettled);
+
+    assertWholeJournal();
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CATCHUP-F2", message = "the snapshot's connection is closed")
+  void transferWaitsForASlowSyncOfItsJournalButNotForever() {
+    for (int id = 0; id < 2 * SnapshotReceiver.WINDOW_CHUNKS; id++) {
+      commitCommand(id, 1 << 20);
     }
-    window.close();
+    FakeConnection connection = stallReceiverDuringItsSnapshot();
+
+    clock.runFor(30_000);
+    assertThat(connection.isClosed).as("the snapshot's connection is closed").isFalse();
+    clock.runFor(60_000);
+    assertThat(connection.isClosed).as("closed after a minute without a sync").isTrue();
   }
 
   @Test
@@ -72,6 +96,26 @@ final class MoveCatchUpTest extends ClusterScenario {
     applyAtTheInputRate();
 
     assertThat(getNode(1).getListener().replica.listVoters()).containsExactly(1, 2, 3);
+  }
+
+  /** Returns the snapshot's connection. None of its journal entries becomes durable. */
+  private FakeConnection stallReceiverDuringItsSnapshot() {
+    getNode(1).getListener().writeCheckpoint();
+    startMove(/* isLeavingNodeDead= */ false);
+    clock.runUntil(
+        "the first journal entries have arrived",
+        1_000,
+        () -> getNode(4).logStore.getLog(Placement.CONTROL_GROUP_ID + 1).getLastIndex() > 0);
+    getNode(4).logStore.isStalled = true;
+    return getNode(1).dialedConnections.getLast();
+  }
+
+  private void assertWholeJournal() {
+    var window = getNode(4).getListener().replica.openCommittedWindow(1, Long.MAX_VALUE);
+    for (long index = 1; index <= HISTORY_COMMAND_COUNT; index++) {
+      assertThat(window.readEntry(index)).as("journal entry %d", index).isNotNull();
+    }
+    window.close();
   }
 
   /** Makes node 4 the preferred leader if it replaces a dead node. */
