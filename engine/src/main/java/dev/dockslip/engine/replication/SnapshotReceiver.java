@@ -23,6 +23,9 @@ final class SnapshotReceiver implements PeerConnections.Handler {
   /** The number of chunks that may be sent but not yet written. */
   static final int WINDOW_CHUNKS = 4;
 
+  /** One minute. A receiver whose log syncs nothing for longer no longer occupies its sender. */
+  private static final int SYNC_TIMEOUT_TICKS = 1_200;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotReceiver.class);
 
   private final HostContext host;
@@ -37,7 +40,12 @@ final class SnapshotReceiver implements PeerConnections.Handler {
   /** The log position of the last journal chunk. */
   private long journalPosition;
 
+  /** The ticks for which the log's durable position has been {@link #durablePosition}. */
+  private int syncWaitTicks;
+
+  private long durablePosition;
   private int silentTicks;
+  private boolean isInstallationDeferred;
   private boolean isEndReceived;
   private boolean isInstalling;
   private boolean isClosed;
@@ -69,15 +77,21 @@ final class SnapshotReceiver implements PeerConnections.Handler {
   }
 
   void tick() {
-    if (!isClosed && isEndReceived) {
-      // An empty credit is a heartbeat, so the sender retains its log during the installation.
+    syncWaitTicks = host.logStore.getDurablePosition() == durablePosition ? syncWaitTicks + 1 : 0;
+    durablePosition = host.logStore.getDurablePosition();
+    boolean isWaitingForSync = !isJournalDurable() && syncWaitTicks < SYNC_TIMEOUT_TICKS;
+    if (!isClosed && (isEndReceived || isWaitingForSync)) {
+      // An empty credit is a heartbeat, so the sender retains its log while this disk works.
       grantCredit(0);
     } else if (!isClosed && ++silentTicks > SnapshotSender.SILENCE_TIMEOUT_TICKS) {
       close();
     }
-    if (unsyncedChunkCount > 0 && host.logStore.getDurablePosition() >= journalPosition) {
+    if (unsyncedChunkCount > 0 && isJournalDurable()) {
       grantCredit(unsyncedChunkCount);
       unsyncedChunkCount = 0;
+    }
+    if (isInstallationDeferred) {
+      startInstallation();
     }
   }
 
@@ -147,13 +161,21 @@ final class SnapshotReceiver implements PeerConnections.Handler {
     }
   }
 
+  private boolean isJournalDurable() {
+    return host.logStore.getDurablePosition() >= journalPosition;
+  }
+
+  /** Waits for the journal, because no snapshot is sent again once the rows are durable. */
   private void startInstallation() {
+    isInstallationDeferred = false;
     if (isClosed || !replica.canInstallSnapshot(offer)) {
       close();
-      return;
+    } else if (isJournalDurable()) {
+      isInstalling = true;
+      executor.execute(this::install);
+    } else {
+      isInstallationDeferred = true;
     }
-    isInstalling = true;
-    executor.execute(this::install);
   }
 
   private void install() {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.raft.Health;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -41,12 +40,12 @@ final class MoveCatchUpTest extends ClusterScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CATCHUP-F1", message = "journal entry 1")
   void receiverThatCrashesBeforeItsJournalIsDurableGetsItAgain() {
     stallReceiverDuringItsSnapshot();
     clock.runFor(1_000);
 
     getNode(4).crash();
+    getNode(4).logStore.retainsReleasedEntries = true;
     getNode(4).start();
     clock.runUntil("the move has settled", 10_000, this::isMoveSettled);
 
@@ -54,7 +53,6 @@ final class MoveCatchUpTest extends ClusterScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CATCHUP-F2", message = "the snapshot's connection is closed")
   void transferWaitsForASlowSyncOfItsJournalButNotForever() {
     for (int id = 0; id < 2 * SnapshotReceiver.WINDOW_CHUNKS; id++) {
       commitCommand(id, 1 << 20);
