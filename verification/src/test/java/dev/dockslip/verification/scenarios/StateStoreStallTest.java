@@ -2,13 +2,19 @@ package dev.dockslip.verification.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.api.Context;
 import dev.dockslip.api.ValueState;
+import dev.dockslip.client.Outcome;
 import dev.dockslip.engine.NodeSettings;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +57,31 @@ class StateStoreStallTest extends SimulatedScenario {
     assertThat(findLeader().getLeadingTerm(0)).isEqualTo(term);
     waitUntil("the preferred leader returns", () -> findLeader().equals(stalled));
     assertThat(KEYS).allSatisfy(key -> assertThat(readCount(key)).isEqualTo(1));
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CI-F6", message = "bytes in inboxes")
+  void inputThatWaitsForCheckpointsIsNotSpilled() {
+    BiConsumer<Context, String> storingHandler = eventHandler;
+    eventHandler = (context, _) -> context.timers().set("check-in", Duration.ofSeconds(1));
+    processEvent("timely", "arm");
+    eventHandler = storingHandler;
+    List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
+    for (String key : createNames("other", 5_000)) {
+      outcomes.add(submitEvent(key, createRandomText(1_000)));
+    }
+    outcomes.add(submitEvent("timely", "last"));
+
+    long maxBacklogBytes = 0;
+    for (int step = 0; step < 50; step++) {
+      findLeader().stallStateStore(TimeUnit.MILLISECONDS.toNanos(100));
+      runFor(Duration.ofMillis(100));
+      maxBacklogBytes = Math.max(maxBacklogBytes, readPartitionStatus().backlogBytes());
+    }
+
+    assertThat(maxBacklogBytes).as("bytes in inboxes").isLessThan(10_000);
+    awaitProcessed(outcomes);
+    assertEmits("timely", "timer check-in");
   }
 
   @Test
