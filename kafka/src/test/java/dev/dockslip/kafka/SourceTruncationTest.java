@@ -1,18 +1,27 @@
 package dev.dockslip.kafka;
 
 import static dev.dockslip.kafka.KafkaFixture.sendPings;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.dockslip.client.DockslipException;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -31,6 +40,8 @@ class SourceTruncationTest {
   private static final String KILLED_TOPIC = "truncated-killed";
   private static final String INTACT_TOPIC = "truncated-not";
   private static final String ROLLED_BACK_TOPIC = "truncated-not-rolled-back";
+  private static final String ABORTED_TOPIC = "truncated-not-aborted";
+  private static final String FIRST_RUN_TOPIC = "truncated-not-first-run";
 
   private final KafkaFixture fixture;
 
@@ -41,7 +52,14 @@ class SourceTruncationTest {
   @BeforeAll
   @Timeout(300)
   void truncateLogs() throws IOException, InterruptedException {
-    List<String> topics = List.of(STOPPED_TOPIC, KILLED_TOPIC, INTACT_TOPIC, ROLLED_BACK_TOPIC);
+    List<String> topics =
+        List.of(
+            STOPPED_TOPIC,
+            KILLED_TOPIC,
+            INTACT_TOPIC,
+            ROLLED_BACK_TOPIC,
+            ABORTED_TOPIC,
+            FIRST_RUN_TOPIC);
     Map<String, Long> flushedSizes = new HashMap<>();
     for (String topic : topics) {
       fixture.broker.createTopic(topic, 1);
@@ -63,6 +81,7 @@ class SourceTruncationTest {
       }
     }
     fixture.broker.restart();
+    sendAbortedPing(ABORTED_TOPIC);
     for (String topic : topics) {
       sendPings(fixture.broker, topic, 0, 4);
     }
@@ -99,6 +118,80 @@ class SourceTruncationTest {
     expectEventCount(topic, 8);
     sendPings(fixture.broker, topic, 0, 1);
     expectEventCount(topic, 9);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "EDGE-F1", type = CompletionException.class, message = "was truncated")
+  void continuesAfterFailureToStoreLeaderEpochThatStartsWithoutEvent() throws InterruptedException {
+    String topic = ABORTED_TOPIC;
+    var topicPartition = new TopicPartition(topic, 0);
+    String prefix = "kafka/" + topic + "/" + topic + "/0";
+    Producer producer = fixture.client.openProducer(ProducerSettings.named(prefix));
+    ProducerSettings epochSettings = ProducerSettings.named(prefix + "/leader-epoch");
+    var tracker =
+        new LeaderEpochTracker(topicPartition, fixture.client.openProducer(epochSettings));
+    // Fences the tracker's producer, so only the first of the source's two commits succeeds.
+    fixture.client.openProducer(epochSettings).close();
+    try (var reader = fixture.createReader(topic, 1);
+        var policy =
+            new InvalidRecordPolicy(
+                createSettings(topic, topic, SourceSettings.Start.EARLIEST),
+                fixture.broker.getClients(),
+                fixture.admin,
+                new CompletableFuture<>())) {
+      var partition = new SourcePartition(topicPartition, "shipment", producer, tracker, policy);
+      reader.seek(topicPartition, partition.getNextOffset());
+      List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
+      while (records.isEmpty()) {
+        reader.poll(Duration.ofMillis(100)).forEach(records::add);
+      }
+      assertThatThrownBy(() -> partition.submitRecord(records.getFirst()))
+          .hasCauseInstanceOf(DockslipException.class);
+      partition.storePosition().join();
+    }
+
+    expectEventCount(topic, 8);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "EDGE-F1", type = CompletionException.class, message = "was truncated")
+  void repeatedFirstRunAdoptsTheLeaderEpochOfItsNewStartOffset() throws InterruptedException {
+    String topic = FIRST_RUN_TOPIC;
+    SourceSettings settings = createSettings("latest", topic, SourceSettings.Start.LATEST);
+    // The positions of a first run that ended in leader epoch 0, before it stored the topic's id.
+    storePosition(settings.getProducerPrefix() + "0", 4);
+    storePosition(settings.getProducerPrefix() + "0/leader-epoch", 1);
+
+    try (var source =
+        new RunningConnector(
+            stop ->
+                new KafkaSource(
+                    settings, false, fixture.client, fixture.broker.getClients(), stop))) {
+      while (!source.getTermination().isDone() && fixture.readEventCount(topic) == 4) {
+        sendPings(fixture.broker, topic, 0, 1);
+      }
+      source.expectWhileRunning("a new event", () -> fixture.readEventCount(topic) > 4);
+    }
+  }
+
+  private static SourceSettings createSettings(
+      String name, String topic, SourceSettings.Start start) {
+    return new SourceSettings(name, topic, "shipment", start, null);
+  }
+
+  private void storePosition(String producerName, long position) {
+    try (Producer producer = fixture.client.openProducer(ProducerSettings.named(producerName))) {
+      producer.advancePosition(position).join();
+    }
+  }
+
+  private void sendAbortedPing(String topic) throws InterruptedException {
+    try (var producer = fixture.broker.getClients().createProducer(topic)) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      KafkaRequests.awaitResult(producer.send(KafkaFixture.createPing(topic, topic, "aborted")));
+      producer.abortTransaction();
+    }
   }
 
   /** Leaves the positions of a source that was killed right after it had submitted a record. */

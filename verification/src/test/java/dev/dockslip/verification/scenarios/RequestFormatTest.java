@@ -3,6 +3,7 @@ package dev.dockslip.verification.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.api.Codec;
+import dev.dockslip.api.Context;
 import dev.dockslip.api.MapState;
 import dev.dockslip.api.Output;
 import dev.dockslip.api.Service;
@@ -15,9 +16,11 @@ import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -158,6 +161,80 @@ class RequestFormatTest extends SimulatedScenario {
 
   record Names(Set<String> all) {}
 
+  record Containers(Set<String> set, Map<String, Integer> map, List<String> list) {}
+
+  /** Format 1 sorted no set, and only those maps whose keys are comparable. */
+  private static final String FORMAT_1_JSON =
+      "{\"set\":[\"p\",\"a\"],\"map\":{\"p\":1,\"a\":2},\"list\":[\"p\",\"a\"]}";
+
+  @Test
+  @ExpectedFailure(bugs = "TOOLS-F1", message = "difference")
+  void replayIgnoresOnlyTheOrderOfSetsAndMapsInStateOfFormat1() {
+    eventHandler = (context, _) -> writePlainState(context, FORMAT_1_JSON);
+    startCluster();
+    processEvent("key", "event");
+    var map = Map.of("p", 1, "a", 2);
+    var list = List.of("p", "a");
+
+    assertThat(
+            replayState(new Containers(new HashSet<>(list), new HashMap<>(map), list)).difference())
+        .as("difference")
+        .isNull();
+    assertThat(replayState(new Containers(new LinkedHashSet<>(list), map, list)).difference())
+        .isNull();
+    assertThat(replayState(new Containers(Set.of("p", "b"), map, list)).difference()).isNotNull();
+    assertThat(
+            replayState(new Containers(Set.copyOf(list), Map.of("p", 2, "a", 1), list))
+                .difference())
+        .isNotNull();
+    assertThat(replayState(new Containers(Set.copyOf(list), map, list.reversed())).difference())
+        .isNotNull();
+  }
+
+  record CountedNames(Set<String> all, int count) {}
+
+  @Test
+  void replayReportsANewFieldInStateOfFormat1() {
+    eventHandler = (context, _) -> writePlainState(context, "{\"all\":[\"p\",\"a\"]}");
+    startCluster();
+    processEvent("key", "event");
+
+    assertThat(replayState(new CountedNames(Set.of("p", "a"), 0)).difference()).isNotNull();
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "TOOLS-F1", message = "difference")
+  void replayIgnoresAWriteThatLeavesStateOfFormat1Unchanged() {
+    eventHandler = (context, _) -> writePlainState(context, "{\"all\":[\"p\",\"a\"]}");
+    startCluster();
+    processEvent("key", "a");
+    processEvent("key", "b");
+
+    ReplayResult result = replayState(new Names(new HashSet<>(List.of("p", "a"))));
+    assertThat(result.difference()).as("difference").isNull();
+    assertThat(result.matchedCount()).isEqualTo(2);
+    eventHandler = (context, event) -> writeDefaultState(context, new Names(Set.of("p", event)));
+    assertThat(replayKey().difference()).isNotNull();
+  }
+
+  private ReplayResult replayState(Object value) {
+    eventHandler = (context, _) -> writeDefaultState(context, value);
+    return replayKey();
+  }
+
+  @SuppressWarnings("unchecked") // The class is that of the value.
+  private static <T> void writeDefaultState(Context context, T value) {
+    Class<T> type = (Class<T>) value.getClass();
+    context.state(ValueState.of("value", type)).set(value);
+    context.state(MapState.of("entries", type)).put("entry", value);
+  }
+
+  /** Stores {@code json} without packing it, as format 1 did. */
+  private static void writePlainState(Context context, String json) {
+    context.state(new ValueState<>("value", Codec.utf8())).set(json);
+    context.state(new MapState<>("entries", Codec.utf8())).put("entry", json);
+  }
+
   /** Format 1 read a HashSet, in which "p" precedes "a", and "q" has the bucket of "a". */
   @ParameterizedTest
   @CsvSource({"true, p, p q a", "true, q, q a p", "false, p, p q a"})
@@ -250,6 +327,10 @@ class RequestFormatTest extends SimulatedScenario {
             default -> context.reply(value);
           }
         };
+    return replayKey();
+  }
+
+  private ReplayResult replayKey() {
     Response.ReplayPage page =
         awaitResult(client.getJournalReader().readReplayPage(ITEMS.name(), "key", new byte[0], 10));
     return KeyReplay.replayRecords(

@@ -1,6 +1,7 @@
 package dev.dockslip.examples.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dockslip.client.Cursor;
@@ -16,10 +17,12 @@ import dev.dockslip.examples.freight.ShipmentEvent;
 import dev.dockslip.examples.freight.ShipmentUpdate;
 import dev.dockslip.server.cluster.LocalCluster;
 import dev.dockslip.server.cluster.LoopbackPorts;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -129,6 +132,29 @@ class ShipmentUpdateWriterTest {
     }
   }
 
+  /** PostgreSQL has no timeout for a client that pauses between the messages of a JDBC batch. */
+  @Test
+  @ExpectedFailure(bugs = "EDGE-F2", message = "SQLTimeoutException")
+  void successorTakesOverWhileAnInstanceInsertsItsRows() throws SQLException {
+    var successor = new ShipmentUpdateWriter(database);
+    var writer =
+        new ShipmentUpdateWriter(
+            createDatabaseWithInsertHook(
+                () ->
+                    assertThatCode(
+                            () -> {
+                              successor.claimPartition(0, new Cursor(2, 0, HISTORY_ID));
+                              successor.handleBatch(createBatch(2, 0));
+                            })
+                        .doesNotThrowAnyException()));
+    writer.claimPartition(0, new Cursor(1, 0, HISTORY_ID));
+
+    assertThatThrownBy(() -> writer.handleBatch(createBatch(1, 0)))
+        .isInstanceOf(DockslipException.class);
+
+    assertThat(readEventCounts()).containsExactly(1L, 2L);
+  }
+
   @Test
   void replacesNulCharacters() throws SQLException {
     ShipmentUpdateWriter writer = new ShipmentUpdateWriter(database);
@@ -200,6 +226,35 @@ class ShipmentUpdateWriterTest {
                 }
                 return result;
               });
+        });
+  }
+
+  /** Runs {@code hook} after each JDBC batch has reached the database, and before it returns. */
+  private DataSource createDatabaseWithInsertHook(Runnable hook) {
+    return createProxy(
+        DataSource.class,
+        (_, _, _) -> {
+          Connection delegate = database.getConnection();
+          return createProxy(
+              Connection.class,
+              (_, method, arguments) -> {
+                Object result = method.invoke(delegate, arguments);
+                return result instanceof PreparedStatement statement
+                    ? addBatchHook(statement, hook)
+                    : result;
+              });
+        });
+  }
+
+  private static PreparedStatement addBatchHook(PreparedStatement statement, Runnable hook) {
+    return createProxy(
+        PreparedStatement.class,
+        (_, method, arguments) -> {
+          Object result = method.invoke(statement, arguments);
+          if (method.getName().equals("executeBatch")) {
+            hook.run();
+          }
+          return result;
         });
   }
 
