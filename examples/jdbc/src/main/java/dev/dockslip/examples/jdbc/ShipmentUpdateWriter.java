@@ -55,10 +55,11 @@ public final class ShipmentUpdateWriter implements CursorStore, BatchHandler<Shi
   public void handleBatch(EmitBatch<ShipmentUpdate> batch) throws SQLException {
     runTransaction(
         connection -> {
+          // Precedes the row lock: PostgreSQL's idle timeout does not run within a JDBC batch.
+          insertUpdates(connection, batch.emits());
           // Throws if another instance has claimed the partition, or has stored this batch.
           Cursor cursor = lockCursor(connection, batch.partition()).orElseThrow().advance(batch);
           writeCursor(connection, batch.partition(), cursor, /* isNew= */ false);
-          insertUpdates(connection, batch.emits());
           return cursor;
         });
   }

@@ -17,7 +17,6 @@ import dev.dockslip.examples.freight.ShipmentEvent;
 import dev.dockslip.examples.freight.ShipmentUpdate;
 import dev.dockslip.server.cluster.LocalCluster;
 import dev.dockslip.server.cluster.LoopbackPorts;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -134,7 +133,6 @@ class ShipmentUpdateWriterTest {
 
   /** PostgreSQL has no timeout for a client that pauses between the messages of a JDBC batch. */
   @Test
-  @ExpectedFailure(bugs = "EDGE-F2", message = "SQLTimeoutException")
   void successorTakesOverWhileAnInstanceInsertsItsRows() throws SQLException {
     var successor = new ShipmentUpdateWriter(database);
     var writer =
