@@ -11,6 +11,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InvalidPidMappingException;
@@ -107,7 +108,18 @@ final class KafkaRequests {
           OutOfOrderSequenceException _,
           TransactionAbortableException _ ->
           true;
+      case ConfigException exception -> isResolutionFailure(exception);
       default -> isTransient(failure.getCause());
     };
+  }
+
+  /**
+   * A client's constructor resolves {@code bootstrap.servers}, and a stopped broker's host name may
+   * not resolve. Only the message distinguishes that from an invalid setting.
+   */
+  private static boolean isResolutionFailure(ConfigException exception) {
+    String message = String.valueOf(exception.getMessage());
+    return message.startsWith("No resolvable bootstrap urls")
+        || message.startsWith("Unknown host in bootstrap.servers");
   }
 }

@@ -201,7 +201,9 @@ final class KafkaSource implements Connector {
         storeStartOffset(partition, claim);
       }
     }
-    adoptLeaderEpochs(rollbackDetector.hasUncountedOpening());
+    // An interrupted first run may have stored an epoch that ends before this run's start offset.
+    boolean hasSkippedToEnd = claim.isFirstRun() && settings.start() == SourceSettings.Start.LATEST;
+    adoptLeaderEpochs(rollbackDetector.hasUncountedOpening() || hasSkippedToEnd);
     rollbackDetector.acceptOpenings();
     // Follows the start offsets, so that from now on even position 0 is binding.
     claim.storeFingerprint();
@@ -209,10 +211,10 @@ final class KafkaSource implements Connector {
   }
 
   /** Starts to track the partitions whose offsets were not reached by reading with an epoch. */
-  private void adoptLeaderEpochs(boolean followsRollback) throws InterruptedException {
+  private void adoptLeaderEpochs(boolean mayHaveStaleEpoch) throws InterruptedException {
     Map<TopicPartition, OffsetSpec> request = new HashMap<>();
     for (SourcePartition partition : partitions) {
-      if (skipsTruncationCheck || partition.lacksLeaderEpoch(followsRollback)) {
+      if (skipsTruncationCheck || partition.lacksLeaderEpoch(mayHaveStaleEpoch)) {
         request.put(partition.getTopicPartition(), OffsetSpec.latest());
       }
     }
@@ -321,9 +323,11 @@ final class KafkaSource implements Connector {
   }
 
   /** Discards unsubmitted records, and the connection to a broker whose metadata may be stale. */
-  private void replaceConsumer() {
+  private void replaceConsumer() throws InterruptedException {
     consumer.close(CloseOptions.timeout(Duration.ZERO));
-    consumer = clients.createConsumer();
+    consumer =
+        KafkaRequests.retryRequest(
+            "create a consumer of topic " + settings.topic(), stopRequest, clients::createConsumer);
     assignPartitions(0);
   }
 

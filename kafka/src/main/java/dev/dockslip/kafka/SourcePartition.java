@@ -69,8 +69,8 @@ final class SourcePartition {
   }
 
   /** Returns whether the source has passed offsets without knowing their leader epoch. */
-  boolean lacksLeaderEpoch(boolean followsRollback) {
-    return (followsRollback || epochTracker.getEpoch().isEmpty()) && getReadEndOffset() > 0;
+  boolean lacksLeaderEpoch(boolean mayHaveStaleEpoch) {
+    return (mayHaveStaleEpoch || epochTracker.getEpoch().isEmpty()) && getReadEndOffset() > 0;
   }
 
   /** Takes the offsets that were read to belong to the log that currently has {@code end}. */
@@ -86,7 +86,6 @@ final class SourcePartition {
   /** Blocks while the cluster applies backpressure. */
   void submitRecord(ConsumerRecord<byte[], byte[]> record) throws InterruptedException {
     long offset = record.offset();
-    skipTo(offset);
     if (record.leaderEpoch().isPresent()) {
       int epoch = record.leaderEpoch().get();
       if (offset >= submittedEndOffset) {
@@ -94,6 +93,8 @@ final class SourcePartition {
       }
       observeEpoch(epoch, offset);
     }
+    // The skipped offsets can belong to the new epoch, so they are stored only after it.
+    skipTo(offset);
     Submission submission;
     try {
       submission =

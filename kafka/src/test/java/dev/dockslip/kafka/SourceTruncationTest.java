@@ -7,7 +7,6 @@ import dev.dockslip.client.DockslipException;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -19,7 +18,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeAll;
@@ -121,7 +119,6 @@ class SourceTruncationTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "EDGE-F1", type = CompletionException.class, message = "was truncated")
   void continuesAfterFailureToStoreLeaderEpochThatStartsWithoutEvent() throws InterruptedException {
     String topic = ABORTED_TOPIC;
     var topicPartition = new TopicPartition(topic, 0);
@@ -154,7 +151,6 @@ class SourceTruncationTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "EDGE-F1", type = CompletionException.class, message = "was truncated")
   void repeatedFirstRunAdoptsTheLeaderEpochOfItsNewStartOffset() throws InterruptedException {
     String topic = FIRST_RUN_TOPIC;
     SourceSettings settings = createSettings("latest", topic, SourceSettings.Start.LATEST);

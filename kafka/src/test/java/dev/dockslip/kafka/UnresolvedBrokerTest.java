@@ -3,18 +3,15 @@ package dev.dockslip.kafka;
 import static dev.dockslip.kafka.KafkaFixture.sendPings;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.NetworkException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +39,6 @@ class UnresolvedBrokerTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"use_all_dns_ips", "resolve_canonical_bootstrap_servers_only"})
-  @ExpectedFailure(bugs = "EDGE-F3", type = KafkaException.class, message = "Failed to construct")
   void sinkCreatesItsProducerOnceTheNameResolves(String lookupMode) throws InterruptedException {
     var unresolvedClients =
         new KafkaClients(
@@ -65,7 +61,6 @@ class UnresolvedBrokerTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "EDGE-F3", type = CompletionException.class, message = "No resolvable")
   void sourceReplacesItsConsumerOnceTheNameResolves() throws InterruptedException {
     sendPings(fixture.broker, topic, 0, 2);
     var unresolvedClients = new KafkaClients(Map.of("bootstrap.servers", UNRESOLVED_ADDRESS));
