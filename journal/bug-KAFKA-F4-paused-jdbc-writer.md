@@ -8,8 +8,8 @@
 for it.
 
 **Fix.** Each partition has a virtual thread, and PostgreSQL ends a transaction that is idle for 5
-s. That timeout does not cover a pause in the middle of a statement, which can still block its own
-partition.
+s. That timeout does not cover a pause in the middle of a statement, which blocked its own
+partition until the fix of [EDGE-F2](bug-EDGE-F2-paused-jdbc-batch.md).
 
 **Test.** `ShipmentUpdateWriterTest.blockedTransactionDoesNotStopOtherPartitions`. It uses H2, so it
 does not cover the timeout.
