@@ -9,6 +9,11 @@ import dev.dockslip.client.Cursor;
 import dev.dockslip.client.EmitBatch;
 import dev.dockslip.client.Emitted;
 import dev.dockslip.examples.freight.FreightApplication;
+import dev.dockslip.testsupport.ExpectedFailure;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +28,7 @@ import org.apache.kafka.clients.admin.ListPartitionReassignmentsOptions;
 import org.apache.kafka.clients.admin.ListPartitionReassignmentsResult;
 import org.apache.kafka.clients.admin.PartitionReassignment;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -67,6 +73,45 @@ class TransactionWriterTest {
       second.writeBatches(List.of(createBatch(2, "two")));
     }
     assertThat(fixture.readValuesUntil(topic, "two")).containsExactly("one", "two");
+  }
+
+  /** A restarting broker can complete a transaction without markers. A truncation imitates that. */
+  @Test
+  @ExpectedFailure(bugs = "EDGE-F5", message = "committed values.*\\[\"one\", \"one\", \"two\"\\]")
+  void doesNotCommitRecordsOfAnAbortedTransactionWithoutMarker() throws Exception {
+    String transactionalId = "dockslip/" + clusterId + "/output/name";
+    Path segment = fixture.directory.resolve("broker/logs/%s-0/%020d.log".formatted(topic, 0));
+    long sizeWithoutMarker;
+    try (var producer = fixture.broker.getClients().createProducer(transactionalId)) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>(topic, "one".getBytes(UTF_8))).get();
+      sizeWithoutMarker = Files.size(segment);
+      producer.abortTransaction();
+    }
+    while (fixture
+            .admin
+            .describeTransactions(List.of(transactionalId))
+            .description(transactionalId)
+            .get()
+            .state()
+        != TransactionState.COMPLETE_ABORT) {
+      Thread.sleep(10);
+    }
+    fixture.broker.close();
+    try (FileChannel channel = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+      channel.truncate(sizeWithoutMarker);
+    }
+    fixture.broker.restart();
+
+    try (TransactionWriter writer = createWriter(topic + "-cursors")) {
+      writer.claimSink();
+      writer.writeBatches(List.of(createBatch(1, "one"), createBatch(2, "two")));
+    }
+
+    assertThat(fixture.readValuesUntil(topic, "two"))
+        .as("committed values")
+        .containsExactly("one", "two");
   }
 
   @Test

@@ -1,0 +1,25 @@
+# EDGE-F5: a restart of a single Kafka broker makes a sink duplicate or lose emits (open)
+
+**Found by** the independent client tester, with one Kafka 4.4.0 broker that is its own controller.
+
+| connector's settings | fault | result |
+| --- | --- | --- |
+| defaults | SIGKILL, down for 62 s | 1 of 2 runs: 77,381 records for 77,380 emits, without an error |
+| defaults | SIGKILL and an immediate restart, 12 times | exact |
+| `transaction.timeout.ms=1500` | SIGKILL, 7 times | 18 and 22 duplicates among 47,320 emits |
+| all timeouts near 1 s, fast compaction of the cursors | SIGKILL or SIGTERM | 3 of 3 runs: a sink stopped. In one, 8 acknowledged emits were lost |
+
+Three brokers with a separate controller were exact through 4 restarts. A full outage of several brokers was not tested.
+
+**Cause.** Kafka's segment files show that the starting broker logs a transaction as complete, and writes no markers to its partitions.
+The producer's next marker then decides those records, in each partition separately. The sink's next commit publishes aborted records, and
+the abort of its barrier discards a committed cursor. Why the broker skips the markers was not determined.
+
+**Not fixed, and not attempted.** After `initTransactions`, the sink could ask `describeProducers` for open transactions of its producer, and
+stop. That needs a further permission, can stop a healthy sink whose markers are merely late, and does not cover a producer that
+lives through the restart. Nor can the sink decide such records, since it does not know their transaction's outcome in every case.
+
+**Test.** `TransactionWriterTest.doesNotCommitRecordsOfAnAbortedTransactionWithoutMarker`, an expected failure. It removes the marker from a stopped
+broker's log, since the restart itself is a race.
+
+**Workaround.** Stop the sink before the broker, or run several brokers with separate controllers.
