@@ -4,7 +4,7 @@
 
 | connector's settings | fault | result |
 | --- | --- | --- |
-| defaults | SIGKILL, down for 62 s | 1 of 2 runs: 77,381 records for 77,380 emits, without an error |
+| defaults | SIGKILL, down for 62 s | 3 of 5 runs. Two had 1 and 4 duplicates without an error. In one, two sinks had 24 and 41, and the process stopped |
 | defaults | SIGKILL and an immediate restart, 12 times | exact |
 | `transaction.timeout.ms=1500` | SIGKILL, 7 times | 18 and 22 duplicates among 47,320 emits |
 | all timeouts near 1 s, fast compaction of the cursors | SIGKILL or SIGTERM | 3 of 3 runs: a sink stopped. In one, 8 acknowledged emits were lost |
