@@ -96,6 +96,31 @@ class BufferedInputTest extends SimulatedScenario {
   }
 
   @Test
+  void inputThatIsOnlyAnnouncedAtTheDueTimeCancelsItsTimer() {
+    assertAnnouncedInputCancelsItsTimer("unrelated");
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "K8", message = "timers that fired")
+  void laterInputOfAnotherProducerDoesNotLetATimerOvertakeAnAnnouncedInput() {
+    assertAnnouncedInputCancelsItsTimer("timely");
+  }
+
+  private void assertAnnouncedInputCancelsItsTimer(String keyOfLaterInput) {
+    armTimers("timely", "idle");
+    Producer otherProducer = openProducer(ProducerSettings.anonymous());
+    runFor(Duration.between(getTrueTime(), dueTime).minusMillis(450));
+    submitWork(50_000);
+    var _ = submitEvent("timely", "cancel");
+    runFor(Duration.between(getTrueTime(), dueTime).plusMillis(30));
+
+    var _ = otherProducer.submit(ITEMS, keyOfLaterInput, "work");
+    runFor(MAX_LATENESS);
+
+    assertTimelyFirings("idle");
+  }
+
+  @Test
   void newLeaderLearnsOfBufferedInput() {
     armTimersAndSubmitBacklog("timely", "idle");
     CompletableFuture<Outcome> outcome = submitEvent("timely", "cancel");
