@@ -1,24 +1,30 @@
 package dev.dockslip.storage.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dockslip.raft.Entry;
+import dev.dockslip.storage.disk.Disk;
 import dev.dockslip.storage.disk.FileDisk;
 import dev.dockslip.storage.log.LogStore.Condition;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -119,6 +125,11 @@ final class WriteAheadLogFileTest implements LogStore.Listener {
         "chmod go-rwx data/log/manifest-?",
         "chown -hR $(id -u):$(id -g) data",
         "touch -h -d 2001-01-01 data/log/*",
+        "touch -h -d 2001-01-01 data/log/generation-1",
+        "touch -h -d @2 data/log/*",
+        "touch -h data/log/manifest-? data/log/generation-1",
+        "touch -h -d @0 data/log/generation-1; chmod go-rwx data/log/manifest-?",
+        "mv data/log moved; mv moved data/log",
         "cp -al data links"
       })
   void doesNotReportAttributesThatChangeAfterACrash(String command) throws Exception {
@@ -127,6 +138,111 @@ final class WriteAheadLogFileTest implements LogStore.Listener {
 
     assertThat(openLog()).isEqualTo(Condition.INTACT);
     checkEntries(0, 1, 2, 100);
+  }
+
+  /** The commands do what {@code rsync -a --inplace} does with the files of a GNU tar archive. */
+  @Test
+  @ExpectedFailure(bugs = "TOOLS-F3", message = "COPIED")
+  void detectsARestoreInPlaceOfABackupWithWholeSeconds() throws Exception {
+    backUpAndCrash();
+    runShell("for path in backup/*; do touch -h -d @$(stat -c %Y $path) $path; done");
+    runShell("sleep 1.1; cp -p backup/manifest-? backup/segment-* data/log");
+    runShell("touch -h -r backup/generation-1 data/log/generation-1");
+
+    assertThat(openLog()).isEqualTo(Condition.COPIED);
+  }
+
+  /** The commands do what {@code rsync -a --inplace --ignore-times} does. */
+  @Test
+  @ExpectedFailure(bugs = "K5", message = "expected: COPIED.*but was: INTACT")
+  void detectsARestoreInPlaceThatAlsoRewritesTheIdentityFile() throws Exception {
+    backUpAndCrash();
+    runShell("cp -p data/log/identity backup");
+    runShell("sleep 1.1; cp -p backup/identity backup/manifest-? backup/segment-* data/log");
+    runShell("touch -h -r backup/generation-1 data/log/generation-1");
+
+    assertThat(openLog()).isEqualTo(Condition.COPIED);
+  }
+
+  /** The commands do what {@code rsync -a --inplace --delete} does. */
+  @Test
+  @ExpectedFailure(bugs = "TOOLS-F2", message = "COPIED")
+  void detectsARestoreInPlaceOfABackupOfTheFirstRelease() throws Exception {
+    store.close();
+    convertToFirstRelease();
+    // Change times have the resolution of the kernel's tick.
+    runShell("cp -a data/log backup; sleep 0.05");
+    assertThat(openLog()).isEqualTo(Condition.INTACT);
+    store.getLog(0).append(createEntry(2, 100));
+    flushAndWait();
+    store.close();
+    runShell("cp -p backup/manifest-? backup/segment-* data/log; rm data/log/generation-*");
+
+    assertThat(openLog()).isEqualTo(Condition.COPIED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void upgradeFromTheFirstReleaseStaysIntactAfterACrashAtAnyStep(boolean hasCreationTimes)
+      throws Exception {
+    store.close();
+    boolean isComplete = false;
+    for (int operationCount = 0; !isComplete; operationCount++) {
+      convertToFirstRelease();
+      AtomicInteger remainingOperations = new AtomicInteger(operationCount);
+      try (Disk disk = FileDisk.open(directory)) {
+        LogRecovery.recoverLog(wrapDisk(disk, hasCreationTimes, remainingOperations));
+        isComplete = true;
+      } catch (IOException e) {
+        assertThat(e).hasMessage("injected crash");
+      }
+      try (Disk disk = FileDisk.open(directory)) {
+        Disk wrapper = wrapDisk(disk, hasCreationTimes, new AtomicInteger(Integer.MAX_VALUE));
+        assertThat(LogRecovery.recoverLog(wrapper).manifest().condition())
+            .as("condition after %d operations", operationCount)
+            .isEqualTo(Condition.INTACT);
+      }
+    }
+  }
+
+  /** Returns a view of {@code disk} that fails once {@code remainingOperations} is 0. */
+  private static Disk wrapDisk(
+      Disk disk, boolean hasCreationTimes, AtomicInteger remainingOperations) {
+    return (Disk)
+        Proxy.newProxyInstance(
+            Disk.class.getClassLoader(),
+            new Class<?>[] {Disk.class},
+            (_, method, arguments) -> {
+              if (List.of(method.getExceptionTypes()).contains(IOException.class)
+                  && remainingOperations.getAndDecrement() <= 0) {
+                throw new IOException("injected crash");
+              }
+              Object result = method.invoke(disk, arguments);
+              return !hasCreationTimes && result instanceof Disk.FileIdentity identity
+                  ? new Disk.FileIdentity(
+                      identity.inode(), identity.changeTimeNanos(), OptionalLong.empty())
+                  : result;
+            });
+  }
+
+  /** Deletes the closed log's link, and stores the fingerprint that the first release computes. */
+  private void convertToFirstRelease() throws Exception {
+    runShell("rm data/log/generation-*");
+    try (Disk disk = FileDisk.open(directory)) {
+      Disk wrapper = wrapDisk(disk, false, new AtomicInteger(Integer.MAX_VALUE));
+      ManifestStore manifestStore = new ManifestStore(disk);
+      Manifest manifest = requireNonNull(manifestStore.load());
+      manifestStore.write(
+          new Manifest(
+              Manifest.FIRST_VERSION,
+              manifest.generation(),
+              new DirectoryIdentity(wrapper).computeFingerprint(),
+              manifest.nonce(),
+              manifest.sealedAddress(),
+              manifest.position(),
+              manifest.condition(),
+              manifest.segments()));
+    }
   }
 
   private void backUpAndCrash() throws Exception {
