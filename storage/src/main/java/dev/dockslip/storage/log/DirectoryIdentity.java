@@ -22,7 +22,7 @@ import java.util.concurrent.TimeUnit;
  * encodes the current generation, because a backup program would miss a link that is renamed.
  *
  * <p>A file system without creation times gets a fingerprint of the change time of the file {@code
- * identity}, which is written once.
+ * identity}, as in the first release. Elsewhere, each opening rewrites that file.
  */
 final class DirectoryIdentity {
   static final String FILE_NAME = "identity";
@@ -33,6 +33,7 @@ final class DirectoryIdentity {
   private static final long GENERATION_MODULUS = 1L << 30;
 
   private static final int MICROS_PER_SECOND = 1_000_000;
+  private static final long NANOS_PER_SECOND = 1_000_000_000;
 
   /** Bounds the distance between the file times that one batch sets. */
   private static final long WRITE_TOLERANCE_NANOS = 1_000_000_000;
@@ -101,6 +102,22 @@ final class DirectoryIdentity {
     }
   }
 
+  /**
+   * Advances the change time of the identity file, unless {@code manifest} depends on it. A
+   * restored manifest of the first release then no longer matches, even if the link is deleted.
+   * {@code manifest} must be durable in both files.
+   */
+  void invalidateChangeTimeFingerprint(Manifest manifest) throws IOException {
+    if (manifest.fingerprint() == computeChangeTimeFingerprint()) {
+      return;
+    }
+    try (DiskFile file = disk.openFile(FILE_NAME);
+        Arena arena = Arena.ofConfined()) {
+      file.write(0, Blocks.allocateBuffer(arena, 1, disk.getBlockBytes()));
+      file.sync();
+    }
+  }
+
   /** Renames the link, once the manifest of {@code generation} is durable. */
   void recordGeneration(long generation) throws IOException {
     disk.renameFile(listLinks().getFirst(), LINK_PREFIX + generation);
@@ -139,7 +156,12 @@ final class DirectoryIdentity {
    * files. A recursive change of owners, modes or labels includes the identity file.
    */
   private boolean hasRestoredTimes(String link) throws IOException {
-    if (!encodesGeneration(disk.getLinkTime(link))) {
+    Instant linkTime = disk.getLinkTime(link);
+    long identityChangeNanos = disk.getIdentity(FILE_NAME).changeTimeNanos();
+    if (encodesTruncatedGeneration(linkTime, parseGeneration(link))) {
+      // The backup has truncated the manifests' modification times too.
+      identityChangeNanos -= Math.floorMod(identityChangeNanos, NANOS_PER_SECOND);
+    } else if (!encodesGeneration(linkTime)) {
       return false;
     }
     for (String name : ManifestStore.FILE_NAMES) {
@@ -147,8 +169,7 @@ final class DirectoryIdentity {
       long changeNanos =
           Math.min(
               disk.getIdentity(name).changeTimeNanos(), disk.getIdentity(link).changeTimeNanos());
-      if (changeNanos - WRITE_TOLERANCE_NANOS <= writeNanos
-          || disk.getIdentity(FILE_NAME).changeTimeNanos() > writeNanos) {
+      if (changeNanos - WRITE_TOLERANCE_NANOS <= writeNanos || identityChangeNanos > writeNanos) {
         return false;
       }
     }
@@ -170,6 +191,17 @@ final class DirectoryIdentity {
 
   private static boolean encodesGeneration(Instant time) {
     return time.equals(encodeGeneration(time.getEpochSecond()));
+  }
+
+  /**
+   * Returns whether {@code time} encodes a generation after {@code openedGeneration}, but in whole
+   * seconds, as in GNU tar's default format, or in whole milliseconds.
+   */
+  private static boolean encodesTruncatedGeneration(Instant time, long openedGeneration) {
+    Instant exactTime = encodeGeneration(time.getEpochSecond());
+    return time.getEpochSecond() > Math.floorMod(openedGeneration, GENERATION_MODULUS)
+        && (time.equals(exactTime.truncatedTo(ChronoUnit.SECONDS))
+            || time.equals(exactTime.truncatedTo(ChronoUnit.MILLIS)));
   }
 
   private static boolean encodesLaterGeneration(Instant time, long generation) {

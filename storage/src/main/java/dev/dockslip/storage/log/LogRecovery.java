@@ -127,6 +127,7 @@ final class LogRecovery {
             condition,
             Segment.toReferences(segments));
     manifestStore.write(newManifest);
+    identity.invalidateChangeTimeFingerprint(newManifest);
     identity.recordGeneration(newManifest.generation());
     segments.forEach(segment -> segmentFiles.remove(segment.file.number()));
     return new RecoveredLog(

@@ -141,11 +141,12 @@ final class WriteAheadLogFileTest implements LogStore.Listener {
   }
 
   /** The commands do what {@code rsync -a --inplace} does with the files of a GNU tar archive. */
-  @Test
-  @ExpectedFailure(bugs = "TOOLS-F3", message = "COPIED")
-  void detectsARestoreInPlaceOfABackupWithWholeSeconds() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"%Y", "%.3Y"})
+  void detectsARestoreInPlaceOfABackupWithTruncatedTimes(String timeFormat) throws Exception {
     backUpAndCrash();
-    runShell("for path in backup/*; do touch -h -d @$(stat -c %Y $path) $path; done");
+    runShell(
+        "for path in backup/*; do touch -h -d @$(stat -c " + timeFormat + " $path) $path; done");
     runShell("sleep 1.1; cp -p backup/manifest-? backup/segment-* data/log");
     runShell("touch -h -r backup/generation-1 data/log/generation-1");
 
@@ -166,7 +167,6 @@ final class WriteAheadLogFileTest implements LogStore.Listener {
 
   /** The commands do what {@code rsync -a --inplace --delete} does. */
   @Test
-  @ExpectedFailure(bugs = "TOOLS-F2", message = "COPIED")
   void detectsARestoreInPlaceOfABackupOfTheFirstRelease() throws Exception {
     store.close();
     convertToFirstRelease();
