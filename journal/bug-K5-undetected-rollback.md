@@ -8,6 +8,12 @@
 - **Tests:** `WriteAheadLogFileTest.detectsABackupOfAnOpenLogThatIsRestoredAfterACrash` and `StaleCopyTest.blockLevelRollbackOfAllNodesReusesNoCallId`. `blockLevelRollbackOfAllNodesSuspendsCalls` is the expected failure for the rest.
 - **Cost:** one `utimensat` per batch, without a sync; not measured.
 
+## In-place restores that equal `chown -R`
+
+- **Found by** the independent tester of the operator's tools, beside [TOOLS-F3](bug-TOOLS-F3-truncated-link-time.md). `rsync -a --inplace --ignore-times` of running nodes' backups, after a crash, lost 20 of 20 later events.
+- **Why it stays open:** it keeps every inode and creation time, restores every modification time, and advances every change time. So does `chown -hR` after a crash at the time of the backup, which must stay intact. A marker that is replaced while the node runs would tell them apart, and was rejected above.
+- **Test:** `WriteAheadLogFileTest.detectsARestoreInPlaceThatAlsoRewritesTheIdentityFile` is the expected failure.
+
 ## Witnesses outside the partition
 
 - **Found by** a second reading of the argument above. It names peers as witnesses, but only nodes that shared a group remembered a position. One rolled-back copyset of a larger cluster served with calls enabled, although the controller had seen its newer data.
