@@ -157,12 +157,14 @@ final class DirectoryIdentity {
    */
   private boolean hasRestoredTimes(String link) throws IOException {
     Instant linkTime = disk.getLinkTime(link);
+    boolean isTruncated = encodesTruncatedGeneration(linkTime, parseGeneration(link));
+    if (!isTruncated && !encodesGeneration(linkTime)) {
+      return false;
+    }
     long identityChangeNanos = disk.getIdentity(FILE_NAME).changeTimeNanos();
-    if (encodesTruncatedGeneration(linkTime, parseGeneration(link))) {
+    if (isTruncated) {
       // The backup has truncated the manifests' modification times too.
       identityChangeNanos -= Math.floorMod(identityChangeNanos, NANOS_PER_SECOND);
-    } else if (!encodesGeneration(linkTime)) {
-      return false;
     }
     for (String name : ManifestStore.FILE_NAMES) {
       long writeNanos = FileTime.from(disk.getLinkTime(name)).to(TimeUnit.NANOSECONDS);
