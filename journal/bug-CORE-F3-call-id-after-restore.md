@@ -7,4 +7,4 @@
 - **Rejected:** hashing the recovery id would repeat the effect of an equal request, and a record does not have that id for `replay`. A new invocation id would change `newId` and the random numbers in journaled requests.
 - **Related:** two commands in one second advance the recovery id by 97 days. A later restore then met a higher id on an intact node, which is [CORE-F2](bug-CORE-F2-recovery-id.md).
 - **Tests:** `StaleCopyTest.deadLetterThatIsRedrivenAgainAfterARestoreReusesNoCallId` and `CallIdReplayTest`.
-- **Cost:** SHA-256 of each request, once; not measured. Until a cluster has format 3, and for the asynchronous calls of an invocation that made a call before that, the old ids remain, [except in a redrive](bug-UPGRADE-F18-old-dead-letter.md).
+- **Cost:** SHA-256 of each request, once; not measured. Until a cluster has format 3, and for the asynchronous calls of an invocation that made a call before that, the old ids remain.

@@ -9,3 +9,4 @@
 - **Tests:** `StoreRepairTest.restoredCopyWithADamagedManifestKeepsItsRows` and the four tests after it, `DiskRecoveryTest.trustedCopiesRepairTheirManifests`, and `DockslipServerTest.trustDeletesAMirrorThatItsLogHasNotRecorded`.
 - **Cost:** one log record per directory. A copy's manifest is read and mirrored once or twice more.
 - **Limits:** a copy's manifest that was truncated exactly after a record equals an earlier intact one, and is not repaired. `3f50a6f` has no mirror at all.
+- **Verdict:** an independent tester confirmed the fix, also with stale and foreign mirrors, and constructed one regression, REDRIVE-F3. If a copy's manifest ends in a partial record, and its mirror is newer, the repair adds records whose table files were not copied, and the store is lost. None of 24 real copies under load had a newer mirror, so the fix stays. Both remainders need a check of the mirror's records against the files, which was not attempted. `StoreRepairTest` has an expected failure for each.

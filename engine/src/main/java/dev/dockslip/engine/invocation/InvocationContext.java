@@ -57,7 +57,6 @@ public final class InvocationContext implements Context {
   private long effectBytes;
   private int newIdCount;
   private boolean usesFormat2CallIds;
-  private boolean usesFormat2AsyncCallIds;
   private InvocationContext finalRun = this;
   private boolean hasChangedAsyncCallId;
   private Set<String> keptAsyncCallIds = Set.of();
@@ -85,16 +84,11 @@ public final class InvocationContext implements Context {
     ids =
         new StableIds(
             environment.clusterId(), environment.firstInvocationTime(), keyId, invocation.id());
+    // A journaled request can contain the id of an asynchronous call, so the form must not change.
     usesFormat2CallIds =
         invocation.calls().isEmpty()
             ? environment.usesFormat2Requests().getAsBoolean()
             : ids.isFormat2CallId(invocation.calls().getFirst().request());
-    // A redrive runs on the key's current state, so its requests can differ after a restore.
-    usesFormat2AsyncCallIds =
-        usesFormat2CallIds
-            && (invocation.calls().isEmpty()
-                || !invocation.redriven()
-                || environment.usesFormat2Requests().getAsBoolean());
     calls = new CallReplay(invocation, application.version(), ids, usesFormat2CallIds, guard);
   }
 
@@ -105,14 +99,8 @@ public final class InvocationContext implements Context {
   /** Makes a replay derive call ids without the request, if the release of its record did. */
   public void matchCallIdFormat(List<CallRequest> recordedAsyncCalls) {
     if (!recordedAsyncCalls.isEmpty()) {
-      usesFormat2AsyncCallIds = true;
-      for (int index = 0; index < recordedAsyncCalls.size(); index++) {
-        CallRequest call = recordedAsyncCalls.get(index);
-        usesFormat2AsyncCallIds &= call.callId().equals(deriveFormat2CallId(call.name(), index));
-      }
-      if (invocation.calls().isEmpty()) {
-        usesFormat2CallIds = usesFormat2AsyncCallIds;
-      }
+      CallRequest first = recordedAsyncCalls.getFirst();
+      usesFormat2CallIds = first.callId().equals(deriveFormat2CallId(first.name(), 0));
     }
   }
 
@@ -133,7 +121,7 @@ public final class InvocationContext implements Context {
    */
   public RunResult runHandler(@Nullable Object decodedEvent) {
     return usesFormat2CallIds
-        ? RepeatedProperties.runLikeFormat2(() -> runWithMatchingCallIds(decodedEvent))
+        ? RepeatedProperties.runLikeFormat2(() -> runLikeEarlierFormat(decodedEvent))
         : runWithMatchingCallIds(decodedEvent);
   }
 
@@ -152,49 +140,26 @@ public final class InvocationContext implements Context {
    * It keeps the journaled id only if the run cannot repeat the journaled calls otherwise.
    */
   private RunResult runWithMatchingCallIds(@Nullable Object decodedEvent) {
-    if (invocation.asyncCallIds().isEmpty() && usesFormat2AsyncCallIds == usesFormat2CallIds) {
-      return runLikeEarlierFormat(decodedEvent);
+    if (invocation.asyncCallIds().isEmpty()) {
+      return runOnce(decodedEvent);
     }
     Runnable rollback = data.createRollback();
-    RunResult result = runLikeEarlierFormat(decodedEvent);
-    if (!finalRun.hasDiverged(result)) {
+    RunResult result = runOnce(decodedEvent);
+    if (!hasChangedAsyncCallId || !hasDiverged(result)) {
       return result;
     }
-    if (!invocation.asyncCallIds().isEmpty()) {
-      return hasChangedAsyncCallId ? runWithRequiredIds(invocation, rollback, result) : result;
-    }
-
-    // Earlier releases journal no asynchronous call ids, so a run with their form supplies them.
-    rollback.run();
-    InvocationContext retry = createRetry(invocation);
-    retry.usesFormat2AsyncCallIds = true;
-    result = runRetry(retry);
-    return finalRun.hasDiverged(result)
-        ? result
-        : runWithRequiredIds(invocation.withAsyncCallIds(getAsyncCallIds()), rollback, result);
-  }
-
-  /** Returns {@code previousResult} if no id of {@code journaled} is left to try. */
-  private RunResult runWithRequiredIds(
-      Invocation journaled, Runnable rollback, RunResult previousResult) {
-    AtomicReference<RunResult> lastResult = new AtomicReference<>(previousResult);
+    AtomicReference<RunResult> lastResult = new AtomicReference<>(result);
     Predicate<Set<String>> runner =
         keptIds -> {
           rollback.run();
-          InvocationContext retry = createRetry(journaled);
-          retry.keptAsyncCallIds = keptIds;
-          RunResult retryResult = runRetry(retry);
+          finalRun = createRetry();
+          finalRun.keptAsyncCallIds = keptIds;
+          RunResult retryResult = finalRun.runOnce(/* decodedEvent= */ null);
           lastResult.set(retryResult);
           return !finalRun.hasDiverged(retryResult);
         };
-    new RequiredCallIds(runner).runWithRequiredIds(journaled);
+    new RequiredCallIds(runner).runWithRequiredIds(invocation);
     return requireNonNull(lastResult.get());
-  }
-
-  private RunResult runRetry(InvocationContext retry) {
-    RunResult result = retry.runLikeEarlierFormat(/* decodedEvent= */ null);
-    finalRun = retry.finalRun;
-    return result;
   }
 
   private boolean hasDiverged(RunResult result) {
@@ -203,10 +168,8 @@ public final class InvocationContext implements Context {
         && calls.isReplaying();
   }
 
-  private InvocationContext createRetry(Invocation journaled) {
-    InvocationContext retry = new InvocationContext(environment, keyId, journaled, data);
-    retry.usesFormat2AsyncCallIds = usesFormat2AsyncCallIds;
-    retry.keptAsyncCallIds = keptAsyncCallIds;
+  private InvocationContext createRetry() {
+    InvocationContext retry = new InvocationContext(environment, keyId, invocation, data);
     retry.stateListener = stateListener;
     retry.recordedEffects = recordedEffects;
     return retry;
@@ -218,7 +181,7 @@ public final class InvocationContext implements Context {
    * call.
    */
   private RunResult runLikeEarlierFormat(@Nullable Object decodedEvent) {
-    if (!usesFormat2CallIds || invocation.calls().isEmpty()) {
+    if (invocation.calls().isEmpty()) {
       return runOnce(decodedEvent);
     }
     Runnable rollback = data.createRollback();
@@ -229,15 +192,10 @@ public final class InvocationContext implements Context {
       return result;
     }
     rollback.run();
-    InvocationContext retry = createRetry(invocation);
+    InvocationContext retry = createRetry();
     retry.guard.writtenState = new WrittenState(/* usesFormat1= */ true);
     RunResult retryResult = retry.runOnce(/* decodedEvent= */ null);
-    hasChangedAsyncCallId |= retry.hasChangedAsyncCallId;
-    if (retry.calls.isReplaying()) {
-      return result;
-    }
-    finalRun = retry;
-    return retryResult;
+    return retry.calls.isReplaying() ? result : retryResult;
   }
 
   private RunResult runOnce(@Nullable Object decodedEvent) {
@@ -380,16 +338,16 @@ public final class InvocationContext implements Context {
     EncodedRequest<Q> encoded = encodeRequest(name, service, request);
     int index = effects.asyncCalls.size();
     byte[] body = countEffect("request", name, recordedEffects.selectAsyncRequest(index, encoded));
-    String callId = selectAsyncCallId(name, index, service.name(), body);
+    String callId =
+        usesFormat2CallIds
+            ? deriveFormat2CallId(name, index)
+            : selectAsyncCallId(name, index, service.name(), body);
     effects.asyncCalls.add(new CallRequest(callId, name, service.name(), body));
     return callId;
   }
 
   private String selectAsyncCallId(String name, int index, String service, byte[] body) {
-    String callId =
-        usesFormat2AsyncCallIds
-            ? deriveFormat2CallId(name, index)
-            : ids.deriveCallId(StableIds.Purpose.ASYNC_CALL, name, index, service, body);
+    String callId = ids.deriveCallId(StableIds.Purpose.ASYNC_CALL, name, index, service, body);
     if (index >= invocation.asyncCallIds().size()) {
       return callId;
     }

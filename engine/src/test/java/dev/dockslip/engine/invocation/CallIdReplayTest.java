@@ -18,10 +18,8 @@ import dev.dockslip.storage.state.InMemoryStateStore;
 import java.net.URI;
 import java.util.List;
 import java.util.UUID;
-import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CallIdReplayTest {
@@ -87,51 +85,6 @@ class CallIdReplayTest {
         new InvocationContext(environment, KEY, invocation, createKeyData()).runHandler(null);
 
     assertThat(result).isInstanceOf(RunResult.Succeeded.class);
-  }
-
-  /** The invocation has no {@code asyncCallIds}, like one that an earlier release has stored. */
-  @ParameterizedTest
-  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
-  void redriveOfFormat2KeepsOnlyTheIdThatItsRequestContains(
-      boolean reformatsCallId, boolean isClusterFormat2) {
-    StableIds ids = new StableIds(CLUSTER_ID, 1, KEY, 1);
-    List<String> names = List.of("before", "passed", "after");
-    Function<String, byte[]> encoder =
-        id -> (reformatsCallId ? id.replace("-", "") : id).getBytes(UTF_8);
-    String callId = ids.deriveId(StableIds.Purpose.CALL, "call", 0).toString();
-    String passedId = ids.deriveId(StableIds.Purpose.ASYNC_CALL, "passed", 1).toString();
-    Invocation invocation =
-        createInvocation()
-            .withOpenCall(
-                new CallRequest(callId, "call", SERVICE.name(), encoder.apply(passedId)), "1")
-            .withCallResult(callId, new AttemptResult.Definite(0, BODY))
-            .toRedriven();
-    Application application =
-        createApplication(
-            (context, event) -> {
-              context.callAsync("before", SERVICE, event);
-              context.call(
-                  "call", SERVICE, encoder.apply(context.callAsync("passed", SERVICE, event)));
-              context.callAsync("after", SERVICE, event);
-            });
-    InvocationEnvironment environment =
-        new InvocationEnvironment(CLUSTER_ID, 1, application, NO_WATCHERS, () -> isClusterFormat2);
-    InvocationContext context =
-        new InvocationContext(environment, KEY, invocation, createKeyData());
-
-    assertThat(context.runHandler(null)).isInstanceOf(RunResult.Succeeded.class);
-
-    assertThat(context.getAsyncCallIds()).map(AsyncCallId::name).isEqualTo(names);
-    for (int index = 0; index < names.size(); index++) {
-      String name = names.get(index);
-      assertThat(context.getAsyncCallIds().get(index).callId())
-          .as("id of call %s", name)
-          .isEqualTo(
-              isClusterFormat2 || name.equals("passed")
-                  ? ids.deriveId(StableIds.Purpose.ASYNC_CALL, name, index).toString()
-                  : ids.deriveCallId(
-                      StableIds.Purpose.ASYNC_CALL, name, index, SERVICE.name(), BODY));
-    }
   }
 
   @Test

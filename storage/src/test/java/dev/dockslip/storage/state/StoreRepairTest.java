@@ -107,15 +107,7 @@ final class StoreRepairTest {
     bytes[0] ^= (byte) 0xFF;
     Files.write(findManifest(), bytes);
 
-    StoreDirectory.deleteCorruptionMarker(directory);
-
-    try (RocksDbStateStore store = openStore()) {
-      PartitionStore partition = store.openPartition(1);
-      assertThat(partition.getCheckpoint())
-          .as("checkpoint of the restored partition")
-          .isNotEqualTo(Checkpoint.EMPTY);
-      assertRows(partition);
-    }
+    assertRestoredPartitionHasRows(1);
   }
 
   @ParameterizedTest
@@ -151,6 +143,39 @@ final class StoreRepairTest {
     StoreRepair.repairManifest(directory);
 
     assertThat(findManifest()).hasBinaryContent(copiedManifest);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "DELTA-F1", message = "checkpoint of the restored partition")
+  void restoredCopyWhoseManifestIsTruncatedAfterARecordKeepsItsRows() throws IOException {
+    byte[] earlierManifest;
+    try (RocksDbStateStore store = openStore()) {
+      earlierManifest = Files.readAllBytes(findManifest());
+      writeRows(store.openPartition(2));
+    }
+    Files.write(findManifest(), earlierManifest);
+
+    assertRestoredPartitionHasRows(2);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "REDRIVE-F3", message = "checkpoint of the restored partition")
+  void copyWithAPartialRecordAndANewerMirrorKeepsItsRows() throws IOException {
+    int copiedByteCount;
+    List<Path> copiedFiles;
+    try (RocksDbStateStore store = openStore()) {
+      copiedByteCount = Files.readAllBytes(findManifest()).length + 12;
+      copiedFiles = listTableFiles();
+      writeRows(store.openPartition(0));
+    }
+    Files.write(findManifest(), Arrays.copyOf(Files.readAllBytes(findManifest()), copiedByteCount));
+    for (Path file : listTableFiles()) {
+      if (!copiedFiles.contains(file)) {
+        Files.delete(file);
+      }
+    }
+
+    assertRestoredPartitionHasRows(0);
   }
 
   @Test
@@ -247,6 +272,23 @@ final class StoreRepairTest {
 
     try (RocksDbStateStore store = openStore()) {
       assertRows(store.openPartition(1));
+    }
+  }
+
+  private void assertRestoredPartitionHasRows(int partitionId) throws IOException {
+    StoreDirectory.deleteCorruptionMarker(directory);
+    try (RocksDbStateStore store = openStore()) {
+      PartitionStore partition = store.openPartition(partitionId);
+      assertThat(partition.getCheckpoint())
+          .as("checkpoint of the restored partition")
+          .isNotEqualTo(Checkpoint.EMPTY);
+      assertRows(partition);
+    }
+  }
+
+  private List<Path> listTableFiles() throws IOException {
+    try (Stream<Path> files = Files.list(directory.resolve("rocksdb"))) {
+      return files.filter(file -> file.toString().endsWith(".sst")).toList();
     }
   }
 

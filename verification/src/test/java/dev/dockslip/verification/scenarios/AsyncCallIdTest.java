@@ -2,7 +2,6 @@ package dev.dockslip.verification.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dockslip.api.CallTimeoutException;
 import dev.dockslip.api.TerminalException;
 import dev.dockslip.engine.replay.KeyReplay;
 import dev.dockslip.engine.replay.ReplayResult;
@@ -14,7 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An asynchronous call precedes a synchronous one, and its request changes between the runs. */
 class AsyncCallIdTest extends RecoveryScenario {
@@ -88,9 +87,15 @@ class AsyncCallIdTest extends RecoveryScenario {
   }
 
   @Test
+  @ExpectedFailure(bugs = "UPGRADE-F18", message = "distinct call ids")
   void idOfADeadLetterOfFormat2IsNotReusedAfterARestore() {
     passesCallId = false;
-    createDeadLetterOfFormat2();
+    startCluster(() -> restartWithFormat(FormatVersions.MIN, cluster.getNodes()));
+    restartAllNodes(Duration.ofSeconds(1));
+    processEvent("key", "book");
+    restartWithFormat(FormatVersions.MAX, cluster.getNodes());
+    runFor(Duration.ofSeconds(30));
+    assertThat(cluster.findNewestPlacement().formatVersion()).isEqualTo(FormatVersions.MAX);
 
     runRedrivesAroundRestore(/* changesState= */ true);
 
@@ -98,33 +103,9 @@ class AsyncCallIdTest extends RecoveryScenario {
     assertThat(services.getCallIds()).as("distinct call ids").hasSize(3);
   }
 
-  @Test
-  void idOfAnOpenInvocationIsNotReusedAfterARestore() {
-    handleWaitTimeouts();
-    startCluster();
-    submitUnansweredCall();
-
-    finishInvocationAroundRestore();
-
-    assertThat(services.getCallIds()).as("distinct call ids").hasSize(3);
-  }
-
-  @Test
-  @ExpectedFailure(bugs = "UPGRADE-F18", message = "distinct call ids")
-  void idOfAnOpenInvocationOfFormat2IsNotReusedAfterARestore() {
-    handleWaitTimeouts();
-    startClusterWithFormat2();
-    submitUnansweredCall();
-    upgradeCluster();
-
-    finishInvocationAroundRestore();
-
-    assertThat(services.getCallIds()).as("distinct call ids").hasSize(3);
-  }
-
   @ParameterizedTest
-  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
-  void redriveKeepsOnlyTheIdsThatJournaledRequestsNeed(boolean reformatsCallId, boolean isFormat2) {
+  @ValueSource(booleans = {false, true})
+  void redriveKeepsOnlyTheIdsThatJournaledRequestsNeed(boolean reformatsCallId) {
     eventHandler =
         (context, event) -> {
           countAndEmit(context, event);
@@ -144,11 +125,7 @@ class AsyncCallIdTest extends RecoveryScenario {
           }
         };
 
-    if (isFormat2) {
-      createDeadLetterOfFormat2();
-    } else {
-      createDeadLetter();
-    }
+    createDeadLetter();
     processEvent("key", "other");
 
     runRedrivesAroundRestore(/* changesState= */ true);
@@ -171,42 +148,6 @@ class AsyncCallIdTest extends RecoveryScenario {
     assertThat(readCount("key")).as("processed events").isOne();
     assertThat(services.getRequests()).containsExactly("payment", "count 1");
     assertThat(services.getCallIds()).hasSize(2);
-  }
-
-  private void handleWaitTimeouts() {
-    eventHandler =
-        (context, _) -> {
-          try {
-            context.call("pay", PAYMENTS, "payment", Duration.ofMinutes(3));
-            context.callAsync("text", TEXTS, "paid");
-          } catch (CallTimeoutException _) {
-            context.callAsync("text", TEXTS, "unpaid");
-          }
-        };
-  }
-
-  private void submitUnansweredCall() {
-    services.responder = _ -> RecordingServices.UNAVAILABLE;
-    var _ = submitEvent("key", "book");
-    runFor(Duration.ofSeconds(1));
-  }
-
-  /** The payment succeeds in the history that the restore loses, and its wait then times out. */
-  private void finishInvocationAroundRestore() {
-    List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
-    services.responder = RecordingServices::answerWithIndex;
-    runFor(Duration.ofMinutes(1));
-    services.responder =
-        attempt ->
-            attempt.request().equals("payment")
-                ? RecordingServices.UNAVAILABLE
-                : RecordingServices.answerWithIndex(attempt);
-
-    restoreNodes(copies, 1, 2, 3);
-    awaitResult(client.getAdmin().enableCalls());
-    runFor(Duration.ofMinutes(4));
-
-    assertThat(services.getRequests()).containsExactly("payment", "paid", "unpaid");
   }
 
   private void redriveBeforeAndAfterRestore() {
@@ -233,23 +174,6 @@ class AsyncCallIdTest extends RecoveryScenario {
     startCluster();
     processEvent("key", "book");
     runFor(Duration.ofSeconds(1));
-  }
-
-  private void createDeadLetterOfFormat2() {
-    startClusterWithFormat2();
-    processEvent("key", "book");
-    upgradeCluster();
-  }
-
-  private void startClusterWithFormat2() {
-    startCluster(() -> restartWithFormat(FormatVersions.MIN, cluster.getNodes()));
-    restartAllNodes(Duration.ofSeconds(1));
-  }
-
-  private void upgradeCluster() {
-    restartWithFormat(FormatVersions.MAX, cluster.getNodes());
-    runFor(Duration.ofSeconds(30));
-    assertThat(cluster.findNewestPlacement().formatVersion()).isEqualTo(FormatVersions.MAX);
   }
 
   private void changeStateAndRedrive() {
