@@ -1,20 +1,16 @@
-# TOOLS-F1: `replay` reported the order of a set in state of format 1
+# TOOLS-F1: `replay` reports the order of a set of format 1 (open)
 
-**Found by** the independent operator tester. After the upgrade, 19 of 20 keys differed with the unchanged jar.
+**Found by** the independent operator tester. After the upgrade, 19 of 20 keys differed with the unchanged jar. Another tester showed the same
+for a set of records in an emit or timer (SINK-F2).
 
-**Cause.** Format 1 stored a set as it iterated. The replay's write is sorted, and both were compared as text. A write that left
-such a value unchanged also appeared as a change in the replay alone.
+**Cause.** Format 1 stored a set as it iterated. The replay's write is sorted, and both are compared as text. A write that leaves
+such a value unchanged also appears as a change in the replay alone.
 
-**Fix.** The replay takes the recorded or previous bytes if they are plain JSON, are a permutation of its own JSON, and decode to
-the same value. The order of a list still counts.
+**Attempt, undone.** In `26f6a979`, the replay took the recorded bytes if they were a permutation of its own JSON, and decoded to the same value with
+sorted sets and maps. That fixed the case. But the second tester changed `addLast` to `addFirst` on a `LinkedHashSet`, and `replay` reported a match (SINK-F1).
+A missed change is worse than a false difference, which prints both values. A fix has to know each collection's declared type.
 
 **Rejected.** Decoding and encoding the recorded value. That hides a new field, and could change the order of a `LinkedHashSet`
 that matched before.
 
-**Wrong guess.** Emits seemed to have the same problem, but format 1 already sorted their sets of comparable elements.
-
-**Test.** `RequestFormatTest.replayIgnoresOnlyTheOrderOfSetsAndMapsInStateOfFormat1`, `replayIgnoresAWriteThatLeavesStateOfFormat1Unchanged`
-and `replayReportsANewFieldInStateOfFormat1`. The tester's case matches both keys.
-
-**Cost and limits.** In state of format 1, a changed order of fields, or of an ordered set or map, is no longer reported. Other
-payloads are still compared byte for byte, so a set of incomparable elements in one of format 1 may differ; that was not tested.
+**Test.** `RequestFormatTest.replayIgnoresOnlyTheOrderOfSetsAndMapsInStateOfFormat1` and `replayIgnoresAWriteThatLeavesStateOfFormat1Unchanged` are the expected failures.

@@ -74,26 +74,6 @@ public final class VersionedCodec<T> implements Codec<T> {
         .hasSameFields(VersionEnvelope.parseBytes(unpackValue(stored)).content());
   }
 
-  /**
-   * Returns whether {@code recorded} is plain JSON of data format 1 that differs from {@code
-   * stored} at most in the order of sets, maps and fields. Format 1 wrote sets as they iterated.
-   */
-  public boolean matchesFormat1(byte[] recorded, byte[] stored) {
-    if (stateJson == null || PackedValue.hasMagic(recorded)) {
-      return false;
-    }
-    byte[] json = unpackValue(stored);
-    // Decoding alone would hide a field that only one of the values has.
-    return Arrays.equals(sortBytes(recorded), sortBytes(json))
-        && CanonicalOrder.compareValues(decodeStored(recorded), decodeStored(json)) == 0;
-  }
-
-  private static byte[] sortBytes(byte[] bytes) {
-    byte[] sorted = bytes.clone();
-    Arrays.sort(sorted);
-    return sorted;
-  }
-
   /** Returns the codec of the next version. */
   public <N> VersionedCodec<N> addVersion(Codec<N> next, Function<? super T, ? extends N> step) {
     return new VersionedCodec<>(next, new Migration<T, N>(this, step));

@@ -149,8 +149,7 @@ public final class KeyReplay {
 
   private ReplayResult.@Nullable Difference compareRun(
       StoredRecord record, RunResult result, KeyData data) {
-    JournalRecord stored = describeRecord(record);
-    JournalRecord recorded = convertValues(stored);
+    JournalRecord recorded = describeRecord(record);
     String recordedOutcome = record.error().isEmpty() ? "returned" : "failed: " + record.error();
     return switch (result) {
       case RunResult.Suspended(CallRequest call, _) ->
@@ -176,22 +175,15 @@ public final class KeyReplay {
           createDifference(recorded, Aspect.OUTCOME, recordedOutcome, "failed: " + failure.error());
       case RunResult.Succeeded _ when !record.error().isEmpty() ->
           createDifference(recorded, Aspect.OUTCOME, recordedOutcome, "returned");
-      case RunResult.Succeeded(Effects effects) -> {
-        JournalRecord replayed = describeRecord(createRecord(record, data, effects));
-        var changes = migrations.adoptFormat1Values(replayed.stateChanges(), stored.stateChanges());
-        yield compareRecords(
-            recorded, convertValues(replayed.withChanges(changes, replayed.timerChanges())));
-      }
+      case RunResult.Succeeded(Effects effects) ->
+          compareRecords(recorded, describeRecord(createRecord(record, data, effects)));
     };
   }
 
   private JournalRecord describeRecord(StoredRecord record) {
-    return NetTimerChanges.removeRedundantChanges(
-        removeRedundantDeletions(record).describe(keyId, previous), loadPreviousData());
-  }
-
-  /** Migrates and unpacks the state values of {@code described}. */
-  private JournalRecord convertValues(JournalRecord described) {
+    JournalRecord described =
+        NetTimerChanges.removeRedundantChanges(
+            removeRedundantDeletions(record).describe(keyId, previous), loadPreviousData());
     return StateValues.convertValues(
         described.withChanges(
             described.stateChanges().stream().map(migrations::migrateChange).toList(),

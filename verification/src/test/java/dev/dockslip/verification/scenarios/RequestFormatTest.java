@@ -168,6 +168,7 @@ class RequestFormatTest extends SimulatedScenario {
       "{\"set\":[\"p\",\"a\"],\"map\":{\"p\":1,\"a\":2},\"list\":[\"p\",\"a\"]}";
 
   @Test
+  @ExpectedFailure(bugs = "TOOLS-F1", message = "difference")
   void replayIgnoresOnlyTheOrderOfSetsAndMapsInStateOfFormat1() {
     eventHandler = (context, _) -> writePlainState(context, FORMAT_1_JSON);
     startCluster();
@@ -202,6 +203,7 @@ class RequestFormatTest extends SimulatedScenario {
   }
 
   @Test
+  @ExpectedFailure(bugs = "TOOLS-F1", message = "difference")
   void replayIgnoresAWriteThatLeavesStateOfFormat1Unchanged() {
     eventHandler = (context, _) -> writePlainState(context, "{\"all\":[\"p\",\"a\"]}");
     startCluster();
