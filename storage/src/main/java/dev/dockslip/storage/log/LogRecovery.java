@@ -127,8 +127,9 @@ final class LogRecovery {
             condition,
             Segment.toReferences(segments));
     manifestStore.write(newManifest);
-    identity.invalidateChangeTimeFingerprint(newManifest);
+    // The new link exposes a restore once the rewritten identity file no longer can.
     identity.recordGeneration(newManifest.generation());
+    identity.invalidateChangeTimeFingerprint(newManifest);
     segments.forEach(segment -> segmentFiles.remove(segment.file.number()));
     return new RecoveredLog(
         manifestStore, newManifest, contents, segments, List.copyOf(segmentFiles.values()));

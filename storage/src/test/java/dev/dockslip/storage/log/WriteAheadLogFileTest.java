@@ -140,6 +140,13 @@ final class WriteAheadLogFileTest implements LogStore.Listener {
     checkEntries(0, 1, 2, 100);
   }
 
+  @Test
+  @ExpectedFailure(bugs = "IDENTITY-F2", message = "expected: INTACT.*but was: COPIED")
+  void doesNotReportAnOldLinkTimeTogetherWithChangedManifestModes() throws Exception {
+    doesNotReportAttributesThatChangeAfterACrash(
+        "touch -h -d 2001-01-01 data/log/generation-1; chmod go-rwx data/log/manifest-?");
+  }
+
   /** The commands do what {@code rsync -a --inplace} does with the files of a GNU tar archive. */
   @ParameterizedTest
   @ValueSource(strings = {"%Y", "%.3Y"})
@@ -203,6 +210,29 @@ final class WriteAheadLogFileTest implements LogStore.Listener {
             .isEqualTo(Condition.INTACT);
       }
     }
+  }
+
+  @Test
+  void detectsARestoreInPlaceAfterAStartThatFailedBeforeRenamingTheLink() throws Exception {
+    backUpAndCrash();
+    try (Disk disk = FileDisk.open(directory)) {
+      Disk failingDisk =
+          (Disk)
+              Proxy.newProxyInstance(
+                  Disk.class.getClassLoader(),
+                  new Class<?>[] {Disk.class},
+                  (_, method, arguments) -> {
+                    if (method.getName().equals("renameFile")) {
+                      throw new IOException("injected crash");
+                    }
+                    return method.invoke(disk, arguments);
+                  });
+      assertThatThrownBy(() -> LogRecovery.recoverLog(failingDisk)).hasMessage("injected crash");
+    }
+    runShell("sleep 1.1; cp -p backup/manifest-? backup/segment-* data/log");
+    runShell("touch -h -r backup/generation-1 data/log/generation-1");
+
+    assertThat(openLog()).isEqualTo(Condition.COPIED);
   }
 
   /** Returns a view of {@code disk} that fails once {@code remainingOperations} is 0. */
