@@ -6,4 +6,4 @@
 - **Rejected:** rewriting it only during the upgrade would miss directories that `3f50a6f` has upgraded, and a crash before that step.
 - **Left to [K5](bug-K5-undetected-rollback.md):** a directory that this version has never opened, and a file system without creation times.
 - **Tests:** `WriteAheadLogFileTest.detectsARestoreInPlaceOfABackupOfTheFirstRelease` and `upgradeFromTheFirstReleaseStaysIntactAfterACrashAtAnyStep`.
-- **Cost:** one block write and sync per start. Recovery ends six disk operations later, so `LogConditionTest` draws its crashes from the last 11 instead of 5, to still reach the manifest writes.
+- **Cost:** one block write and sync per start. Recovery ends six disk operations later, so `LogConditionTest` draws its crashes from the last 11 instead of 5, and runs 4,400 instead of 2,000 times, so that as many hit the manifest writes. An independent tester found that it catches the same mutants.

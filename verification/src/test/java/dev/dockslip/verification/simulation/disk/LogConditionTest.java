@@ -189,7 +189,7 @@ final class LogConditionTest {
     }
     disk.crashProcess();
     SplittableRandom random = new SplittableRandom(1);
-    for (int i = 0; i < 2000; i++) {
+    for (int i = 0; i < 4400; i++) {
       assertThat(tryOpenLog(operationCount - random.nextInt(1, 12))).isFalse();
       if (random.nextBoolean()) {
         disk.losePower();
