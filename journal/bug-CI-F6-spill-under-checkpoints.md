@@ -13,6 +13,6 @@ what keeps timers on time, also when checkpoints are the limit.
 
 **The test was wrong too.** `ScenarioTest` must assert no speed, but it ran one scenario per four cores, and two on two cores, on the assumption that they mostly wait.
 It now runs one per eight cores. No scenario's load, faults, seed, limits or checks have changed. Alone on two cores of a busy machine, 14 of 16 passed.
-In `clock`, a restarted node needed over 90 s to apply its backlog. In `poison`, a node exited.
+In `clock`, a restarted node needed over 90 s to apply its backlog. In `poison`, [a node exited](bug-CI-F7-fragmented-heap.md).
 
 **Test.** `StateStoreStallTest.inputThatWaitsForCheckpointsIsNotSpilled` is the expected failure.

@@ -375,6 +375,9 @@ public final class DockslipServer implements AutoCloseable {
     try {
       LOGGER.error("Node {} stops after a fatal error", configuration.nodeId(), failure);
       AsyncStandardError.awaitDrained();
+    } catch (OutOfMemoryError _) {
+      AsyncStandardError.reportOutOfMemory();
+      AsyncStandardError.awaitDrained();
     } finally {
       Runtime.getRuntime().halt(FATAL_EXIT_STATUS);
     }

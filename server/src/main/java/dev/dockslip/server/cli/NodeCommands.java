@@ -69,13 +69,21 @@ final class NodeCommands {
 
     /** A thread of the node that has run out of memory may have left its state half changed. */
     private static void handleUncaughtFailure(Thread thread, Throwable failure) {
+      boolean isLogged = false;
       try {
         LoggerFactory.getLogger(DockslipServer.class)
             .error("Thread {} failed", thread.getName(), failure);
+        isLogged = true;
       } finally {
         if (failure instanceof OutOfMemoryError && !isApplicationFailure(thread, failure)) {
-          AsyncStandardError.awaitDrained();
-          Runtime.getRuntime().halt(DockslipServer.FATAL_EXIT_STATUS);
+          try {
+            if (!isLogged) {
+              AsyncStandardError.reportOutOfMemory();
+            }
+            AsyncStandardError.awaitDrained();
+          } finally {
+            Runtime.getRuntime().halt(DockslipServer.FATAL_EXIT_STATUS);
+          }
         }
       }
     }

@@ -52,8 +52,13 @@ final class AsyncOutputStream extends OutputStream {
       droppedCount++;
       return;
     }
-    queue.add(Arrays.copyOfRange(bytes, offset, offset + length));
-    queuedBytes += length + WRITE_OVERHEAD_BYTES;
+    enqueueBytes(Arrays.copyOfRange(bytes, offset, offset + length));
+  }
+
+  /** Queues {@code bytes} without a copy, also beyond {@code maxQueuedBytes}. */
+  synchronized void enqueueBytes(byte[] bytes) {
+    queue.add(bytes);
+    queuedBytes += bytes.length + WRITE_OVERHEAD_BYTES;
     notifyAll();
   }
 

@@ -14,6 +14,9 @@ import org.slf4j.LoggerFactory;
 public final class AsyncStandardError {
   private static final int MAX_QUEUED_BYTES = 8 << 20;
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(1);
+  private static final byte[] OUT_OF_MEMORY_LINE =
+      "The node stops after a fatal error, and cannot log it: java.lang.OutOfMemoryError\n"
+          .getBytes(UTF_8);
 
   private static volatile @Nullable AsyncOutputStream installedStream;
 
@@ -26,6 +29,14 @@ public final class AsyncStandardError {
     installedStream = stream;
     System.setErr(new PrintStream(stream, /* autoFlush= */ false, UTF_8));
     Runtime.getRuntime().addShutdownHook(new Thread(AsyncStandardError::awaitDrained));
+  }
+
+  /** Queues a preallocated line, for a fatal error whose own line the heap has no space for. */
+  public static void reportOutOfMemory() {
+    AsyncOutputStream stream = installedStream;
+    if (stream != null) {
+      stream.enqueueBytes(OUT_OF_MEMORY_LINE);
+    }
   }
 
   /** Gives the queued lines a short time to be written, before the JVM ends. */
