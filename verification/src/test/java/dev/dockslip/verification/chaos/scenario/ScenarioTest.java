@@ -23,9 +23,9 @@ import org.junit.jupiter.api.condition.OS;
 
 @EnabledOnOs(OS.LINUX)
 class ScenarioTest {
-  /** A short run uses up to four cores for its checkpoints, and other tests run beside it. */
+  /** A short run mostly waits for elections and timers, so two fit on two cores. */
   private static final int CONCURRENT_RUN_COUNT =
-      Math.max(1, Runtime.getRuntime().availableProcessors() / 8);
+      Math.max(2, Runtime.getRuntime().availableProcessors() / 4);
 
   /** Leaves CPU time on two cores for Kafka and HTTP, or for calls with a timeout of 150 ms. */
   private static final int REDUCED_RATE = 200;
