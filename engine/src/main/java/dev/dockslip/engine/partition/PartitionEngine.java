@@ -278,6 +278,9 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
             task.run();
             post(
                 () -> {
+                  if (leadership != null) {
+                    leadership.getLeader().recordCheckpointWait(getCheckpointWaitNanos());
+                  }
                   rowsFullSinceNanos = null;
                   completion.run();
                 });

@@ -2,11 +2,9 @@ package dev.dockslip.verification.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dockslip.api.Context;
 import dev.dockslip.api.ValueState;
 import dev.dockslip.client.Outcome;
 import dev.dockslip.engine.NodeSettings;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.time.Instant;
@@ -14,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -60,15 +57,22 @@ class StateStoreStallTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CI-F6", message = "bytes in inboxes")
   void inputThatWaitsForCheckpointsIsNotSpilled() {
-    BiConsumer<Context, String> storingHandler = eventHandler;
+    assertThat(measureMaxInboxBytes(/* stateBytes= */ 500)).isLessThan(10_000);
+  }
+
+  @Test
+  void inputWithALargeResultIsSpilledWhileItWaitsForCheckpoints() {
+    assertThat(measureMaxInboxBytes(/* stateBytes= */ 4_000)).isGreaterThan(100_000);
+  }
+
+  private long measureMaxInboxBytes(int stateBytes) {
     eventHandler = (context, _) -> context.timers().set("check-in", Duration.ofSeconds(1));
     processEvent("timely", "arm");
-    eventHandler = storingHandler;
+    eventHandler = (context, _) -> context.state(TEXT).set(createRandomText(stateBytes));
     List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
     for (String key : createNames("other", 5_000)) {
-      outcomes.add(submitEvent(key, createRandomText(1_000)));
+      outcomes.add(submitEvent(key, createRandomText(100)));
     }
     outcomes.add(submitEvent("timely", "last"));
 
@@ -79,9 +83,9 @@ class StateStoreStallTest extends SimulatedScenario {
       maxBacklogBytes = Math.max(maxBacklogBytes, readPartitionStatus().backlogBytes());
     }
 
-    assertThat(maxBacklogBytes).as("bytes in inboxes").isLessThan(10_000);
     awaitProcessed(outcomes);
     assertEmits("timely", "timer check-in");
+    return maxBacklogBytes;
   }
 
   @Test
