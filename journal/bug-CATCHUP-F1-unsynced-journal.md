@@ -8,6 +8,6 @@ moved entries ended before it, so none of them counted. Earlier releases have th
 
 **Fix.** The installation waits until the journal is durable.
 
-**Test.** `MoveCatchUpTest.receiverThatCrashesBeforeItsJournalIsDurableGetsItAgain` fails without the fix. With it, the tester's script passed 3 of 3 runs.
+**Test.** `MoveCatchUpTest.receiverThatCrashesBeforeItsJournalIsDurableGetsItAgain` fails without the fix. With it, the tester's script passed 3 of 3 runs, and 3 of 3 more with their control for a second tester.
 
 **Cost.** A move can take one write of the log and one tick longer. It was not measured.
