@@ -1,6 +1,6 @@
-# CI-F7: a handler that filled the heap stopped its node, without a log line
+# CI-F7: a handler that filled the heap stopped its node, without a log line (open, apart from that line)
 
-**Found by** the lead developer. In one short `poison` scenario on two busy cores, a node exited with status 70 while it probably ran the
+**Found by** the developers. In one short `poison` scenario on two busy cores, a node exited with status 70 while it probably ran the
 handler that retains arrays of 64 KiB. It left no evidence, so we infer that the defect below was the cause.
 
 **Cause.** When the guard's thread gets too little CPU time, only `HeapReserve` stops such a handler. A freed reserve counted as exhaustion only
@@ -16,18 +16,18 @@ if the used bytes were within four reserves of the heap's size. After a full col
 The handler thus used up the freed memory, and the guard could take it back for a new reserve. The JVM then throws its error to whichever thread
 allocates next, and a thread of the node halts the process. Logging that error needs heap too.
 
-**Fix.**
-- A freed reserve also counts while the used bytes have stayed above five eighths of the heap since. In that range only a thread that has
+**Fix.** If a fatal error cannot be logged for lack of memory, the node writes a preallocated line of plain text.
+
+**Attempt, undone.** A freed reserve also counts while the used bytes have stayed above five eighths of the heap since. In that range only a thread that has
   allocated a sixteenth of the heap is stopped, and the guard waits 5 s before it restores the reserve.
-- If a fatal error cannot be logged for lack of memory, the node writes a preallocated line of plain text.
 
 **Rejected by reasoning.** Only lowering the threshold: a node with that much live data would never restore its reserve, and would keep stopping correct handlers.
 
-**Test.** `HeapReserveTest`. Its arrays of 256 and 350 KiB get the JVM's error without the fix.
+**Test.** `HeapReserveTest`. Its arrays of 350 KiB are the expected failure.
 
-On three nodes with two busy cores and the guard's thread at idle priority, we sent arrays of 350 KiB. Without the fix, the handler used up the freed
+On three nodes with two busy cores and the guard's thread at idle priority, we sent arrays of 350 KiB. Without the attempt, the handler used up the freed
 memory, and none of three runs paused the key for its memory: two had not paused it after 45 s, and one counted three lost leaders.
-With the fix, four of four paused it within 17 s. The exit itself did not recur in 12 runs without the fix, six of them with arrays of 64 KiB.
+With it, four of four paused it within 17 s. The exit itself did not recur in 12 runs without it, six of them with arrays of 64 KiB.
 
-**Cost and limit.** With five eighths of the heap live, a request for an array that does not fit can get other runs stopped for their garbage during 5 s, as in
-[OVERLOAD-F3](bug-OVERLOAD-F3-blamed-for-garbage.md). Virtual threads, and runs that each allocate under a sixteenth of the heap, keep the old threshold.
+**Why it was undone.** An oversized array frees the reserve too. An independent tester kept 332 of 512 MiB live, and sent one input that requested 1,000 MiB. With the attempt, 57 correct
+keys paused, 54 of them with an unknown call outcome (SPILL-F1). Without it, only the faulty key did. That is worse than the exit of one node, whose partitions fail over.

@@ -235,11 +235,7 @@ public final class Journal implements RowReader, RowWriter {
 
   /** Returns whether the open entry must be proposed before another step starts. */
   public boolean isEntryFull() {
-    return getOpenEntryBytes() >= limits.fullEntryBytes();
-  }
-
-  public long getOpenEntryBytes() {
-    return operations.getSize() + reservedBytes;
+    return operations.getSize() + reservedBytes >= limits.fullEntryBytes();
   }
 
   public boolean hasOpenEntry() {

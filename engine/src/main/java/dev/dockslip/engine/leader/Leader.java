@@ -332,17 +332,8 @@ public final class Leader {
   /** Records the result of a run, unless the run was abandoned. */
   public void completeRun(Execution run) {
     long runEndNanos = context.host().getNanoTime();
-    long entryBytes = journal.getOpenEntryBytes();
     recorder.recordResult(run);
-    runCosts.addRun(
-        runEndNanos - runStartNanos,
-        context.host().getNanoTime() - runEndNanos,
-        journal.getOpenEntryBytes() - entryBytes);
-  }
-
-  /** Reports that no run could start for {@code waitNanos}, because the rows were full. */
-  public void recordCheckpointWait(long waitNanos) {
-    runCosts.addCheckpointWait(waitNanos);
+    runCosts.addRun(runEndNanos - runStartNanos, context.host().getNanoTime() - runEndNanos);
   }
 
   /** Takes the result of a detached run, which is recorded in turn with other work. */

@@ -278,9 +278,6 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
             task.run();
             post(
                 () -> {
-                  if (leadership != null) {
-                    leadership.getLeader().recordCheckpointWait(getCheckpointWaitNanos());
-                  }
                   rowsFullSinceNanos = null;
                   completion.run();
                 });

@@ -22,20 +22,9 @@ class RunCostMeterTest {
     assertThat(meter.areHandlersSlow()).isFalse();
   }
 
-  @Test
-  void handlersAreNotSlowWhileCheckpointsTakeLonger() {
-    addRuns(100, /* handlerMicros= */ 300, /* recordingMicros= */ 150);
-    meter.addCheckpointWait(100_000_000);
-    assertThat(meter.areHandlersSlow()).isFalse();
-
-    addRuns(1000, /* handlerMicros= */ 300, /* recordingMicros= */ 150);
-
-    assertThat(meter.areHandlersSlow()).isTrue();
-  }
-
   private void addRuns(int runCount, long handlerMicros, long recordingMicros) {
     for (int index = 0; index < runCount; index++) {
-      meter.addRun(1000 * handlerMicros, 1000 * recordingMicros, /* runResultBytes= */ 200);
+      meter.addRun(1000 * handlerMicros, 1000 * recordingMicros);
     }
   }
 }

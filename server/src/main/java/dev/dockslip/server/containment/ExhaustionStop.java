@@ -26,9 +26,6 @@ final class ExhaustionStop {
       return;
     }
     boolean isLarge = allocatedBytes >= AllocationWindow.MIN_LIMIT_BYTES;
-    if (!isLarge && !HeapReserve.isHeapNearlyFull()) {
-      return; // An array that is too large for the heap also frees the reserve.
-    }
     long callbackId = guarded == null ? GuardedThread.NO_CALLBACK : guarded.getCallbackId();
     if (!getSelector(guarded, callbackId, isLarge).isStopPoint()) {
       return;

@@ -2,8 +2,6 @@ package dev.dockslip.server.containment;
 
 import java.lang.ref.SoftReference;
 import java.lang.ref.WeakReference;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Softly reachable memory, which the JVM frees instead of throwing its first {@link
@@ -14,19 +12,10 @@ public final class HeapReserve {
   /** At least eight of G1's regions. */
   static final int BYTE_COUNT = Math.clamp(HeapUsage.MAX_BYTES / 128, 8 << 20, 256 << 20);
 
-  /** How long a heap that may be fragmented keeps the freed memory for the runtime's threads. */
-  private static final long RESTORE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
-
   private static SoftReference<byte[]> reserve = new SoftReference<>(new byte[0]);
 
   /** Cleared together with {@link #reserve}, and read without a write to a timestamp. */
   private static volatile WeakReference<byte[]> probe = new WeakReference<>(reserve.get());
-
-  /** The latest {@link #probe} after whose clearing the heap was seen to have free regions. */
-  private static volatile @Nullable WeakReference<byte[]> dismissedProbe;
-
-  /** The last call of {@link #restoreIfFreed} that found the reserve, or restored it. */
-  private static long lastPresentNanos = System.nanoTime();
 
   private HeapReserve() {}
 
@@ -36,7 +25,7 @@ public final class HeapReserve {
   }
 
   static boolean isHeapExhausted() {
-    return probe.get() == null && (isHeapNearlyFull() || mayHeapBeFragmented());
+    return probe.get() == null && isHeapNearlyFull();
   }
 
   /**
@@ -52,37 +41,14 @@ public final class HeapReserve {
   /** Also counts as a use, which keeps the JVM from freeing the reserve early. */
   static void restoreIfFreed() {
     byte[] bytes = reserve.get();
-    long nowNanos = System.nanoTime();
-    if (bytes != null && bytes.length > 0) {
-      lastPresentNanos = nowNanos;
-    } else if (!isHeapNearlyFull()
-        && (!mayHeapBeFragmented() || nowNanos - lastPresentNanos >= RESTORE_DELAY_NANOS)) {
+    if ((bytes == null || bytes.length == 0) && !isHeapNearlyFull()) {
       bytes = new byte[BYTE_COUNT];
       reserve = new SoftReference<>(bytes);
       probe = new WeakReference<>(bytes);
-      lastPresentNanos = nowNanos;
     }
   }
 
-  static boolean isHeapNearlyFull() {
+  private static boolean isHeapNearlyFull() {
     return HeapUsage.getUsedBytes() > HeapUsage.MAX_BYTES - 4L * BYTE_COUNT;
-  }
-
-  /**
-   * Returns whether the reserve is freed, and the used bytes have stayed above {@link
-   * HeapUsage#CONTENDED_BYTES} since. They omit the end of each G1 region that no further array
-   * fits in, so arrays of just over a third of a region exhaust the heap at two thirds of its size.
-   */
-  @SuppressWarnings("ReferenceEquality")
-  private static boolean mayHeapBeFragmented() {
-    WeakReference<byte[]> currentProbe = probe;
-    if (currentProbe.get() != null || currentProbe == dismissedProbe) {
-      return false;
-    }
-    if (HeapUsage.getUsedBytes() <= HeapUsage.CONTENDED_BYTES) {
-      dismissedProbe = currentProbe;
-      return false;
-    }
-    return true;
   }
 }

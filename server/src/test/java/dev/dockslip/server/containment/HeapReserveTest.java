@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.server.cluster.ChildProcess;
 import dev.dockslip.server.cluster.JavaCommand;
 import dev.dockslip.server.logging.AsyncStandardError;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -16,8 +17,6 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each case fills the heap of its own JVM from one thread, without a {@link ResourceGuard}. */
 class HeapReserveTest {
@@ -38,25 +37,6 @@ class HeapReserveTest {
       System.gc();
       HeapReserve.restoreIfFreed();
       System.out.println("exhausted after the collection: " + HeapReserve.isHeapExhausted());
-    }
-  }
-
-  static final class RetainAfterOversizedArray {
-    private RetainAfterOversizedArray() {}
-
-    public static void main(String[] arguments) {
-      HeapReserve.restoreIfFreed();
-      try {
-        ARRAYS.add(new byte[Math.toIntExact(HeapUsage.MAX_BYTES)]);
-      } catch (OutOfMemoryError _) {
-        // The JVM has freed the reserve.
-      }
-      boolean wasExhausted = false;
-      while (ARRAYS.size() < HeapUsage.CRITICAL_BYTES >> 10) {
-        wasExhausted |= HeapReserve.isHeapExhausted();
-        ARRAYS.add(new byte[1 << 10]);
-      }
-      System.out.println("was exhausted: " + wasExhausted);
     }
   }
 
@@ -83,20 +63,22 @@ class HeapReserveTest {
     }
   }
 
-  /** Regions have 1 MiB, of which these arrays leave up to a third unused. */
-  @ParameterizedTest
-  @ValueSource(ints = {64, 128, 256, 350})
-  void exhaustionIsReportedBeforeTheJvmThrows(int arrayKibibytes) {
+  @Test
+  void exhaustionIsReportedBeforeTheJvmThrows() {
+    assertExhaustionIsReported(/* arrayKibibytes= */ 16);
+  }
+
+  /** Regions have 1 MiB, of which these arrays leave a third unused. */
+  @Test
+  @ExpectedFailure(bugs = "CI-F7", message = "OutOfMemoryError")
+  void exhaustionOfAFragmentedHeapIsReportedBeforeTheJvmThrows() {
+    assertExhaustionIsReported(/* arrayKibibytes= */ 350);
+  }
+
+  private void assertExhaustionIsReported(int arrayKibibytes) {
     assertThat(runMainClass(RetainUntilExhausted.class, "-Xmx256m", "" + arrayKibibytes))
         .content()
         .contains("exhausted after the collection: false");
-  }
-
-  @Test
-  void oversizedArrayIsNoExhaustion() {
-    assertThat(runMainClass(RetainAfterOversizedArray.class, "-Xmx256m"))
-        .content()
-        .contains("was exhausted: false");
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.api.ValueState;
 import dev.dockslip.client.Outcome;
 import dev.dockslip.engine.NodeSettings;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.time.Instant;
@@ -57,8 +58,11 @@ class StateStoreStallTest extends SimulatedScenario {
   }
 
   @Test
+  @ExpectedFailure(bugs = "CI-F6", message = "bytes in inboxes")
   void inputThatWaitsForCheckpointsIsNotSpilled() {
-    assertThat(measureMaxInboxBytes(/* stateBytes= */ 500)).isLessThan(10_000);
+    assertThat(measureMaxInboxBytes(/* stateBytes= */ 500))
+        .as("bytes in inboxes")
+        .isLessThan(10_000);
   }
 
   @Test
