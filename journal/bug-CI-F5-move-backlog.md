@@ -27,5 +27,7 @@ two cores and 9 of 9 on 2.5 cores each. The longest move in the logs that we rea
 An independent tester slowed a receiver's application of entries. A rebuild and a drain had not ended after 101 and 70 s; with the fix they took 22 and 4 s (one run each).
 That tester also found [CATCHUP-F1](bug-CATCHUP-F1-unsynced-journal.md) and [F2](bug-CATCHUP-F2-slow-journal-sync.md) in the snapshots that young clusters now use.
 
+**Later runs.** `ScenarioTest` passed with its schedule unchanged. So did one more run without the fix, which shows that the failure is rare on 32 idle cores.
+
 **Cost.** A move in a young cluster reads the leader's rows as well as its log. Rebuilding an idle partition with 280 MB of input took 35 s instead of 20 s, both with a dead-node timeout of 15 s (one run each). A rebuild can now end on a node that lacks the CPU time for it; `status`
 then shows that replica as out of sync. A drain of a live node still waits until the receiver has applied its backlog.

@@ -12,7 +12,7 @@ looks slow too. Each input is then written, read and deleted again, and the chec
 1. Handlers did not count as slow while their partition had waited longer for checkpoints than for them. The inboxes stayed nearly empty, and the rate rose to about
    400 events/s, but the five runs whose results we read still failed. For large results, a spill is also what keeps timers on time.
 2. `324c9a78` therefore exempted results that average 2 KiB. With results of 1,500 bytes and a slow state disk, an independent tester's timers behind a queued input were then
-   7 to 16 s late instead of 4 to 6 s (SPILL-F2). A late timer is worse than a low throughput. The scenarios' results have about 500 bytes, but a threshold taken from that would only fit the test.
+   9.6 to 16.4 s late instead of 3.6 to 6.8 s on one node, and 4.6 to 6.0 s instead of 2.6 to 3.4 s on three (SPILL-F2). A late timer is worse than a low throughput. The scenarios' results have about 500 bytes, but a threshold taken from that would only fit the test.
 
 **Wrong turn.** We then halved the number of scenarios that `ScenarioTest` runs at a time, since it must assert no speed. An independent check disagreed: the previous
 release passes that schedule, so the change hid a regression. The schedule is restored.

@@ -13,3 +13,5 @@ interrupted after storing an epoch, the next one moved to the topic's new end an
 `repeatedFirstRunAdoptsTheLeaderEpochOfItsNewStartOffset`. The tester's case and its control apply 3 of 3 events.
 
 **Cost.** None.
+
+**Verdict.** A second independent tester confirmed the fix on real processes, with further faults, and found no record lost, repeated or skipped.

@@ -16,3 +16,5 @@ while a backend of the paused writer is still active.
 
 **Cost and limits.** A superseded instance inserts one batch in vain. A paused transaction stays open, and holds back vacuuming.
 A copy of the writer whose inserts lock rows needs `transaction_timeout`.
+
+**Verdict.** A second independent tester confirmed the fix on real processes, with further faults, and found no record lost, repeated or skipped.

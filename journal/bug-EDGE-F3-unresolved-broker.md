@@ -14,3 +14,5 @@ consumer has passed records that were not submitted.
 tester's case and its control write 200 of 200 records.
 
 **Cost and limits.** A process still exits if no host resolves at its start, where a wrong name is the likelier cause.
+
+**Verdict.** A second independent tester confirmed the fix on real processes, with further faults, and found no record lost, repeated or skipped.

@@ -12,3 +12,5 @@ Two later seeds were of other kinds:
 - 1325846 was [SIM-F1](bug-SIM-F1-removed-controller.md).
 - 1322350 paused a key for a handler timeout that the simulator had not recorded. The run had in fact been detached for 94 ms, with a timeout of 50 ms. Its result arrived just
   before the leader's check, and the simulator records only runs that it has not yet completed. So the pause was right. The checker is unchanged.
+
+Of the seeds 1,400,001 to 1,406,000 of `9e8e7b9a`, only 1402132 failed. Two calls reached their deadline early in a run with four clock jumps, as in the table's second row.
