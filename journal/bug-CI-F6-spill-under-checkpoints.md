@@ -19,5 +19,9 @@ release passes that schedule, so the change hid a regression. The schedule is re
 
 **Test.** `StateStoreStallTest.inputThatWaitsForCheckpointsIsNotSpilled` is the expected failure.
 
+**On 32 cores.** One of two full runs of the final code failed: `hot-key` ran at about 500 of its 1,000 events/s from the start, without an unplanned election, and its `fill` load
+timed out. `ScenarioTest` took 261 s instead of 148 s. The inboxes were not involved, and the limit was not traced further. `.ci/run` ran the benchmarks' clusters at the same time, on the cores that `ScenarioTest`
+counts as its own. It now runs one module at a time, as `bin/test` does. That lowers the machine's load, and does not fix the lower throughput.
+
 **Two cores.** `ScenarioTest` does not pass on them. Alone on two cores of a busy machine, 14 of 16 scenarios passed.
 In `clock`, a restarted node needed over 90 s to apply its backlog. In `poison`, a node exited ([CI-F7](bug-CI-F7-fragmented-heap.md)).
