@@ -2,7 +2,7 @@ package dev.dockslip.engine;
 
 import dev.dockslip.api.Application;
 import dev.dockslip.engine.control.ControlPlane;
-import dev.dockslip.engine.leader.Caller;
+import dev.dockslip.engine.processor.Caller;
 import dev.dockslip.protocol.MalformedDataException;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Frame;

@@ -1,7 +1,7 @@
 package dev.dockslip.engine;
 
-import dev.dockslip.engine.leader.ReadResponses;
-import dev.dockslip.engine.leader.Session;
+import dev.dockslip.engine.input.Session;
+import dev.dockslip.engine.processor.ReadResponses;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.FrameCodec;
 import dev.dockslip.protocol.transport.Connection;

@@ -1,8 +1,8 @@
 package dev.dockslip.engine;
 
-import dev.dockslip.engine.leader.Caller;
 import dev.dockslip.engine.partition.LoadSampler;
 import dev.dockslip.engine.partition.Partition;
+import dev.dockslip.engine.processor.Caller;
 import dev.dockslip.engine.replication.GroupProgress;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.ErrorCode;

@@ -2,10 +2,10 @@ package dev.dockslip.engine;
 
 import dev.dockslip.engine.call.CallScheduler;
 import dev.dockslip.engine.control.ControlPlane;
-import dev.dockslip.engine.leader.Caller;
-import dev.dockslip.engine.leader.OutboxRoute;
-import dev.dockslip.engine.leader.Session;
+import dev.dockslip.engine.input.Session;
+import dev.dockslip.engine.message.OutboxRoute;
 import dev.dockslip.engine.partition.Partition;
+import dev.dockslip.engine.processor.Caller;
 import dev.dockslip.engine.replication.ReplicationHost;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.FrameCodec;

@@ -1,6 +1,6 @@
 package dev.dockslip.testkit;
 
-import dev.dockslip.engine.leader.RecordParser;
+import dev.dockslip.engine.history.RecordParser;
 import dev.dockslip.raft.Entry;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package dev.dockslip.testkit;
 
+import dev.dockslip.engine.history.WholeLogReader;
 import dev.dockslip.engine.journal.KeyId;
-import dev.dockslip.engine.leader.WholeLogReader;
 import dev.dockslip.engine.replay.Aspect;
 import dev.dockslip.protocol.message.JournalRecord;
 import dev.dockslip.protocol.message.Request;

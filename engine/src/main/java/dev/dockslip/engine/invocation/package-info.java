@@ -1,4 +1,4 @@
-/** One run of a handler: the context that it sees, and the effects that it collects. */
+/** One run of a handler: its start, the context that it sees, and the record of its effects. */
 @NullMarked
 package dev.dockslip.engine.invocation;
 

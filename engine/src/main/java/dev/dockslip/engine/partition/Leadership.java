@@ -3,16 +3,16 @@ package dev.dockslip.engine.partition;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.engine.call.PendingCall;
+import dev.dockslip.engine.history.LogScan;
 import dev.dockslip.engine.journal.Journal;
-import dev.dockslip.engine.leader.Caller;
-import dev.dockslip.engine.leader.Leader;
-import dev.dockslip.engine.leader.LeaderHost;
-import dev.dockslip.engine.leader.LogScan;
-import dev.dockslip.engine.leader.ReadResponses;
 import dev.dockslip.engine.limit.MemoryAccount;
 import dev.dockslip.engine.limit.MemoryUse;
 import dev.dockslip.engine.limit.PartitionShortage;
 import dev.dockslip.engine.metrics.EngineMetrics;
+import dev.dockslip.engine.processor.Caller;
+import dev.dockslip.engine.processor.LeaderHost;
+import dev.dockslip.engine.processor.PartitionProcessor;
+import dev.dockslip.engine.processor.ReadResponses;
 import dev.dockslip.engine.replication.ClockBounds;
 import dev.dockslip.engine.spi.OptionalTask;
 import dev.dockslip.protocol.Placement;
@@ -38,7 +38,7 @@ final class Leadership implements LeaderHost {
   private final List<MemoryAccount> accounts = new ArrayList<>();
   private final MemoryAccount responseMemory;
   private final SynchronizedRows synchronizedRows;
-  private final Leader leader;
+  private final PartitionProcessor leader;
   private final CallDrain callDrain;
 
   /** The sender of each outbox's latest batch, by its request id, which names the outbox. */
@@ -78,7 +78,7 @@ final class Leadership implements LeaderHost {
     synchronizedRows =
         new SynchronizedRows(engine, journal, services.environment().fatalErrorHandler());
     leader =
-        new Leader(
+        new PartitionProcessor(
             partition.getId(),
             getPlacement(),
             services.settings(),
@@ -87,7 +87,7 @@ final class Leadership implements LeaderHost {
             journal);
   }
 
-  Leader getLeader() {
+  PartitionProcessor getLeader() {
     return leader;
   }
 

@@ -1,7 +1,7 @@
 package dev.dockslip.engine.partition;
 
-import dev.dockslip.engine.leader.Caller;
-import dev.dockslip.engine.leader.LogScan;
+import dev.dockslip.engine.history.LogScan;
+import dev.dockslip.engine.processor.Caller;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.storage.log.LogWindow;

@@ -1,11 +1,11 @@
 package dev.dockslip.engine.partition;
 
-import dev.dockslip.engine.leader.Caller;
-import dev.dockslip.engine.leader.LeaderHost;
-import dev.dockslip.engine.leader.OutboxRoute;
 import dev.dockslip.engine.limit.MemoryAccount;
 import dev.dockslip.engine.limit.MemoryUse;
 import dev.dockslip.engine.limit.PartitionShortage;
+import dev.dockslip.engine.message.OutboxRoute;
+import dev.dockslip.engine.processor.Caller;
+import dev.dockslip.engine.processor.LeaderHost;
 import dev.dockslip.engine.replication.ClockBounds;
 import dev.dockslip.engine.replication.Replica;
 import dev.dockslip.engine.replication.ReplicaListener;

@@ -2,9 +2,9 @@ package dev.dockslip.engine.partition;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.dockslip.engine.leader.Caller;
-import dev.dockslip.engine.leader.Execution;
-import dev.dockslip.engine.leader.Leader;
+import dev.dockslip.engine.invocation.Execution;
+import dev.dockslip.engine.processor.Caller;
+import dev.dockslip.engine.processor.PartitionProcessor;
 import dev.dockslip.engine.replication.Replica;
 import dev.dockslip.engine.spi.HandlerRun;
 import dev.dockslip.engine.spi.PartitionWorker;
@@ -77,7 +77,7 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
     wakeAction.run();
   }
 
-  void postToLeader(Consumer<Leader> task) {
+  void postToLeader(Consumer<PartitionProcessor> task) {
     post(
         () -> {
           if (leadership != null) {
@@ -327,7 +327,7 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
     isInRound = false;
     boolean hasWork = !mailbox.isEmpty();
     if (leadership != null) {
-      Leader leader = leadership.getLeader();
+      PartitionProcessor leader = leadership.getLeader();
       leader.proposeEntry();
       leaderQueuedBytes = leader.getQueuedInputBytes();
       hasWork |= leader.hasWork() && !getRows().isFull();

@@ -2,6 +2,7 @@ package dev.dockslip.engine.replay;
 
 import dev.dockslip.api.Application;
 import dev.dockslip.api.codec.VersionedCodec;
+import dev.dockslip.engine.history.StoredRecord;
 import dev.dockslip.engine.invocation.AsyncCallId;
 import dev.dockslip.engine.invocation.CallRequest;
 import dev.dockslip.engine.invocation.Effects;
@@ -13,7 +14,6 @@ import dev.dockslip.engine.invocation.RunResult;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.RowChange;
 import dev.dockslip.engine.journal.Table;
-import dev.dockslip.engine.leader.StoredRecord;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.message.JournalRecord;
 import dev.dockslip.protocol.message.Response;

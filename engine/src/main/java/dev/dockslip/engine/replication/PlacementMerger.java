@@ -14,7 +14,7 @@ import java.util.function.UnaryOperator;
  * versions again, so a higher version need not contain the moves of a lower one.
  *
  * <p>Within one history, the result is always the offered placement. See
- * journal/bug-CORE-F8-placement-histories.md.
+ * journal/bugs/CORE-F8-placement-histories.md.
  */
 final class PlacementMerger {
   /** A merged version exceeds those that a controller commits before the merge reaches it. */

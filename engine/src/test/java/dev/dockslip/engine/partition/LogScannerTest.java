@@ -2,9 +2,9 @@ package dev.dockslip.engine.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dockslip.engine.leader.Caller;
-import dev.dockslip.engine.leader.LogScan;
-import dev.dockslip.engine.leader.Session;
+import dev.dockslip.engine.history.LogScan;
+import dev.dockslip.engine.input.Session;
+import dev.dockslip.engine.processor.Caller;
 import dev.dockslip.engine.spi.WorkerScheduler;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.transport.EventLoop;

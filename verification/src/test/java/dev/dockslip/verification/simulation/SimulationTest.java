@@ -18,7 +18,7 @@ final class SimulationTest {
 
   /**
    * Seeds that once had a violation. Their runs have changed since, so DiskLossTest and
-   * DataLossFaultsTest script those bugs. See journal/bug-D4-loosened-tests.md.
+   * DataLossFaultsTest script those bugs. See journal/bugs/D4-loosened-tests.md.
    */
   private static final long[] REGRESSION_SEEDS = {1_014_597, 1_044_527, 1_099_884};
 

@@ -2,7 +2,7 @@ package dev.dockslip.verification.chaos.fault;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.dockslip.engine.leader.Leader;
+import dev.dockslip.engine.processor.PartitionProcessor;
 import dev.dockslip.server.cluster.LocalNode;
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,12 +14,14 @@ import java.util.regex.Pattern;
 /**
  * The memory of a node's process after a full garbage collection.
  *
- * @param leaderCount the reachable instances of {@link Leader}, each of which retains a term's rows
+ * @param leaderCount the reachable instances of {@link PartitionProcessor}, each of which retains a
+ *     term's rows
  */
 public record MemorySample(long liveHeapBytes, long directBytes, long leaderCount) {
   private static final Pattern HEAP_BYTES = Pattern.compile("(?m)^Total +\\d+ +(\\d+)");
   private static final Pattern LEADER_COUNT =
-      Pattern.compile("(?m)(\\d+) +\\d+ +" + Pattern.quote(Leader.class.getName()) + "$");
+      Pattern.compile(
+          "(?m)(\\d+) +\\d+ +" + Pattern.quote(PartitionProcessor.class.getName()) + "$");
   private static final Pattern DIRECT_BYTES =
       Pattern.compile("jvm_buffer_memory_used_bytes\\{.*id=\"direct\".*} (\\S+)");
 

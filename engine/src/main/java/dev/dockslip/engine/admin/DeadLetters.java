@@ -1,0 +1,145 @@
+package dev.dockslip.engine.admin;
+
+import dev.dockslip.api.DeadLetter;
+import dev.dockslip.api.Output;
+import dev.dockslip.engine.input.ProducerRow;
+import dev.dockslip.engine.input.Session;
+import dev.dockslip.engine.invocation.Invocation;
+import dev.dockslip.engine.invocation.Trigger;
+import dev.dockslip.engine.journal.Journal;
+import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.engine.journal.Table;
+import dev.dockslip.engine.output.EmitStream;
+import dev.dockslip.engine.output.Streams;
+import dev.dockslip.engine.processor.RequestException;
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.message.Emit;
+import dev.dockslip.protocol.message.ErrorCode;
+import dev.dockslip.protocol.message.InputResult;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Failed invocations, kept whole so that a redrive reuses their ids and call results. */
+public final class DeadLetters {
+  private final Journal journal;
+  private final Streams streams;
+
+  public DeadLetters(Journal journal, Streams streams) {
+    this.journal = journal;
+    this.streams = streams;
+  }
+
+  public void add(KeyId keyId, Invocation invocation, String error) {
+    EmitStream output = streams.getOutput(Output.DEAD_LETTERS.name());
+    int version = (int) output.getLastSequence() & Integer.MAX_VALUE;
+    journal.putBacklog(
+        createKey(keyId, invocation.id()),
+        invocation.withFailureCount(version).writeRowTo(new ByteWriter().writeString(error)),
+        keyId);
+    Trigger trigger = invocation.trigger();
+    List<String> callIds =
+        invocation.calls().stream().map(call -> call.request().callId()).toList();
+    DeadLetter letter =
+        new DeadLetter(
+            keyId.getKeyType(),
+            keyId.getKey(),
+            invocation.id(),
+            trigger.describe(),
+            trigger.payload(),
+            error,
+            callIds);
+    output.append(
+        keyId,
+        new Emit(
+            keyId.getKeyType(),
+            keyId.getKey(),
+            invocation.id(),
+            Output.DEAD_LETTERS.codec().encode(letter),
+            trigger.traceContext()));
+  }
+
+  /**
+   * Returns a number that changes when the letter fails again. The row holds it in place of the
+   * failure count, which a redrive resets.
+   */
+  long getVersion(KeyId keyId, long invocationId) {
+    return decodeInvocation(getRow(keyId, invocationId)).failureCount();
+  }
+
+  Invocation remove(KeyId keyId, long invocationId) {
+    Invocation invocation = decodeInvocation(getRow(keyId, invocationId));
+    journal.removeBacklog(createKey(keyId, invocationId));
+    return invocation;
+  }
+
+  private byte[] getRow(KeyId keyId, long invocationId) {
+    byte[] row = journal.get(createKey(keyId, invocationId));
+    if (row == null) {
+      throw new RequestException(
+          ErrorCode.CONFLICT,
+          "key " + keyId + " has no dead letter with invocation id " + invocationId);
+    }
+    return row;
+  }
+
+  private static Invocation decodeInvocation(byte[] row) {
+    ByteReader reader = new ByteReader(row);
+    reader.skip(reader.readVarintAsInt());
+    return Invocation.readRowFrom(reader);
+  }
+
+  /**
+   * Deletes a page of the letters up to the cursor's invocation id, and returns the next page's
+   * cursor or null. An empty {@code keyType} or {@code errorText} matches every letter.
+   */
+  @Nullable PurgeCursor discardLetters(
+      String keyType, String errorText, PurgeCursor cursor, PurgePage page) {
+    PurgePage.Slice slice = page.readRows(Table.DEAD_LETTER, cursor.position());
+    for (PurgePage.Row row : slice.rows()) {
+      Response.FailedInvocation letter = describeRow(row.key(), row.value());
+      if (letter.invocationId() <= cursor.bound()
+          && (keyType.isEmpty() || letter.keyType().equals(keyType))
+          && letter.error().contains(errorText)) {
+        journal.removeBacklog(row.key());
+        page.countDeleted(1);
+      }
+    }
+    return slice.nextPosition() == null ? null : cursor.withPosition(slice.nextPosition());
+  }
+
+  /** Selects the inputs of {@code request} from one page of the letters. */
+  public static Response.FailedInputs listFailedInputs(
+      Request.ListFailedInputs request, Session session, PurgePage page) {
+    String producerId = ProducerRow.createId(request.producer(), session);
+    PurgePage.Slice slice = page.readRows(Table.DEAD_LETTER, request.pageToken());
+    List<InputResult> results = new ArrayList<>();
+    for (PurgePage.Row row : slice.rows()) {
+      ByteReader reader = new ByteReader(row.value());
+      byte[] error = reader.readBytes();
+      if (Invocation.readRowFrom(reader).trigger() instanceof Trigger.Event event
+          && event.producerId().equals(producerId)
+          && event.position() >= request.firstPosition()
+          && event.position() <= request.lastPosition()) {
+        results.add(new InputResult(event.position(), InputResult.Status.FAILED, error));
+      }
+    }
+    return new Response.FailedInputs(
+        results, slice.nextPosition() == null ? new byte[0] : slice.nextPosition());
+  }
+
+  /** Summarizes a {@link Table#DEAD_LETTER} row. */
+  public static Response.FailedInvocation describeRow(byte[] key, byte[] value) {
+    ByteReader fields = Table.readFields(key);
+    KeyId keyId = KeyId.readFrom(fields);
+    return new Response.FailedInvocation(
+        keyId.getKeyType(), keyId.getKey(), fields.readLong(), new ByteReader(value).readString());
+  }
+
+  private static byte[] createKey(KeyId keyId, long invocationId) {
+    return Table.DEAD_LETTER.startKey(keyId).writeLong(invocationId).toByteArray();
+  }
+}

@@ -1,0 +1,148 @@
+package dev.dockslip.engine.admin;
+
+import dev.dockslip.engine.call.CallResults;
+import dev.dockslip.engine.history.StoredRecord;
+import dev.dockslip.engine.input.IdempotencyTable;
+import dev.dockslip.engine.invocation.Execution;
+import dev.dockslip.engine.invocation.Invocation;
+import dev.dockslip.engine.invocation.InvocationRecorder;
+import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.engine.key.KeyRow;
+import dev.dockslip.engine.key.KeyStore;
+import dev.dockslip.engine.processor.RequestException;
+import dev.dockslip.engine.scheduler.RunnableKeys;
+import dev.dockslip.protocol.message.ErrorCode;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response.CommandResult;
+
+/** Carries out operators' commands on keys. They commit like any other write. */
+public final class KeyCommands {
+  private final KeyStore keys;
+  private final RunnableKeys runQueue;
+  private final InvocationRecorder recorder;
+  private final CallResults callResults;
+  private final DeadLetters deadLetters;
+  private final IdempotencyTable idempotencyKeys;
+
+  public KeyCommands(
+      KeyStore keys,
+      RunnableKeys runQueue,
+      InvocationRecorder recorder,
+      CallResults callResults,
+      DeadLetters deadLetters,
+      IdempotencyTable idempotencyKeys) {
+    this.keys = keys;
+    this.runQueue = runQueue;
+    this.recorder = recorder;
+    this.callResults = callResults;
+    this.deadLetters = deadLetters;
+    this.idempotencyKeys = idempotencyKeys;
+  }
+
+  static long checkCommandId(long commandId) {
+    if (commandId <= 0) {
+      throw new RequestException(
+          ErrorCode.INVALID_REQUEST, "commandId " + commandId + " is not positive");
+    }
+    return commandId;
+  }
+
+  public CommandResult controlKey(KeyId keyId, Request.ControlKey request) {
+    checkCommandId(request.commandId());
+    KeyRow row = keys.load(keyId);
+    boolean isForLetter =
+        request.action() == Request.KeyAction.REDRIVE
+            || request.action() == Request.KeyAction.DISCARD;
+    if (isForLetter && idempotencyKeys.hasLetterCommand(keyId, request.commandId())) {
+      return CommandResult.APPLIED;
+    }
+    long version =
+        isForLetter
+            ? deadLetters.getVersion(keyId, request.invocationId())
+            : idempotencyKeys.findLastCommandId(row);
+    if (!isForLetter && version == request.commandId()) {
+      return CommandResult.APPLIED;
+    }
+    if (version != request.expectedVersion()) {
+      return new CommandResult(/* applied= */ false, version);
+    }
+    switch (request.action()) {
+      case PAUSE -> pauseKey(row);
+      case RETRY -> retryKey(row);
+      case SKIP -> skipInvocation(row, request.invocationId());
+      case REDRIVE -> redriveDeadLetter(row, request.invocationId());
+      case DISCARD -> deadLetters.remove(keyId, request.invocationId());
+    }
+    if (isForLetter) {
+      idempotencyKeys.putLetterCommand(keyId, request.commandId());
+    } else {
+      idempotencyKeys.putLastCommandId(keyId, request.commandId());
+    }
+    return CommandResult.APPLIED;
+  }
+
+  private void pauseKey(KeyRow row) {
+    row.isSuspended = true;
+    row.isPausedByOperator = true;
+    keys.save(row);
+  }
+
+  private void retryKey(KeyRow row) {
+    if (row.expiredCallCount > 0) {
+      throw new RequestException(
+          ErrorCode.CONFLICT,
+          "key "
+              + row.id
+              + " has a call that is stopped or past its deadline; resolve the call first");
+    }
+    if (row.hasOpenInvocation) {
+      keys.putOpenInvocation(row, keys.getOpenInvocation(row).withFailureCount(0));
+    }
+    row.isSuspended = false;
+    row.isPausedByOperator = false;
+    row.error = "";
+    runQueue.cancelBackoff(row.id);
+    keys.save(row);
+  }
+
+  private void skipInvocation(KeyRow row, long invocationId) {
+    Invocation invocation = row.hasOpenInvocation ? keys.getOpenInvocation(row) : null;
+    if (invocation == null || invocation.id() != invocationId) {
+      throw new RequestException(
+          ErrorCode.CONFLICT,
+          "invocation " + invocationId + " is not the open invocation of key " + row.id);
+    }
+    if (row.isWaitingForCall) {
+      throw new RequestException(
+          ErrorCode.CONFLICT,
+          "invocation "
+              + invocationId
+              + " of key "
+              + row.id
+              + " waits for a call that may have taken effect; it needs a result first, so stop and resolve the call");
+    }
+    runQueue.cancelRun(row.id);
+    if (!row.isSuspended || row.isPausedByOperator) {
+      // A failure that pauses the key has already chosen the version of the next run.
+      invocation = invocation.withFailedVersion(invocation.pin().version());
+    }
+    String error = row.describeError();
+    row.isSuspended = false;
+    row.isPausedByOperator = false;
+    if (row.expiredCallCount > 0) {
+      row.error = callResults.describeFirstUnresolvedCall(row);
+    }
+    recorder.recordFailure(
+        row,
+        invocation,
+        Execution.Source.OPEN_INVOCATION,
+        StoredRecord.SKIP_PREFIX + (error.isEmpty() ? "" : ": " + error));
+  }
+
+  private void redriveDeadLetter(KeyRow row, long invocationId) {
+    Invocation invocation = deadLetters.remove(row.id, invocationId).toRedriven();
+    keys.appendUnqueuedInput(row, invocation);
+    keys.save(row);
+    recorder.reportRedriven(row.id, invocation);
+  }
+}

@@ -1,0 +1,45 @@
+package dev.dockslip.engine.admin;
+
+import dev.dockslip.engine.journal.RowWriter;
+import dev.dockslip.engine.processor.RequestException;
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.MalformedDataException;
+import dev.dockslip.protocol.message.ErrorCode;
+import dev.dockslip.protocol.message.Request;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The progress of a {@link Request.Purge}, which the client carries as a page token. The first
+ * request only fixes the {@code bound}, so no delayed attempt deletes what has arrived since.
+ *
+ * @param bound the last sequence or id to delete
+ * @param state the version of an inbox's key, the phase of a key type's purge, or 0
+ * @param position where in its table the next page starts, or empty
+ */
+record PurgeCursor(long bound, long state, byte[] position) {
+  static PurgeCursor create(long bound, long state) {
+    return new PurgeCursor(bound, state, RowWriter.EMPTY_VALUE);
+  }
+
+  /** Returns null for the first request. */
+  static @Nullable PurgeCursor readFrom(Request.Purge request) {
+    ByteReader reader = new ByteReader(request.pageToken());
+    try {
+      return reader.hasRemaining()
+          ? new PurgeCursor(reader.readLong(), reader.readLong(), reader.readBytes())
+          : null;
+    } catch (MalformedDataException exception) {
+      throw new RequestException(
+          ErrorCode.INVALID_REQUEST, "pageToken is malformed: " + exception.getMessage());
+    }
+  }
+
+  PurgeCursor withPosition(byte[] newPosition) {
+    return new PurgeCursor(bound, state, newPosition);
+  }
+
+  byte[] encode() {
+    return new ByteWriter().writeLong(bound).writeLong(state).writeBytes(position).toByteArray();
+  }
+}

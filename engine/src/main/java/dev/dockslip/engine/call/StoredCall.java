@@ -1,0 +1,232 @@
+package dev.dockslip.engine.call;
+
+import dev.dockslip.engine.invocation.CallRequest;
+import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.engine.journal.Table;
+import dev.dockslip.engine.timer.TimeIndex;
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.TraceContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A committed request without a result.
+ *
+ * @param isAsync whether the result goes to the key's inbox, and not to its open invocation
+ * @param deadline epoch milliseconds after which no node sends it
+ * @param startTime when its intent was recorded
+ * @param waitEndTime when the handler's bounded wait for it ends, or {@link TimeIndex#NO_TIME}
+ * @param stopTime if an operator has stopped it, when to check that its attempts have ended, and
+ *     otherwise {@link TimeIndex#NO_TIME}
+ * @param mayHaveLostAttempt whether its invocation precedes a recovery, whose lost history may have
+ *     sent the same call
+ */
+public record StoredCall(
+    KeyId keyId,
+    CallRequest request,
+    boolean isAsync,
+    long deadline,
+    @Nullable TraceContext traceContext,
+    long startTime,
+    long waitEndTime,
+    long stopTime,
+    Attempts attempts,
+    CallOrigin origin,
+    boolean mayHaveLostAttempt) {
+
+  /** The {@code startTime} of a row of format 1, which ends after its trace context. */
+  public static final long UNKNOWN_START_TIME = 0;
+
+  /**
+   * The attempts that have started, and why the last finished one had no definite result.
+   *
+   * @param retryTime the epoch milliseconds until which the service has asked to wait, or 0
+   * @param refusalWait set if the call was evicted while its refusal did not count yet
+   */
+  record Attempts(long count, String lastError, long retryTime, @Nullable RefusalWait refusalWait) {
+    static final Attempts NONE = new Attempts(0, "");
+
+    private static final int MAX_ERROR_LENGTH = 500;
+
+    Attempts(long count, String lastError) {
+      this(count, lastError, 0, null);
+    }
+
+    Attempts {
+      lastError =
+          lastError.length() > MAX_ERROR_LENGTH
+              ? lastError.substring(0, MAX_ERROR_LENGTH)
+              : lastError;
+    }
+
+    Attempts withRefusalWait(@Nullable RefusalWait newWait) {
+      return new Attempts(count, lastError, retryTime, newWait);
+    }
+  }
+
+  public static StoredCall readFrom(ByteReader reader) {
+    KeyId keyId = KeyId.readFrom(reader);
+    CallRequest request = CallRequest.readFrom(reader);
+    boolean isAsync = reader.readBoolean();
+    long deadline = reader.readVarint();
+    TraceContext traceContext = TraceContext.readNullable(reader);
+    long startTime = reader.hasRemaining() ? reader.readVarint() : UNKNOWN_START_TIME;
+    long waitEndTime = readOptionalTime(reader);
+    long stopTime = readOptionalTime(reader);
+    Attempts attempts =
+        reader.hasRemaining()
+            ? new Attempts(reader.readVarint(), reader.readString())
+            : Attempts.NONE;
+    CallOrigin origin = reader.hasRemaining() ? CallOrigin.readFrom(reader) : CallOrigin.UNKNOWN;
+    if (reader.hasRemaining()) {
+      attempts = new Attempts(attempts.count(), attempts.lastError(), reader.readVarint(), null);
+    }
+    boolean mayHaveLostAttempt = reader.hasRemaining() && reader.readBoolean();
+    if (reader.hasRemaining()) {
+      attempts = attempts.withRefusalWait(RefusalWait.readFrom(reader));
+    }
+    return new StoredCall(
+        keyId,
+        request,
+        isAsync,
+        deadline,
+        traceContext,
+        startTime,
+        waitEndTime,
+        stopTime,
+        attempts,
+        origin,
+        mayHaveLostAttempt);
+  }
+
+  ByteWriter writeTo(ByteWriter writer) {
+    request.writeTo(keyId.writeTo(writer));
+    TraceContext.writeNullable(traceContext, writer.writeBoolean(isAsync).writeVarint(deadline));
+    writer.writeVarint(startTime);
+    writeOptionalTime(waitEndTime, writer);
+    writeOptionalTime(stopTime, writer);
+    origin.writeTo(writer.writeVarint(attempts.count()).writeString(attempts.lastError()));
+    RefusalWait refusalWait = attempts.refusalWait();
+    if (attempts.retryTime() != 0 || mayHaveLostAttempt || refusalWait != null) {
+      writer.writeVarint(attempts.retryTime()).writeBoolean(mayHaveLostAttempt);
+    }
+    return refusalWait == null ? writer : refusalWait.writeTo(writer);
+  }
+
+  public boolean hasOrigin() {
+    return !origin.equals(CallOrigin.UNKNOWN);
+  }
+
+  boolean isStopped() {
+    return stopTime != TimeIndex.NO_TIME;
+  }
+
+  /** Returns the time of its {@link Table#CALL_TIMEOUT} row, or {@link TimeIndex#NO_TIME}. */
+  long getTimeoutTime() {
+    return Math.min(waitEndTime, stopTime);
+  }
+
+  String describe() {
+    return "call '%s' to service '%s' with id %s"
+        .formatted(request.name(), request.service(), request.callId());
+  }
+
+  StoredCall withDeadline(long newDeadline) {
+    return new StoredCall(
+        keyId,
+        request,
+        isAsync,
+        newDeadline,
+        traceContext,
+        startTime,
+        waitEndTime,
+        stopTime,
+        attempts,
+        origin,
+        mayHaveLostAttempt);
+  }
+
+  StoredCall withStartTime(long newStartTime) {
+    return new StoredCall(
+        keyId,
+        request,
+        isAsync,
+        deadline,
+        traceContext,
+        newStartTime,
+        waitEndTime,
+        stopTime,
+        attempts,
+        origin,
+        mayHaveLostAttempt);
+  }
+
+  StoredCall withStopTime(long newStopTime) {
+    return new StoredCall(
+        keyId,
+        request,
+        isAsync,
+        deadline,
+        traceContext,
+        startTime,
+        waitEndTime,
+        newStopTime,
+        attempts,
+        origin,
+        mayHaveLostAttempt);
+  }
+
+  StoredCall withAttempts(Attempts newAttempts) {
+    return new StoredCall(
+        keyId,
+        request,
+        isAsync,
+        deadline,
+        traceContext,
+        startTime,
+        waitEndTime,
+        stopTime,
+        newAttempts,
+        origin,
+        mayHaveLostAttempt);
+  }
+
+  StoredCall withOrigin(CallOrigin newOrigin) {
+    return new StoredCall(
+        keyId,
+        request,
+        isAsync,
+        deadline,
+        traceContext,
+        startTime,
+        waitEndTime,
+        stopTime,
+        attempts,
+        newOrigin,
+        mayHaveLostAttempt);
+  }
+
+  StoredCall toAsync() {
+    return new StoredCall(
+        keyId,
+        request,
+        true,
+        deadline,
+        traceContext,
+        startTime,
+        TimeIndex.NO_TIME,
+        stopTime,
+        attempts,
+        origin,
+        mayHaveLostAttempt);
+  }
+
+  private static long readOptionalTime(ByteReader reader) {
+    long time = reader.hasRemaining() ? reader.readVarint() : 0;
+    return time == 0 ? TimeIndex.NO_TIME : time;
+  }
+
+  private static void writeOptionalTime(long time, ByteWriter writer) {
+    writer.writeVarint(time == TimeIndex.NO_TIME ? 0 : time);
+  }
+}

@@ -1,0 +1,392 @@
+package dev.dockslip.engine.input;
+
+import dev.dockslip.engine.invocation.Execution;
+import dev.dockslip.engine.invocation.InvocationStarter;
+import dev.dockslip.engine.invocation.Trigger;
+import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.engine.journal.RowWriter;
+import dev.dockslip.engine.key.KeyLoader;
+import dev.dockslip.engine.key.KeyRow;
+import dev.dockslip.engine.key.KeyStore;
+import dev.dockslip.engine.processor.Caller;
+import dev.dockslip.engine.processor.LeaderContext;
+import dev.dockslip.engine.processor.LeaderHost;
+import dev.dockslip.engine.processor.RequestException;
+import dev.dockslip.engine.scheduler.InboxSpill;
+import dev.dockslip.engine.scheduler.QueueReserve;
+import dev.dockslip.protocol.Limits;
+import dev.dockslip.protocol.message.Input;
+import dev.dockslip.protocol.message.InputResult;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import dev.dockslip.storage.state.RowCache;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes the inputs of producers' batches one at a time, in arrival order. A producer's position
+ * advances in the same log entry that holds the input, so a position alone identifies duplicates.
+ */
+public final class InputAdmission {
+  /** The spilled inputs of such a request do not wait for those of producers that are behind. */
+  private static final int MAX_SMALL_REQUEST_INPUT_COUNT = 128;
+
+  /** Input, or an {@code OpenProducer}, which must not overtake the batches it fences. */
+  private record QueuedRequest(
+      Caller caller,
+      Request request,
+      long arrivalNanos,
+      long arrivalTime,
+      int byteCount,
+      int reservedBytes,
+      List<KeyId> keyIds,
+      KeyLoader.Batch keyBatch) {}
+
+  private final LeaderContext context;
+  private final ProducerTable producers;
+  private final IdempotencyTable idempotencyKeys;
+  private final KeyStore keys;
+  private final KeyLoader keyLoader;
+  private final InvocationStarter starter;
+  private final InboxQuota inboxQuota;
+  private final PartitionQuota partitionQuota;
+  private final ArrayDeque<QueuedRequest> queue = new ArrayDeque<>();
+  private final QueuedArrivals arrivals;
+  private final InboxSpill spill;
+  private final QueueReserve reserve;
+  private long queuedBytes;
+
+  /** The producer of the batch at the head of the queue, once that batch has begun. */
+  private @Nullable ProducerRow producer;
+
+  private List<Input> inputs = List.of();
+  private int inputIndex;
+  private @Nullable DecodedEvents decodedEvents;
+
+  public InputAdmission(
+      LeaderContext context,
+      ProducerTable producers,
+      IdempotencyTable idempotencyKeys,
+      KeyStore keys,
+      KeyLoader keyLoader,
+      InvocationStarter starter,
+      InboxQuota inboxQuota,
+      PartitionQuota partitionQuota,
+      QueuedArrivals arrivals,
+      InboxSpill spill) {
+    this.context = context;
+    this.producers = producers;
+    this.idempotencyKeys = idempotencyKeys;
+    this.keys = keys;
+    this.keyLoader = keyLoader;
+    this.starter = starter;
+    this.inboxQuota = inboxQuota;
+    this.partitionQuota = partitionQuota;
+    this.arrivals = arrivals;
+    this.spill = spill;
+    reserve = new QueueReserve(context, keys, arrivals);
+  }
+
+  public void enqueueRequest(Caller caller, Request request, long arrivalNanos, int byteCount) {
+    enqueueRequest(caller, request, arrivalNanos, byteCount, /* reservedBytes= */ 0);
+  }
+
+  /** Returns whether the {@link QueueReserve} has taken an event that found the queue full. */
+  public boolean offerExcessEvent(
+      Caller caller, Request.SubmitEvent event, long arrivalNanos, int byteCount) {
+    KeyId keyId = new KeyId(event.keyType(), event.key());
+    if (!reserve.tryReserveBytes(keyId, context.clock().getTimerTime(arrivalNanos), byteCount)) {
+      return false;
+    }
+    enqueueRequest(caller, event, arrivalNanos, /* byteCount= */ 0, /* reservedBytes= */ byteCount);
+    return true;
+  }
+
+  private void enqueueRequest(
+      Caller caller, Request request, long arrivalNanos, int byteCount, int reservedBytes) {
+    List<KeyId> keyIds = requestKeys(request);
+    queue.add(
+        new QueuedRequest(
+            caller,
+            request,
+            arrivalNanos,
+            context.clock().getTimerTime(arrivalNanos),
+            byteCount,
+            reservedBytes,
+            keyIds,
+            keyLoader.getOpenBatch()));
+    arrivals.addRequest(queue.getLast().arrivalTime(), keyIds);
+    queuedBytes += byteCount;
+  }
+
+  /** Takes an announcement at once, even if its producer's opening is still queued. */
+  public void announceInputs(Caller caller, Request.AnnounceInputs request, long arrivalNanos) {
+    RequestException.validate(() -> Limits.checkKey("producer name", request.producer()));
+    ProducerRow announcer =
+        producers.getProducer(ProducerRow.createId(request.producer(), caller.session()));
+    if (request.epoch() >= announcer.epoch) {
+      arrivals
+          .getAnnouncements()
+          .addInputs(
+              request, caller.session(), announcer, context.clock().getTimerTime(arrivalNanos));
+    }
+    context.host().respond(caller, new Response.Done());
+  }
+
+  public long getQueuedBytes() {
+    return queuedBytes + spill.getSpilledBytes();
+  }
+
+  /** Returns why new input would be refused now, or an empty string. */
+  public String describeRefusal() {
+    try {
+      partitionQuota.checkCapacity();
+      return "";
+    } catch (RequestException refusal) {
+      return refusal.toFailure().message();
+    }
+  }
+
+  /** Returns for how long the oldest request has been queued, or 0 if there is none. */
+  public long getWaitNanos() {
+    return queue.isEmpty() ? 0 : context.clock().getNanoTime() - queue.element().arrivalNanos();
+  }
+
+  public boolean hasWork() {
+    return !queue.isEmpty() && queue.element().keyBatch().pollLoaded();
+  }
+
+  /** Admits the next input, and returns its run unless it is a duplicate or has to wait. */
+  public @Nullable Execution admitNext() {
+    QueuedRequest head = queue.element();
+    boolean isSpilling = spill.isActive();
+    if (head.request() instanceof Request.SubmitEvent submission) {
+      return admitSingleEvent(removeHead(), submission, isSpilling);
+    }
+    if (producer == null) {
+      beginRequest(head);
+      return null;
+    }
+    if (inputIndex == inputs.size()) {
+      finishBatchIfDone();
+      return null;
+    }
+    if (inputIndex % RowCache.PREFETCH_BATCH_SIZE == 0) {
+      context.journal().prefetchKeys(head.keyIds().subList(inputIndex, inputs.size()));
+    }
+    KeyId keyId = head.keyIds().get(inputIndex);
+    Input input = inputs.get(inputIndex++);
+    arrivals.removeOldestInput();
+    if (input.position() <= producer.lastPosition) {
+      boolean isQuery = input.position() <= ((Request.Produce) head.request()).previousPosition();
+      producers.reportDuplicate(producer, keyId, input.position(), isQuery);
+      return null;
+    }
+    producer.lastPosition = input.position();
+    long arrivalTime =
+        Math.min(head.arrivalTime(), arrivals.getAnnouncements().removeAdmittedInputs(producer));
+    KeyRow row = keys.load(keyId);
+    Trigger.Event event =
+        new Trigger.Event(producer.id, input.position(), input.payload(), input.traceContext());
+    if ((inboxQuota.isFull(row) || producers.hasRefusedInBatch(keyId))
+        && ((Request.Produce) head.request()).allowsRefusedInputs()) {
+      producers.reportRefused(keyId, event);
+      return null;
+    }
+    Execution run = startEvent(row, event, head, arrivalTime, isSpilling);
+    if (run != null && decodedEvents != null) {
+      run.decodedEvent = decodedEvents.takeEvent(inputIndex - 1);
+    }
+    return run;
+  }
+
+  /** Makes the open log entry hold the position of a batch that continues in the next one. */
+  public void flush() {
+    finishBatchIfDone();
+    if (producer != null && context.journal().hasOpenEntry()) {
+      producers.markChanged(producer);
+    }
+  }
+
+  /** Returns the key of each input, and has the rows of those keys loaded. */
+  private List<KeyId> requestKeys(Request request) {
+    List<KeyId> keyIds = new ArrayList<>();
+    if (request instanceof Request.SubmitEvent submission) {
+      keyIds.add(requestKey(submission.keyType(), submission.key()));
+    } else if (request instanceof Request.Produce batch) {
+      Input previous = null;
+      for (Input input : batch.inputs()) {
+        keyIds.add(
+            previous != null && input.hasSameKey(previous)
+                ? keyIds.getLast()
+                : requestKey(input.keyType(), input.key()));
+        previous = input;
+      }
+    }
+    return keyIds;
+  }
+
+  private KeyId requestKey(String keyType, String key) {
+    KeyId keyId = new KeyId(keyType, key);
+    keyLoader.addKey(keyId);
+    return keyId;
+  }
+
+  private @Nullable Execution admitSingleEvent(
+      QueuedRequest request, Request.SubmitEvent submission, boolean isSpilling) {
+    KeyRow row;
+    Trigger.Event event;
+    try {
+      RequestException.validate(
+          () -> {
+            context.checkKey(submission.keyType(), submission.key());
+            Limits.checkKey("idempotency key", submission.idempotencyKey());
+            if (!submission.previousIdempotencyKey().isEmpty()) {
+              Limits.checkKey("previous idempotency key", submission.previousIdempotencyKey());
+            }
+            Limits.checkPayload("event", submission.payload());
+          });
+      row = keys.load(request.keyIds().getFirst());
+      partitionQuota.checkCapacity(
+          () -> idempotencyKeys.isRepeat(row, submission), row::isEmpty, request.keyIds());
+      event = idempotencyKeys.admitEvent(request.caller(), row, submission);
+    } catch (RequestException exception) {
+      context.respondAfterCommit(request.caller(), exception.toFailure());
+      return null;
+    }
+    recordLatencyAfterCommit(request);
+    return event == null
+        ? null
+        : startEvent(row, event, request, request.arrivalTime(), isSpilling);
+  }
+
+  private @Nullable Execution startEvent(
+      KeyRow row,
+      Trigger.Event event,
+      QueuedRequest request,
+      long arrivalTime,
+      boolean isSpilling) {
+    if (!isSpilling) {
+      return starter.startEvent(row, event, arrivalTime);
+    }
+    spill.countSpilledInput(request.byteCount() / request.keyIds().size());
+    starter.appendEvent(row, event, arrivalTime);
+    if (request.keyIds().size() <= MAX_SMALL_REQUEST_INPUT_COUNT) {
+      keys.expediteKey(row.id, /* followsCall= */ false);
+    }
+    return null;
+  }
+
+  private void beginRequest(QueuedRequest head) {
+    try {
+      if (head.request() instanceof Request.Produce batch) {
+        if (head.caller().session().isPeer()) {
+          partitionQuota.checkMessageCapacity();
+        } else {
+          RequestException.validate(() -> checkInputs(batch));
+          partitionQuota.checkCapacity(
+              () -> isRepeat(batch, head.caller().session()),
+              () -> loadKeysOfNewInputs(batch, head.caller().session()).anyMatch(KeyRow::isEmpty),
+              head.keyIds());
+          checkInboxes(batch, head.caller().session());
+        }
+        producer = producers.beginBatch(batch, head.caller().session());
+        inputs = batch.inputs();
+        inputIndex = 0;
+        DecodedEvents events = new DecodedEvents(inputs, context.application());
+        decodedEvents = context.host().offerOptionalTask(events) ? events : null;
+      } else if (head.request() instanceof Request.OpenNamedProducer open) {
+        finishRequest(producers.openNamedProducer(open, head.caller().session()));
+      } else {
+        finishRequest(
+            producers.openProducer((Request.OpenProducer) head.request(), head.caller().session()));
+      }
+    } catch (RequestException exception) {
+      finishRequest(exception.toFailure());
+    }
+  }
+
+  private void finishBatchIfDone() {
+    if (producer == null || inputIndex < inputs.size()) {
+      return;
+    }
+    if (ProducerRow.isOutbox(producer.id)) {
+      // An outbox may match this answer to any of its attempts, so it names the position.
+      producer.addBatchResult(
+          new InputResult(
+              producer.lastPosition, InputResult.Status.ACCEPTED, RowWriter.EMPTY_VALUE));
+    }
+    producers.endBatch(producer);
+    recordLatencyAfterCommit(queue.element());
+    finishRequest(new Response.Produced(producer.takeBatchResults()));
+    producer = null;
+    inputs = List.of();
+    decodedEvents = null;
+  }
+
+  private void recordLatencyAfterCommit(QueuedRequest request) {
+    LeaderHost host = context.host();
+    long arrivalNanos = request.arrivalNanos();
+    context
+        .journal()
+        .afterCommit(() -> host.recordCommitLatency(host.getNanoTime() - arrivalNanos));
+  }
+
+  private void finishRequest(Response response) {
+    context.respondAfterCommit(removeHead().caller(), response);
+  }
+
+  private QueuedRequest removeHead() {
+    QueuedRequest head = queue.remove();
+    arrivals.removeOldestRequest();
+    queuedBytes -= head.byteCount();
+    reserve.releaseBytes(head.reservedBytes());
+    return head;
+  }
+
+  private boolean isRepeat(Request.Produce batch, Session session) {
+    return batch.inputs().isEmpty()
+        || batch.inputs().getLast().position() <= getLastPosition(batch, session);
+  }
+
+  private long getLastPosition(Request.Produce batch, Session session) {
+    return producers.getProducer(ProducerRow.createId(batch.producer(), session)).lastPosition;
+  }
+
+  private void checkInputs(Request.Produce batch) {
+    Limits.checkKey("producer name", batch.producer());
+    Input previous = null;
+    for (Input input : batch.inputs()) {
+      long previousPosition = previous == null ? 0 : previous.position();
+      if (input.position() <= previousPosition) {
+        throw new IllegalArgumentException(
+            "position " + input.position() + " must be greater than " + previousPosition);
+      }
+      Limits.checkPayload("event", input.payload());
+      if (previous == null || !input.hasSameKey(previous)) {
+        context.checkKey(input.keyType(), input.key());
+      }
+      previous = input;
+    }
+  }
+
+  /** Refuses a batch that must be accepted whole, if one of its new inputs has a full inbox. */
+  private void checkInboxes(Request.Produce batch, Session session) {
+    if (batch.allowsRefusedInputs() || !inboxQuota.mayHaveFullInbox()) {
+      return;
+    }
+    loadKeysOfNewInputs(batch, session).forEach(inboxQuota::checkNotFull);
+  }
+
+  private Stream<KeyRow> loadKeysOfNewInputs(Request.Produce batch, Session session) {
+    long lastPosition = getLastPosition(batch, session);
+    return batch.inputs().stream()
+        .filter(input -> input.position() > lastPosition)
+        .map(input -> new KeyId(input.keyType(), input.key()))
+        .distinct()
+        .map(keys::load);
+  }
+}

@@ -1,0 +1,136 @@
+package dev.dockslip.engine.input;
+
+import dev.dockslip.engine.admin.PurgePage;
+import dev.dockslip.engine.journal.Journal;
+import dev.dockslip.engine.journal.Table;
+import dev.dockslip.engine.processor.LeaderContext;
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.message.InputResult;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of {@link Table#INPUT_RESULT}. */
+public final class InputResultRows {
+  private static final InputResult.Status[] STATUSES = InputResult.Status.values();
+
+  private record StoredResult(long position, InputResult.Status status) {}
+
+  private final Journal journal;
+
+  InputResultRows(Journal journal) {
+    this.journal = journal;
+  }
+
+  @Nullable InputResult findResult(ProducerRow producer, long position) {
+    byte[] value =
+        position > producer.lastResultPosition ? null : journal.get(createKey(producer, position));
+    return value == null ? null : decodeResult(position, value);
+  }
+
+  /** Selects the replied, failed and waiting inputs of {@code request} from one page. */
+  public static Response.FailedInputs listReplies(
+      Request.ListFailedInputs request, Session session, LeaderContext context) {
+    byte[] prefix = startKey(ProducerRow.createId(request.producer(), session)).toByteArray();
+    PurgePage.Slice slice =
+        new PurgePage(context)
+            .readRows(
+                prefix,
+                request.pageToken().length > 0
+                    ? request.pageToken()
+                    : createPageToken(request.firstPosition()));
+    List<InputResult> results = new ArrayList<>();
+    for (PurgePage.Row row : slice.rows()) {
+      long position = new ByteReader(row.key(), prefix.length, Long.BYTES).readLong();
+      if (position > request.lastPosition()) {
+        return new Response.FailedInputs(results, new byte[0]);
+      }
+      InputResult result =
+          omitLongReply(decodeResult(position, row.value()), request.maxReplyBytes());
+      if (result.status() != InputResult.Status.REFUSED) {
+        results.add(result);
+      }
+    }
+    byte[] nextPageToken = slice.nextPosition();
+    return new Response.FailedInputs(
+        results,
+        nextPageToken == null || new ByteReader(nextPageToken).readLong() > request.lastPosition()
+            ? new byte[0]
+            : nextPageToken);
+  }
+
+  private static InputResult omitLongReply(InputResult result, int maxReplyBytes) {
+    return result.status() == InputResult.Status.REPLIED && result.detail().length > maxReplyBytes
+        ? new InputResult(result.position(), InputResult.Status.PROCESSED, new byte[0])
+        : result;
+  }
+
+  private static byte[] createPageToken(long position) {
+    return new ByteWriter().writeLong(position).toByteArray();
+  }
+
+  /** Stores the first outcome of the producer's latest input. */
+  void insertResult(ProducerRow producer, InputResult result) {
+    producer.lastResultPosition = result.position();
+    journal.insert(createKey(producer, result.position()), encodeResult(result));
+  }
+
+  void replaceResult(ProducerRow producer, InputResult result) {
+    journal.put(createKey(producer, result.position()), encodeResult(result));
+  }
+
+  void deleteResult(ProducerRow producer, long position) {
+    journal.delete(createKey(producer, position));
+  }
+
+  void deleteAllResults(ProducerRow producer) {
+    journal.deletePrefix(startKey(producer.id).toByteArray());
+  }
+
+  /**
+   * Deletes the final outcomes among the producer's next {@code maxRowCount} settled ones. Those of
+   * waiting inputs are deleted when they finish.
+   */
+  void deleteSettledResults(ProducerRow producer, int maxRowCount) {
+    byte[] prefix = startKey(producer.id).toByteArray();
+    List<StoredResult> page = new ArrayList<>();
+    journal.scan(
+        prefix,
+        createKey(producer, producer.deletedPosition + 1),
+        (key, value) -> {
+          long position = new ByteReader(key, prefix.length, Long.BYTES).readLong();
+          if (position > producer.getReleasedPosition()) {
+            return false;
+          }
+          page.add(new StoredResult(position, new ByteReader(value).readEnum(STATUSES)));
+          return page.size() < maxRowCount;
+        });
+    for (StoredResult result : page) {
+      if (result.status() != InputResult.Status.ACCEPTED) {
+        deleteResult(producer, result.position());
+      }
+    }
+    producer.deletedPosition =
+        page.size() < maxRowCount ? producer.getReleasedPosition() : page.getLast().position();
+  }
+
+  private static InputResult decodeResult(long position, byte[] value) {
+    ByteReader reader = new ByteReader(value);
+    return new InputResult(position, reader.readEnum(STATUSES), reader.readBytes());
+  }
+
+  private static byte[] encodeResult(InputResult result) {
+    return new ByteWriter().writeEnum(result.status()).writeBytes(result.detail()).toByteArray();
+  }
+
+  private static ByteWriter startKey(String producerId) {
+    return Table.INPUT_RESULT.startKey().writeString(producerId);
+  }
+
+  private static byte[] createKey(ProducerRow producer, long position) {
+    return startKey(producer.id).writeLong(position).toByteArray();
+  }
+}

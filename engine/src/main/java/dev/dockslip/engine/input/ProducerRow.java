@@ -1,0 +1,229 @@
+package dev.dockslip.engine.input;
+
+import dev.dockslip.engine.journal.RowWriter;
+import dev.dockslip.engine.journal.Table;
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.message.InputResult;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a partition remembers of one producer. */
+public final class ProducerRow {
+  private static final String CLIENT_PREFIX = "c";
+  private static final String OUTBOX_PREFIX = "o";
+
+  /** The {@link #recoveryId} of a row that format 2 wrote. */
+  static final long UNKNOWN_RECOVERY_ID = -1;
+
+  private static final long REPLY_RETENTION_MILLIS = Duration.ofMinutes(10).toMillis();
+
+  final String id;
+  private final int maxDetailBytes;
+  long epoch;
+  long instanceId;
+  boolean isEphemeral;
+  long lastRequestTime;
+
+  /** Every input of the producer up to here is in a record, an open invocation or an inbox. */
+  long lastPosition;
+
+  long settledPosition;
+
+  /** The highest position that has had an {@link Table#INPUT_RESULT} row. */
+  long lastResultPosition;
+
+  /**
+   * The final outcomes up to here are deleted. It follows {@link #getReleasedPosition} in pages.
+   */
+  long deletedPosition;
+
+  /** The highest position that a full inbox has refused. */
+  long lastRefusedPosition;
+
+  /** The partition's recovery id when {@link #epoch} was opened. */
+  long recoveryId;
+
+  /** The first epoch whose client has checked its resume position against a recovery, or 0. */
+  long firstEpoch;
+
+  /** The latest epoch that has reported {@link #settledPosition}. */
+  long settledEpoch;
+
+  /** Whether outcomes outlast their settlement by at least {@link #REPLY_RETENTION_MILLIS}. */
+  private boolean retainsReplies;
+
+  private long releasedPosition;
+
+  /** The settled position at {@link #releaseTime}, which the next release reaches. */
+  private long nextReleasedPosition;
+
+  private long releaseTime;
+
+  /** The end of the last gap of lost messages that this leader has logged. Not stored. */
+  long reportedGapPosition;
+
+  /** Where outcomes of accepted inputs are sent. Not stored. */
+  @Nullable Session session;
+
+  /** The inputs that this leader has accepted and not finished, or fewer. Not stored. */
+  long waitingInputCount;
+
+  /** The results for the batch in progress. Not stored. */
+  private List<InputResult> batchResults = new ArrayList<>();
+
+  private long batchDetailBytes;
+
+  /** The outcomes of accepted inputs in the open log entry. Not stored. */
+  private List<InputResult> lateResults = new ArrayList<>();
+
+  private long lateDetailBytes;
+
+  /** Decodes {@code value}, or creates a producer with epoch 0 if it is null. */
+  ProducerRow(String id, byte @Nullable [] value, int maxDetailBytes) {
+    this.id = id;
+    this.maxDetailBytes = maxDetailBytes;
+    if (value != null) {
+      ByteReader reader = new ByteReader(value);
+      epoch = reader.readVarint();
+      instanceId = reader.readLong();
+      isEphemeral = reader.readBoolean();
+      lastRequestTime = reader.readVarint();
+      lastPosition = reader.readVarint();
+      settledPosition = reader.readVarint();
+      lastResultPosition = reader.readVarint();
+      deletedPosition = reader.hasRemaining() ? reader.readVarint() : settledPosition;
+      lastRefusedPosition = reader.hasRemaining() ? reader.readVarint() : 0;
+      recoveryId = reader.hasRemaining() ? reader.readVarint() : UNKNOWN_RECOVERY_ID;
+      firstEpoch = reader.hasRemaining() ? reader.readVarint() : 0;
+      settledEpoch = reader.hasRemaining() ? reader.readVarint() : 0;
+      retainsReplies = reader.hasRemaining() && reader.readBoolean();
+      if (retainsReplies) {
+        releasedPosition = reader.readVarint();
+        nextReleasedPosition = reader.readVarint();
+        releaseTime = reader.readVarint();
+      }
+    }
+  }
+
+  /** Returns the id of a producer. Clients and outboxes have separate namespaces. */
+  public static String createId(String name, Session session) {
+    return (session.isPeer() ? OUTBOX_PREFIX : CLIENT_PREFIX) + name;
+  }
+
+  /** Returns whether {@code id} is an outbox, which needs no outcomes. */
+  public static boolean isOutbox(String id) {
+    return isOutboxId(id);
+  }
+
+  public static boolean isOutboxId(String id) {
+    return id.startsWith(OUTBOX_PREFIX);
+  }
+
+  String getName() {
+    return getName(id);
+  }
+
+  public static String getName(String id) {
+    return id.substring(CLIENT_PREFIX.length());
+  }
+
+  /** Returns whether outcomes that the producer no longer needs may still be stored. */
+  boolean hasSettledResults() {
+    return deletedPosition < Math.min(getReleasedPosition(), lastResultPosition);
+  }
+
+  /** Returns the position up to which final outcomes may be deleted. */
+  long getReleasedPosition() {
+    return retainsReplies ? releasedPosition : settledPosition;
+  }
+
+  void setRetainsReplies(boolean value) {
+    if (!retainsReplies) {
+      releasedPosition = settledPosition;
+      nextReleasedPosition = settledPosition;
+    }
+    retainsReplies = value;
+  }
+
+  /**
+   * Releases the retained outcomes that are old enough, and returns whether the row has changed.
+   */
+  boolean releaseOldResults(long time) {
+    if (getReleasedPosition() == settledPosition || time - releaseTime < REPLY_RETENTION_MILLIS) {
+      return false;
+    }
+    releasedPosition = nextReleasedPosition;
+    nextReleasedPosition = settledPosition;
+    releaseTime = time;
+    return true;
+  }
+
+  /** Adds to the batch's answer. Once that is full, outcomes are reported as if they came later. */
+  void addBatchResult(InputResult result) {
+    if (!addBatchResultIfItFits(result)) {
+      addLateResult(result);
+    }
+  }
+
+  /** Adds to the batch's answer, or adds that the input is accepted and returns false. */
+  boolean addBatchResultIfItFits(InputResult result) {
+    if (batchDetailBytes < maxDetailBytes || result.detail().length == 0) {
+      batchResults.add(result);
+      batchDetailBytes += result.detail().length;
+      return true;
+    }
+    batchResults.add(
+        new InputResult(result.position(), InputResult.Status.ACCEPTED, RowWriter.EMPTY_VALUE));
+    return false;
+  }
+
+  /** Adds to the next notification. An outcome that does not fit stays stored, to be asked for. */
+  void addLateResult(InputResult result) {
+    if (session != null && lateDetailBytes < maxDetailBytes) {
+      lateResults.add(result);
+      lateDetailBytes += result.detail().length;
+    }
+  }
+
+  List<InputResult> takeBatchResults() {
+    List<InputResult> results = batchResults;
+    batchResults = new ArrayList<>();
+    batchDetailBytes = 0;
+    return results;
+  }
+
+  List<InputResult> takeLateResults() {
+    List<InputResult> results = lateResults;
+    lateResults = new ArrayList<>();
+    lateDetailBytes = 0;
+    return results;
+  }
+
+  byte[] encode() {
+    ByteWriter writer =
+        new ByteWriter()
+            .writeVarint(epoch)
+            .writeLong(instanceId)
+            .writeBoolean(isEphemeral)
+            .writeVarint(lastRequestTime)
+            .writeVarint(lastPosition)
+            .writeVarint(settledPosition)
+            .writeVarint(lastResultPosition)
+            .writeVarint(deletedPosition)
+            .writeVarint(lastRefusedPosition)
+            .writeVarint(recoveryId)
+            .writeVarint(firstEpoch)
+            .writeVarint(settledEpoch)
+            .writeBoolean(retainsReplies);
+    if (retainsReplies) {
+      writer
+          .writeVarint(releasedPosition)
+          .writeVarint(nextReleasedPosition)
+          .writeVarint(releaseTime);
+    }
+    return writer.toByteArray();
+  }
+}

@@ -1,0 +1,450 @@
+package dev.dockslip.engine.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.engine.invocation.Invocation;
+import dev.dockslip.engine.invocation.Trigger;
+import dev.dockslip.engine.journal.Journal;
+import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.engine.journal.RowWriter;
+import dev.dockslip.engine.journal.Table;
+import dev.dockslip.engine.limit.MemoryAccount;
+import dev.dockslip.engine.limit.MemoryUse;
+import dev.dockslip.engine.message.Outbox;
+import dev.dockslip.engine.processor.Caller;
+import dev.dockslip.engine.processor.LeaderContext;
+import dev.dockslip.engine.processor.RequestException;
+import dev.dockslip.engine.replication.RecoveryIds;
+import dev.dockslip.protocol.Limits;
+import dev.dockslip.protocol.message.ErrorCode;
+import dev.dockslip.protocol.message.Frame;
+import dev.dockslip.protocol.message.InputResult;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The deduplication state of a partition: one position per producer, and the outcome of each input
+ * that its producer may still ask about. An input without an outcome row was simply processed.
+ */
+public final class ProducerTable implements InputOutcomes {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ProducerTable.class);
+
+  /** The approximate heap size of a cached producer. */
+  private static final int CACHED_PRODUCER_BYTES = 320;
+
+  /** An upper bound on the encoding of a producer's row, apart from its id. */
+  private static final int ROW_OVERHEAD_BYTES = 136;
+
+  private static final long EPHEMERAL_LIFETIME_MILLIS = Duration.ofDays(1).toMillis();
+
+  private final LeaderContext context;
+  private final Journal journal;
+  private final InputResultRows results;
+  private final MemoryAccount cacheMemory;
+  private final LinkedHashMap<String, ProducerRow> cache =
+      new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+  private final Set<ProducerRow> changedProducers = new LinkedHashSet<>();
+
+  /**
+   * Keeps the producers with waiting inputs, whose sessions an eviction would otherwise lose. They
+   * share the cache's memory, and one that is evicted finds its outcomes by queries.
+   */
+  private final LinkedHashMap<String, ProducerRow> waitingProducers = new LinkedHashMap<>();
+
+  /** The ids of the producers whose settled outcomes await deletion. */
+  private final LinkedHashSet<String> settledProducerIds = new LinkedHashSet<>();
+
+  /** The producer of the batch in progress, which is neither evicted nor expired. */
+  private @Nullable ProducerRow batchProducer;
+
+  /** The keys that have refused an input of that batch. */
+  private final Set<KeyId> refusingKeys = new HashSet<>();
+
+  public ProducerTable(LeaderContext context) {
+    this.context = context;
+    this.journal = context.journal();
+    results = new InputResultRows(journal);
+    cacheMemory = context.host().openAccount(MemoryUse.CACHED_PRODUCERS);
+  }
+
+  ProducerRow getProducer(String id) {
+    return cache.computeIfAbsent(id, this::loadProducer);
+  }
+
+  ProducerRow decodeProducer(String id, byte @Nullable [] value) {
+    ProducerRow producer = new ProducerRow(id, value, context.limits().maxDetailBytes());
+    if (producer.recoveryId == ProducerRow.UNKNOWN_RECOVERY_ID) {
+      int recoveryId = journal.getHeader().recoveryId;
+      boolean isUsedSinceRecovery =
+          producer.lastRequestTime > RecoveryIds.getRecoveryTime(recoveryId).toEpochMilli();
+      producer.recoveryId = isUsedSinceRecovery ? recoveryId : 0;
+    }
+    return producer;
+  }
+
+  /** Has {@code producer} written with the open log entry. */
+  void markChanged(ProducerRow producer) {
+    producer.lastRequestTime = context.clock().getTime();
+    scheduleWrite(producer);
+  }
+
+  Response.ProducerOpened openProducer(Request.OpenProducer request, Session session) {
+    checkName(request.producer());
+    if (!request.ephemeral() && journal.getHeader().requiresCheckedResume) {
+      throw new RequestException(
+          ErrorCode.CONFLICT,
+          "partition %d was restored or recovered, and the client of producer '%s' would skip the inputs that it lost; upgrade the client to the node's release"
+              .formatted(context.partition(), request.producer()));
+    }
+    ProducerRow producer = getProducer(ProducerRow.createId(request.producer(), session));
+    startEpoch(producer, request);
+    return new Response.ProducerOpened(
+        producer.epoch, producer.lastPosition, producer.settledPosition);
+  }
+
+  private void startEpoch(ProducerRow producer, Request.OpenProducer request) {
+    long epoch = request.epoch();
+    boolean isSameInstance = producer.epoch != 0 && producer.instanceId == request.instanceId();
+    if (epoch == 0) {
+      epoch =
+          isSameInstance
+              ? producer.epoch
+              : Math.max(producer.epoch, journal.getHeader().getIdRangeStart()) + 1;
+    } else if (epoch < producer.epoch) {
+      throw createFencedException(producer, epoch);
+    }
+    producer.isEphemeral = request.ephemeral() && (producer.epoch == 0 || producer.isEphemeral);
+    producer.epoch = epoch;
+    producer.instanceId = request.instanceId();
+    producer.recoveryId = journal.getHeader().recoveryId;
+    markChanged(producer);
+  }
+
+  Response.ProducerState openNamedProducer(Request.OpenNamedProducer request, Session session) {
+    checkName(request.producer());
+    ProducerRow producer = getProducer(ProducerRow.createId(request.producer(), session));
+    boolean isOpen =
+        request.epoch() != 0
+            || request.previousEpoch() == producer.epoch
+            || request.instanceId() == producer.instanceId;
+    if (isOpen) {
+      boolean isFirstSinceRecovery = predatesRecovery(producer);
+      startEpoch(
+          producer,
+          new Request.OpenProducer(
+              request.partition(),
+              request.producer(),
+              request.epoch(),
+              request.instanceId(),
+              /* ephemeral= */ false));
+      producer.setRetainsReplies(request.retainsReplies());
+      if (isFirstSinceRecovery) {
+        producer.firstEpoch = producer.epoch;
+      }
+    }
+    return new Response.ProducerState(
+        isOpen,
+        producer.epoch,
+        producer.lastPosition,
+        producer.settledPosition,
+        producer.settledEpoch,
+        producer.firstEpoch,
+        producer.lastRefusedPosition);
+  }
+
+  /** Checks that a batch comes from the producer's current instance and leaves no gap. */
+  ProducerRow beginBatch(Request.Produce batch, Session session) {
+    ProducerRow producer = getProducer(ProducerRow.createId(batch.producer(), session));
+    if (!session.isPeer() && (producer.epoch == 0 || batch.epoch() > producer.epoch)) {
+      throw createUnknownException(producer);
+    }
+    if (batch.epoch() < producer.epoch) {
+      throw createFencedException(producer, batch.epoch());
+    }
+    if (batch.instanceId() != 0 && batch.instanceId() != producer.instanceId) {
+      throw new RequestException(
+          ErrorCode.FENCED,
+          "another instance of producer '%s' has opened epoch %d on partition %d, as after a new founding of the cluster; open it again"
+              .formatted(batch.producer(), batch.epoch(), context.partition()));
+    }
+    // An outbox cannot resend the acknowledged messages that a forced recovery has lost.
+    boolean isGapAllowed = session.isPeer() && journal.getHeader().recoveryId > 0;
+    if (batch.previousPosition() > producer.lastPosition && !isGapAllowed) {
+      throw new RequestException(
+          ErrorCode.POSITION_GAP,
+          "producer '%s' sent a batch after position %d, but partition %d has accepted only %d"
+              .formatted(
+                  batch.producer(),
+                  batch.previousPosition(),
+                  context.partition(),
+                  producer.lastPosition));
+    }
+    if (batch.previousPosition() > Math.max(producer.lastPosition, producer.reportedGapPosition)) {
+      producer.reportedGapPosition = batch.previousPosition();
+      LOGGER.warn(
+          "The recovery of partition {} has lost {} messages from partition {}, which are not sent again",
+          context.partition(),
+          batch.previousPosition() - producer.lastPosition,
+          Outbox.getPartition(Long.parseLong(batch.producer())));
+    }
+    // The recovery may have lost this instance's fence, or inputs that it reports as settled.
+    if (!session.isPeer() && !producer.isEphemeral && predatesRecovery(producer)) {
+      throw new RequestException(
+          ErrorCode.FENCED,
+          "partition %d was recovered after producer '%s' opened epoch %d; open it again"
+              .formatted(context.partition(), batch.producer(), batch.epoch()));
+    }
+    checkRefusalsAreKnown(producer, batch);
+    if (session.isOpen()) {
+      producer.session = session;
+    }
+    if (batch.settledPosition() >= producer.settledPosition) {
+      producer.settledPosition = batch.settledPosition();
+      producer.settledEpoch = producer.epoch;
+    }
+    scheduleResultDeletion(producer);
+    markChanged(producer);
+    batchProducer = producer;
+    return producer;
+  }
+
+  void endBatch(ProducerRow producer) {
+    markChanged(producer);
+    batchProducer = null;
+    refusingKeys.clear();
+  }
+
+  /**
+   * Adds the current outcome of an input that was sent again to the batch's results.
+   *
+   * @param isQuery whether the client repeats the batch while its answers complete inputs. It would
+   *     stop if a notification completed them first
+   */
+  void reportDuplicate(ProducerRow producer, KeyId keyId, long position, boolean isQuery) {
+    InputResult result = results.findResult(producer, position);
+    if (result != null) {
+      if (isQuery) {
+        producer.addBatchResultIfItFits(result);
+      } else {
+        producer.addBatchResult(result);
+      }
+      if (result.status() == InputResult.Status.REFUSED) {
+        refusingKeys.add(keyId);
+      }
+    }
+  }
+
+  @Override
+  public void reportAccepted(KeyId keyId, Trigger.Event event) {
+    reportInBatch(
+        event,
+        new InputResult(event.position(), InputResult.Status.ACCEPTED, RowWriter.EMPTY_VALUE));
+  }
+
+  /** Returns whether the key has refused an input of this batch, and so must refuse the rest. */
+  boolean hasRefusedInBatch(KeyId keyId) {
+    return refusingKeys.contains(keyId);
+  }
+
+  /** Consumes the position of the input being admitted, without applying it. */
+  void reportRefused(KeyId keyId, Trigger.Event event) {
+    refusingKeys.add(keyId);
+    getProducer(event.producerId()).lastRefusedPosition = event.position();
+    context.host().getMetrics().countRefusal(ErrorCode.OVERLOADED);
+    reportInBatch(
+        event,
+        new InputResult(event.position(), InputResult.Status.REFUSED, RowWriter.EMPTY_VALUE));
+  }
+
+  @Override
+  public void reportRedriven(KeyId keyId, Trigger.Event event, long invocationId) {
+    if (hasStoredResult(event)) {
+      results.replaceResult(
+          getProducer(event.producerId()),
+          new InputResult(event.position(), InputResult.Status.ACCEPTED, RowWriter.EMPTY_VALUE));
+    }
+  }
+
+  @Override
+  public void reportFinished(
+      KeyId keyId,
+      Trigger.Event event,
+      Invocation invocation,
+      InputResult result,
+      boolean wasAccepted) {
+    if (!wasAccepted) {
+      reportInBatch(event, result);
+    } else if (invocation.redriven()
+        ? hasStoredResult(event)
+        : !ProducerRow.isOutbox(event.producerId())) {
+      ProducerRow producer = getProducer(event.producerId());
+      if (!invocation.redriven()
+          && producer.waitingInputCount > 0
+          && --producer.waitingInputCount == 0) {
+        waitingProducers.remove(producer.id);
+      }
+      if (result.status() == InputResult.Status.PROCESSED
+          || event.position() <= producer.getReleasedPosition()
+          || producer.epoch == 0) {
+        results.deleteResult(producer, event.position());
+      } else {
+        results.replaceResult(producer, result);
+      }
+      if (producer.session != null && event.position() > producer.settledPosition) {
+        producer.addLateResult(result);
+        scheduleWrite(producer);
+      }
+    }
+  }
+
+  /** Writes the changed producers into the open log entry. */
+  public void flush() {
+    for (ProducerRow producer : changedProducers) {
+      journal.put(createProducerKey(producer.id), producer.encode());
+      List<InputResult> lateResults = producer.takeLateResults();
+      if (!lateResults.isEmpty()) {
+        context.respondAfterCommit(
+            new Caller(requireNonNull(producer.session), Frame.NOTIFICATION_ID),
+            new Response.InputsCompleted(context.partition(), producer.getName(), lateResults));
+      }
+    }
+    changedProducers.clear();
+    evictProducers();
+  }
+
+  public boolean hasSettledResults() {
+    return !settledProducerIds.isEmpty();
+  }
+
+  /** Deletes one page of the outcomes that one producer no longer needs. */
+  public void deleteSettledResults() {
+    ProducerRow producer = getProducer(settledProducerIds.removeFirst());
+    results.deleteSettledResults(producer, context.limits().pageRowCount());
+    scheduleWrite(producer);
+    scheduleResultDeletion(producer);
+  }
+
+  /**
+   * Deletes an expired ephemeral producer, and returns true. For any other, resumes the deletion of
+   * outcomes that an earlier leader left unfinished.
+   */
+  boolean deleteIfExpired(ProducerRow stored) {
+    ProducerRow producer = cache.getOrDefault(stored.id, stored);
+    if (!producer.isEphemeral
+        || producer.lastRequestTime >= context.clock().getTime() - EPHEMERAL_LIFETIME_MILLIS
+        || producer.equals(batchProducer)) {
+      scheduleResultDeletion(producer);
+      return false;
+    }
+    cache.remove(producer.id);
+    waitingProducers.remove(producer.id);
+    changedProducers.remove(producer);
+    settledProducerIds.remove(producer.id);
+    journal.delete(createProducerKey(producer.id));
+    results.deleteAllResults(producer);
+    return true;
+  }
+
+  /** Keeps an input from overtaking a refused one before the producer could react to that. */
+  private static void checkRefusalsAreKnown(ProducerRow producer, Request.Produce batch) {
+    if (batch.answeredPosition() < producer.lastRefusedPosition
+        && producer.lastRefusedPosition <= batch.previousPosition()
+        && batch.inputs().stream().anyMatch(input -> input.position() > producer.lastPosition)) {
+      throw new RequestException(
+          ErrorCode.OVERLOADED,
+          "producer '%s' sent a batch before it knew that a full inbox had refused position %d"
+              .formatted(batch.producer(), producer.lastRefusedPosition));
+    }
+  }
+
+  private static void checkName(String name) {
+    RequestException.validate(() -> Limits.checkKey("producer name", name));
+  }
+
+  private boolean hasStoredResult(Trigger.Event event) {
+    return !ProducerRow.isOutbox(event.producerId())
+        && results.findResult(getProducer(event.producerId()), event.position()) != null;
+  }
+
+  private boolean predatesRecovery(ProducerRow producer) {
+    return producer.recoveryId != journal.getHeader().recoveryId;
+  }
+
+  private ProducerRow loadProducer(String id) {
+    ProducerRow producer = waitingProducers.get(id);
+    return producer != null ? producer : decodeProducer(id, journal.get(createProducerKey(id)));
+  }
+
+  private void scheduleWrite(ProducerRow producer) {
+    if (changedProducers.add(producer)) {
+      journal.reserveBytes(producer.id.getBytes(UTF_8).length + ROW_OVERHEAD_BYTES);
+    }
+  }
+
+  private void scheduleResultDeletion(ProducerRow producer) {
+    if (producer.releaseOldResults(context.clock().getTime())) {
+      scheduleWrite(producer);
+    }
+    if (producer.hasSettledResults()) {
+      settledProducerIds.add(producer.id);
+    }
+  }
+
+  private void evictProducers() {
+    cacheMemory.setUsedBytes(
+        ((long) cache.size() + waitingProducers.size()) * CACHED_PRODUCER_BYTES);
+    Iterator<ProducerRow> oldestFirst = cache.values().iterator();
+    // The newest waiting producer stays, so that even an exhausted budget allows notifications.
+    while (cacheMemory.isExhausted() && (oldestFirst.hasNext() || waitingProducers.size() > 1)) {
+      if (waitingProducers.size() > cache.size() || !oldestFirst.hasNext()) {
+        waitingProducers.pollFirstEntry().getValue().waitingInputCount = 0;
+        cacheMemory.releaseBytes(CACHED_PRODUCER_BYTES);
+      } else if (!oldestFirst.next().equals(batchProducer)) {
+        oldestFirst.remove();
+        cacheMemory.releaseBytes(CACHED_PRODUCER_BYTES);
+      }
+    }
+  }
+
+  private void reportInBatch(Trigger.Event event, InputResult result) {
+    if (result.status() != InputResult.Status.PROCESSED
+        && !ProducerRow.isOutbox(event.producerId())) {
+      ProducerRow producer = getProducer(event.producerId());
+
+      producer.addBatchResult(result);
+      results.insertResult(producer, result);
+      if (result.status() == InputResult.Status.ACCEPTED && producer.waitingInputCount++ == 0) {
+        waitingProducers.put(producer.id, producer);
+      }
+    }
+  }
+
+  private static RequestException createFencedException(ProducerRow producer, long epoch) {
+    return new RequestException(
+        ErrorCode.FENCED,
+        "producer '%s' with epoch %d was superseded by epoch %d"
+            .formatted(producer.getName(), epoch, producer.epoch));
+  }
+
+  private RequestException createUnknownException(ProducerRow producer) {
+    return new RequestException(
+        ErrorCode.UNKNOWN_PRODUCER,
+        "producer '%s' is not open on partition %d, or has expired"
+            .formatted(producer.getName(), context.partition()));
+  }
+
+  static byte[] createProducerKey(String id) {
+    return Table.PRODUCER.startKey().writeString(id).toByteArray();
+  }
+}

@@ -1,0 +1,13 @@
+package dev.dockslip.engine.input;
+
+/** The connection of a client, or of another node's partitions. */
+public interface Session {
+  /** Sends an encoded frame. Called on the event loop. */
+  void sendFrame(byte[] frame);
+
+  /** Returns whether frames can still be delivered. Thread-safe. */
+  boolean isOpen();
+
+  /** Returns whether this is another node, whose inputs are messages between keys. */
+  boolean isPeer();
+}

@@ -1,0 +1,206 @@
+package dev.dockslip.engine.invocation;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.api.Application;
+import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.engine.key.KeyRow;
+import dev.dockslip.engine.scheduler.RunnableKeys;
+import dev.dockslip.engine.spi.HandlerRun;
+import dev.dockslip.engine.spi.Violation;
+import dev.dockslip.protocol.TraceContext;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One run of an invocation: prepared by the leader, executed by a worker, and then recorded. */
+public final class Execution implements HandlerRun {
+  /** Where the invocation's input is until the run has been recorded. */
+  public enum Source {
+    /** In a producer's batch, and not yet durable. */
+    BATCH,
+    /** At the head of the key's inbox. */
+    INBOX,
+    /** Among the key's timers. */
+    TIMER,
+    /** In the key's open invocation. */
+    OPEN_INVOCATION
+  }
+
+  public final KeyId keyId;
+  public final Invocation invocation;
+
+  /** The handler changes this row's data in place, so only a successful run may save it. */
+  public final KeyRow row;
+
+  Source source;
+  boolean isDetached;
+
+  /** Whether this detached run uses the reserve for timers. See {@link RunnableKeys}. */
+  public boolean isReserved;
+
+  /** Whether the run has succeeded, and waits to be recorded. */
+  boolean isQueued;
+
+  /** The trigger's event, if it has been decoded in advance. */
+  public @Nullable Object decodedEvent;
+
+  /** When the leader first saw that this detached run had started. */
+  public @Nullable Long startNanos;
+
+  boolean isSuspect;
+  public long timerDelayMillis;
+
+  /** Whether {@link Quarantine} has counted this run as unfinished. */
+  boolean isCounted;
+
+  /** Those that precede the call at which the run has suspended. */
+  List<AsyncCallId> asyncCallIds = List.of();
+
+  private final InvocationEnvironment environment;
+  private @Nullable RunResult result;
+  private volatile long timeoutExtensionNanos;
+  private volatile boolean isStarted;
+  private volatile boolean isAbandoned;
+  private volatile @Nullable Violation violation;
+  private volatile String violationText = "";
+  private volatile String stackTrace = "";
+
+  Execution(InvocationEnvironment environment, KeyRow row, Invocation invocation, Source source) {
+    this.environment = environment;
+    this.keyId = row.id;
+    this.row = row;
+    this.invocation = invocation;
+    this.source = source;
+  }
+
+  @Override
+  public String getKeyType() {
+    return keyId.getKeyType();
+  }
+
+  @Override
+  public String getKey() {
+    return keyId.getKey();
+  }
+
+  @Override
+  public long getInvocationId() {
+    return invocation.id();
+  }
+
+  @Override
+  public @Nullable TraceContext getTraceContext() {
+    return invocation.trigger().traceContext();
+  }
+
+  @Override
+  public long getTimerDelayMillis() {
+    return timerDelayMillis;
+  }
+
+  @Override
+  public boolean followsCall() {
+    return !invocation.calls().isEmpty() || invocation.trigger() instanceof Trigger.AsyncResult;
+  }
+
+  @Override
+  public void execute() {
+    isStarted = true;
+    if (!isAbandoned && violation == null) {
+      InvocationContext context = new InvocationContext(environment, keyId, invocation, row.data);
+      result = context.runHandler(decodedEvent);
+      if (result instanceof RunResult.Failed failure) {
+        describeFailure(failure);
+      } else if (result instanceof RunResult.Suspended) {
+        asyncCallIds = context.getAsyncCallIds();
+      }
+    }
+  }
+
+  /** The methods of a handler's exception are application code, which only this thread may run. */
+  private void describeFailure(RunResult.Failed failure) {
+    if (failure.recovery() != RunResult.Recovery.DEAD_LETTER) {
+      stackTrace = failure.formatStackTrace();
+    }
+    if (failure.cause() instanceof OutOfMemoryError error) {
+      reportViolation(new Violation(error, /* isConclusive= */ false));
+    }
+  }
+
+  @Override
+  public void setTimeoutExtension(long nanos) {
+    timeoutExtensionNanos = nanos;
+  }
+
+  long getTimeoutExtensionNanos() {
+    return timeoutExtensionNanos;
+  }
+
+  /** Returns a line break and the stack trace of the run's failure, if it has one. */
+  String getStackTrace() {
+    Violation current = violation;
+    if (!stackTrace.isEmpty() || current == null) {
+      return stackTrace;
+    }
+    // The runtime has created this error, but the application may have added suppressed ones.
+    return Stream.of(current.error().getStackTrace())
+        .map(frame -> System.lineSeparator() + "\tat " + frame)
+        .collect(Collectors.joining());
+  }
+
+  @Override
+  public void reportViolation(Violation newViolation) {
+    if (newViolation.equals(violation)) {
+      return;
+    }
+    String text =
+        RunResult.Failed.fromThrowable(RunResult.Recovery.PAUSE, newViolation.error()).error();
+    synchronized (this) {
+      if (!hasConclusiveViolation()) {
+        violationText = text;
+        violation = newViolation;
+      }
+    }
+  }
+
+  @Override
+  public boolean isSuspect() {
+    return isSuspect;
+  }
+
+  @Override
+  public boolean isAbandoned() {
+    return isAbandoned;
+  }
+
+  /** Returns the version of the application that this run uses. */
+  public Application getApplication() {
+    return invocation.pin().selectApplication(environment.application());
+  }
+
+  boolean isStarted() {
+    return isStarted;
+  }
+
+  public void abandon() {
+    isAbandoned = true;
+  }
+
+  @Nullable Violation getViolation() {
+    return violation;
+  }
+
+  boolean hasConclusiveViolation() {
+    Violation current = violation;
+    return current != null && current.isConclusive();
+  }
+
+  RunResult getResult() {
+    if (violation != null) {
+      return new RunResult.Failed(RunResult.Recovery.PAUSE, "quarantined: " + violationText, null);
+    }
+    return requireNonNull(result, "the run has not been executed");
+  }
+}

@@ -1,0 +1,178 @@
+package dev.dockslip.engine.key;
+
+import dev.dockslip.engine.input.InboxQuota;
+import dev.dockslip.engine.input.QueuedArrivals;
+import dev.dockslip.engine.invocation.Invocation;
+import dev.dockslip.engine.journal.Journal;
+import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.engine.journal.RowWriter;
+import dev.dockslip.engine.journal.SectionedRow;
+import dev.dockslip.engine.journal.Table;
+import dev.dockslip.engine.processor.LeaderContext;
+import dev.dockslip.engine.scheduler.RunnableKeys;
+import dev.dockslip.engine.timer.TimeIndex;
+import dev.dockslip.engine.timer.TimerIndex;
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.storage.state.RowReader;
+import org.jspecify.annotations.Nullable;
+
+/** Loads and saves keys with their inboxes and open invocations, and keeps the indexes in step. */
+public final class KeyStore {
+  /** An input that waits for its key, and when it arrived on the timer clock. */
+  public record InboxItem(long arrivalTime, Invocation invocation) {}
+
+  private final Journal journal;
+  private final RowReader synchronizedRows;
+  private final TimerIndex timers;
+  private final RunnableKeys runQueue;
+  private final InboxQuota inboxQuota;
+  private final QueuedArrivals arrivals;
+  private final ByteWriter scratch = new ByteWriter();
+
+  /** The row of the latest save, until a load takes it. Nothing else writes a key's main row. */
+  private @Nullable KeyRow lastSavedRow;
+
+  public KeyStore(
+      LeaderContext context,
+      TimerIndex timers,
+      RunnableKeys runQueue,
+      InboxQuota inboxQuota,
+      QueuedArrivals arrivals) {
+    journal = context.journal();
+    synchronizedRows = context.host().getSynchronizedRows();
+    this.timers = timers;
+    this.runQueue = runQueue;
+    this.inboxQuota = inboxQuota;
+    this.arrivals = arrivals;
+  }
+
+  /** Returns a private copy of the key's stored row. */
+  public KeyRow load(KeyId id) {
+    KeyRow row = lastSavedRow;
+    if (row != null && row.id.equals(id)) {
+      lastSavedRow = null;
+      return row;
+    }
+    return new KeyRow(id, journal.get(id.getRowKey()), synchronizedRows);
+  }
+
+  /** Stores {@code row}, which must not be used afterwards. */
+  public void save(KeyRow row) {
+    save(row, /* hintDelayMillis= */ 0);
+  }
+
+  /**
+   * Like {@link #save(KeyRow)}, but a due timer's new hint is reached {@code hintDelayMillis}
+   * later.
+   */
+  public void save(KeyRow row, long hintDelayMillis) {
+    if (!row.hadOwnRows && row.data.hasOwnRows()) {
+      journal.createBundle(row.id);
+    }
+    row.data.getRows().applyTo(new KeyDataWriter(journal, row.lastRecordIndex != 0));
+    timers.updateHint(row, hintDelayMillis);
+    updateIndex(Table.RUNNABLE_KEY, row.id, row.wasRunnable, row.isRunnable());
+    updateIndex(Table.PAUSED_KEY, row.id, row.wasPaused, row.isPaused());
+    if (row.wasPaused != row.isPaused()) {
+      journal.getHeader().pausedKeyCount += row.wasPaused ? -1 : 1;
+    }
+    if (row.isRunnable()) {
+      runQueue.add(row.id, /* hasDueTimer= */ row.getBlockedDueTime() != TimeIndex.NO_TIME);
+    }
+    if (row.isEmpty()) {
+      journal.delete(row.id.getRowKey());
+      lastSavedRow = null;
+    } else {
+      SectionedRow encoded = row.encode(scratch.clear());
+      if (row.stored.getLength() == 0) {
+        journal.put(row.id.getRowKey(), encoded.bytes());
+      } else {
+        journal.patch(row.id.getRowKey(), row.stored, encoded, Integer.MAX_VALUE);
+      }
+      row.stored = encoded;
+      row.markUnchanged();
+      lastSavedRow = row;
+    }
+  }
+
+  /** Lets the next run of a saved key pass the keys that wait in turn. */
+  public void expediteKey(KeyId keyId, boolean followsCall) {
+    runQueue.expediteKey(keyId, followsCall);
+  }
+
+  /** Returns whether a new input or a due timer of the key has to wait. */
+  public boolean mustWait(KeyRow row) {
+    return row.isBusy() || runQueue.isHeld(row.id);
+  }
+
+  /**
+   * Appends a call result or a redrive. It overtakes the key's queued inputs, so it takes their
+   * arrival time: a later one would fire the timers that they may cancel.
+   */
+  public void appendUnqueuedInput(KeyRow row, Invocation invocation) {
+    long time = arrivals.getHandledTime();
+    boolean mayFollowTimer = mustWait(row) || row.data.getFirstDueTime() <= time;
+    appendToInbox(
+        row,
+        new InboxItem(mayFollowTimer ? arrivals.findNextArrivalTime(row.id) : time, invocation));
+  }
+
+  public void appendToInbox(KeyRow row, InboxItem item) {
+    byte[] key = createInboxKey(row, row.inboxTail++);
+    ByteWriter value =
+        item.invocation().writeRowTo(scratch.clear().writeVarint(item.arrivalTime()));
+    journal.insert(key, value.toByteArray());
+    inboxQuota.countAddedItem(row, key.length + value.getSize());
+  }
+
+  public InboxItem getInboxHead(KeyRow row) {
+    ByteReader reader = new ByteReader(journal.getExisting(createInboxKey(row, row.inboxHead)));
+    return new InboxItem(reader.readVarint(), Invocation.readRowFrom(reader));
+  }
+
+  public void removeInboxHead(KeyRow row) {
+    byte[] key = createInboxKey(row, row.inboxHead++);
+    inboxQuota.countRemovedItem(row, key.length + journal.getExisting(key).length);
+    journal.delete(key);
+    if (row.getInboxSize() == 0) {
+      row.inboxHead = 0;
+      row.inboxTail = 0;
+    }
+  }
+
+  public Invocation getOpenInvocation(KeyRow row) {
+    return Invocation.readRowFrom(
+        new ByteReader(journal.getExisting(createOpenInvocationKey(row))));
+  }
+
+  /** Pins {@code invocation} as the key's next, or replaces the pinned one with a later version. */
+  public void putOpenInvocation(KeyRow row, Invocation invocation) {
+    if (row.hasOpenInvocation) {
+      removeOpenInvocation(row);
+    }
+    journal.putBacklog(createOpenInvocationKey(row), invocation.writeRowTo(scratch.clear()));
+    row.hasOpenInvocation = true;
+  }
+
+  public void removeOpenInvocation(KeyRow row) {
+    journal.removeBacklog(createOpenInvocationKey(row));
+    row.hasOpenInvocation = false;
+  }
+
+  private void updateIndex(Table table, KeyId id, boolean wasListed, boolean isListed) {
+    if (isListed && !wasListed) {
+      journal.insert(table.startKey(id).toByteArray(), RowWriter.EMPTY_VALUE);
+    } else if (wasListed && !isListed) {
+      journal.delete(table.startKey(id).toByteArray());
+    }
+  }
+
+  private static byte[] createInboxKey(KeyRow row, long sequence) {
+    return Table.INBOX.startKey(row.id).writeLong(sequence).toByteArray();
+  }
+
+  private static byte[] createOpenInvocationKey(KeyRow row) {
+    return Table.OPEN_INVOCATION.startKey(row.id).toByteArray();
+  }
+}

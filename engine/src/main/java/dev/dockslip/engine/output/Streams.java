@@ -1,0 +1,194 @@
+package dev.dockslip.engine.output;
+
+import dev.dockslip.engine.journal.Table;
+import dev.dockslip.engine.message.Outbox;
+import dev.dockslip.engine.processor.LeaderContext;
+import dev.dockslip.engine.processor.RequestException;
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.message.ErrorCode;
+import dev.dockslip.protocol.message.Response;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
+/** The outputs and outboxes of a partition. */
+public final class Streams implements EmitStream.Listener {
+  /** Starts the names of outboxes, and is not allowed in the name of an output. */
+  private static final String OUTBOX_PREFIX = ">";
+
+  private final LeaderContext context;
+  private final Map<String, EmitStream> outputs = new LinkedHashMap<>();
+  private final Map<Long, Outbox> outboxes = new LinkedHashMap<>();
+  private final List<EmitStream> changedStreams = new ArrayList<>();
+  private final LinkedHashSet<EmitStream> untrimmedStreams = new LinkedHashSet<>();
+
+  /** Loads all streams, and resumes the delivery of messages that earlier leaders committed. */
+  public Streams(LeaderContext context) {
+    this.context = context;
+    context
+        .application()
+        .outputs()
+        .forEach((name, subscriptions) -> outputs.put(name, loadOutput(name, subscriptions)));
+    List<String> storedNames = new ArrayList<>();
+    byte[] prefix = Table.STREAM.getPrefix();
+    context
+        .journal()
+        .scan(prefix, prefix, (key, _) -> storedNames.add(Table.readFields(key).readString()));
+    for (String name : storedNames) {
+      if (isOutbox(name)) {
+        getOutboxById(Long.parseLong(name.substring(OUTBOX_PREFIX.length())));
+      } else {
+        // An output that the application has dropped stays readable until it is drained.
+        outputs.computeIfAbsent(name, _ -> loadOutput(name, List.of()));
+      }
+    }
+    outboxes.values().forEach(Outbox::sendMessages);
+  }
+
+  private EmitStream loadOutput(String name, List<String> subscriptions) {
+    return loadStream(name, createHistoryId(name), subscriptions);
+  }
+
+  private EmitStream loadStream(String name, long historyId, List<String> subscribers) {
+    EmitStream stream =
+        new EmitStream(name, historyId, subscribers, context.journal(), context.limits(), this);
+    untrimmedStreams.add(stream); // An earlier leader may have stopped between two pages.
+    return stream;
+  }
+
+  /**
+   * Returns a positive id that no other leader or output uses. The cluster id and the term do not
+   * suffice, because both repeat if a cluster is founded again or restored.
+   */
+  private long createHistoryId(String outputName) {
+    byte[] identity =
+        new ByteWriter()
+            .writeString(context.placement().clusterId().toString())
+            .writeInt(context.partition())
+            .writeString(outputName)
+            .writeLong(context.clock().getTime())
+            .writeLong(context.clock().getNanoTime())
+            .toByteArray();
+    UUID hash = UUID.nameUUIDFromBytes(identity);
+    return ((hash.getMostSignificantBits() ^ hash.getLeastSignificantBits()) >>> 1) | 1;
+  }
+
+  public static boolean isOutbox(String streamName) {
+    return streamName.startsWith(OUTBOX_PREFIX);
+  }
+
+  public EmitStream getOutput(String name) {
+    EmitStream output = outputs.get(name);
+    if (output == null) {
+      throw new RequestException(
+          ErrorCode.INVALID_REQUEST,
+          "the application has no output '" + name + "'; it has " + outputs.keySet());
+    }
+    return output;
+  }
+
+  /** Returns the outbox for new messages to {@code targetPartition}. */
+  public Outbox getOutbox(int targetPartition) {
+    return getOutboxById(
+        Outbox.createId(targetPartition, context.journal().getHeader().recoveryId));
+  }
+
+  public Outbox getOutboxById(long id) {
+    return outboxes.computeIfAbsent(
+        id,
+        _ ->
+            new Outbox(
+                context,
+                id,
+                loadStream(OUTBOX_PREFIX + id, StreamHistory.NO_ID, List.of(Outbox.SUBSCRIBER)),
+                outboxes.values()));
+  }
+
+  public Collection<Outbox> getOutboxes() {
+    return outboxes.values();
+  }
+
+  /**
+   * Lists every subscription. An output without one appears with an empty subscription name, unless
+   * it is removed and empty.
+   */
+  public List<Response.SubscriptionLag> listLags() {
+    List<Response.SubscriptionLag> lags = new ArrayList<>();
+    outputs.forEach(
+        (name, output) -> {
+          long keptCount = output.getCommittedSequence() - output.getTrimmedSequence();
+          if (output.getCursors().isEmpty()
+              && (keptCount > 0 || context.application().outputs().containsKey(name))) {
+            lags.add(new Response.SubscriptionLag(name, "", keptCount));
+          }
+          output
+              .getCursors()
+              .forEach(
+                  (subscription, cursor) ->
+                      lags.add(
+                          new Response.SubscriptionLag(
+                              name,
+                              subscription,
+                              output.getCommittedSequence() - cursor.sequence())));
+        });
+    return lags;
+  }
+
+  public String describeLargestLag() {
+    Response.SubscriptionLag lag =
+        Collections.max(listLags(), Comparator.comparingLong(Response.SubscriptionLag::emitCount));
+    Outbox outbox =
+        outboxes.values().stream()
+            .max(Comparator.comparingLong(Outbox::countUndeliveredMessages))
+            .orElse(null);
+    if (outbox != null && outbox.countUndeliveredMessages() > lag.emitCount()) {
+      return outbox.describeBacklog();
+    }
+    if (lag.emitCount() == 0) {
+      return "no subscription lags";
+    }
+    return lag.subscription().isEmpty()
+        ? "output '%s' keeps %d emits because it has no subscription; consume them, or run 'dockslip output discard'"
+            .formatted(lag.output(), lag.emitCount())
+        : "subscription '%s' of output '%s' lags by %d emits"
+            .formatted(lag.subscription(), lag.output(), lag.emitCount());
+  }
+
+  @Override
+  public void onChanged(EmitStream stream) {
+    changedStreams.add(stream);
+  }
+
+  @Override
+  public void onCursorReleased(EmitStream stream) {
+    untrimmedStreams.add(stream);
+  }
+
+  public boolean needsTrimming() {
+    return !untrimmedStreams.isEmpty();
+  }
+
+  /** Trims a page of each stream in turn, since one record can add a block to all of them. */
+  public void trimStreams() {
+    for (int count = untrimmedStreams.size();
+        count > 0 && !context.journal().isEntryFull();
+        count--) {
+      EmitStream stream = untrimmedStreams.removeFirst();
+      if (stream.trimBlocks()) {
+        untrimmedStreams.add(stream);
+      }
+    }
+  }
+
+  /** Writes the changed streams into the open log entry. */
+  public void flush() {
+    changedStreams.forEach(EmitStream::flush);
+    changedStreams.clear();
+  }
+}

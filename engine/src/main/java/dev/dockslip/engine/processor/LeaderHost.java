@@ -1,0 +1,101 @@
+package dev.dockslip.engine.processor;
+
+import dev.dockslip.engine.call.CallOwner;
+import dev.dockslip.engine.call.PendingCall;
+import dev.dockslip.engine.history.LogScan;
+import dev.dockslip.engine.limit.MemoryAccount;
+import dev.dockslip.engine.limit.MemoryUse;
+import dev.dockslip.engine.limit.PartitionShortage;
+import dev.dockslip.engine.metrics.EngineMetrics;
+import dev.dockslip.engine.spi.OptionalTask;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.Frame;
+import dev.dockslip.protocol.message.Response;
+import dev.dockslip.storage.state.RowReader;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link PartitionProcessor} needs from its partition and node. */
+public interface LeaderHost extends CallOwner {
+  /** Proposes a log entry in the leader's term. {@code command} is called on the event loop. */
+  void propose(Supplier<byte[]> command);
+
+  /** Runs {@code action} once the next proposal has committed, even after the end of this term. */
+  default void runIfNextEntryCommits(Runnable action) {}
+
+  /** Returns whether a planned end of this term is imminent. */
+  default boolean isHandingOver() {
+    return false;
+  }
+
+  /** Sends {@code response} at once. Most answers must wait for a commit instead. */
+  default void respond(Caller caller, Response response) {
+    prepareResponse(caller, response).run();
+  }
+
+  /** Encodes {@code response}, and returns the action that sends it. */
+  Runnable prepareResponse(Caller caller, Response response);
+
+  /** Returns the account of the responses and messages that have not reached their connections. */
+  MemoryAccount getResponseMemory();
+
+  /** Opens an account with the node's budget for {@code use}. It is closed when the term ends. */
+  MemoryAccount openAccount(MemoryUse use);
+
+  /** Starts to read committed entries that {@code scan} is going to need. It is only a hint. */
+  default void prefetchLog(LogScan scan) {}
+
+  /** Runs {@code scan} outside the partition, and sends its answer to {@code caller}. */
+  void scanLog(Caller caller, LogScan scan);
+
+  /** Sends a request to another node, or to this one. It may be lost. */
+  void sendToNode(int nodeId, Frame frame);
+
+  /** Hands a committed call to the node's scheduler. */
+  void submitCall(PendingCall call);
+
+  /** Runs {@code task} in a later round, unless the leadership has ended by then. Thread-safe. */
+  void post(Runnable task);
+
+  /** Returns the rows for handler threads, which must not race with the partition's. */
+  RowReader getSynchronizedRows();
+
+  /** Returns the node's current placement. Only its replicas differ from earlier ones. */
+  Placement getPlacement();
+
+  /** Returns the id of the last forced recovery or restore before this term, or 0. */
+  int getRecoveryId();
+
+  void setCallsSuspended(boolean areSuspended);
+
+  long getNanoTime();
+
+  /** Offers {@code task} to a spare thread. Returns false if none of its steps will run. */
+  boolean offerOptionalTask(OptionalTask task);
+
+  /**
+   * Returns whether the point rows with {@code keys} are in memory. If not, other threads read
+   * them, and {@code completion} runs in a later round.
+   */
+  boolean loadRows(List<byte[]> keys, Runnable completion);
+
+  /** Returns the node's memory for rows, divided by the number of partitions that it leads. */
+  long getRowBytesPerLeader();
+
+  /**
+   * Returns how long this replica has seen no leader serve, or {@link Long#MAX_VALUE} if it never
+   * has.
+   */
+  long getLeaderlessNanos();
+
+  /** Returns the lack of disk space or memory that restricts the partition, or null. */
+  @Nullable PartitionShortage getShortage();
+
+  EngineMetrics getMetrics();
+
+  /** Records the time from the arrival of a batch or single event until it was durable. */
+  default void recordCommitLatency(long nanos) {
+    getMetrics().recordCommitLatency(nanos);
+  }
+}

@@ -1,0 +1,521 @@
+package dev.dockslip.engine.processor;
+
+import dev.dockslip.engine.NodeSettings;
+import dev.dockslip.engine.admin.DeadLetters;
+import dev.dockslip.engine.admin.InboxPurge;
+import dev.dockslip.engine.admin.KeyCommands;
+import dev.dockslip.engine.admin.KeyTypePurge;
+import dev.dockslip.engine.admin.Purges;
+import dev.dockslip.engine.call.Calls;
+import dev.dockslip.engine.history.RecentRecordIndex;
+import dev.dockslip.engine.input.Announcements;
+import dev.dockslip.engine.input.IdempotencyTable;
+import dev.dockslip.engine.input.InboxQuota;
+import dev.dockslip.engine.input.InputAdmission;
+import dev.dockslip.engine.input.InputOutcomes;
+import dev.dockslip.engine.input.PartitionQuota;
+import dev.dockslip.engine.input.ProducerExpiry;
+import dev.dockslip.engine.input.ProducerTable;
+import dev.dockslip.engine.input.QueuedArrivals;
+import dev.dockslip.engine.invocation.Execution;
+import dev.dockslip.engine.invocation.InvocationEnvironment;
+import dev.dockslip.engine.invocation.InvocationRecorder;
+import dev.dockslip.engine.invocation.InvocationStarter;
+import dev.dockslip.engine.invocation.Quarantine;
+import dev.dockslip.engine.invocation.Trigger;
+import dev.dockslip.engine.journal.Journal;
+import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.engine.journal.PartitionHeader;
+import dev.dockslip.engine.key.KeyLoader;
+import dev.dockslip.engine.key.KeyQueries;
+import dev.dockslip.engine.key.KeyStore;
+import dev.dockslip.engine.message.MessageSender;
+import dev.dockslip.engine.message.Outbox;
+import dev.dockslip.engine.message.OutboxRoute;
+import dev.dockslip.engine.metrics.LeaderSample;
+import dev.dockslip.engine.output.Streams;
+import dev.dockslip.engine.output.Subscriptions;
+import dev.dockslip.engine.scheduler.InboxSpill;
+import dev.dockslip.engine.scheduler.RunCostMeter;
+import dev.dockslip.engine.scheduler.RunnableKeys;
+import dev.dockslip.engine.scheduler.SpillBudget;
+import dev.dockslip.engine.scheduler.WorkShares;
+import dev.dockslip.engine.timer.OverdueTimers;
+import dev.dockslip.engine.timer.TimerIndex;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One term of leadership of one partition. It works in rounds, and each round becomes one log
+ * entry, so batches grow with load and an idle partition adds no delay:
+ *
+ * <ol>
+ *   <li>requests, commits and call results that have arrived are handled;
+ *   <li>{@link #beginRound} decides which timers are due;
+ *   <li>{@link #startNextRun} hands out handler runs, and {@link #completeRun} records each one;
+ *   <li>{@link #proposeEntry} proposes what was written.
+ * </ol>
+ *
+ * <p>Runs see the uncommitted results of earlier ones, which is what lets a hot key batch.
+ */
+public final class PartitionProcessor {
+
+  private static final long MAX_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  /**
+   * While inputs are queued, timers wait this long for all of them, which spares a lookup by key.
+   */
+  private static final long MAX_SHARED_QUEUE_DELAY_MILLIS = 500;
+
+  private static final int STEPS_PER_TURN = 64;
+
+  private static final int SPILL_STEPS_PER_TURN = 4096;
+
+  /** The lateness from which due timers get most of the partition's time, which delays input. */
+  private static final long PRIORITY_LATENESS_MILLIS = 1000;
+
+  private static final int ROW_BYTES_PER_RECORD_INDEX_BYTE = 32;
+  private static final long BUSY_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long IDLE_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final LeaderContext context;
+  private final Journal journal;
+  private final LeaderClock clock;
+  private final KeyLoader keyLoader;
+  private final TimerIndex timers;
+  private final InvocationStarter starter;
+  private final RunnableKeys runQueue;
+  private final Quarantine quarantine;
+  private final ProducerTable producers;
+  private final IdempotencyTable idempotencyKeys;
+  private final Streams streams;
+  private final Calls calls;
+  private final InvocationRecorder recorder;
+  private final InputAdmission admission;
+  private final QueuedArrivals arrivals;
+  private final SpillBudget spillBudget;
+  private final InboxSpill spill;
+  private final RunCostMeter runCosts = new RunCostMeter();
+  private final Subscriptions subscriptions;
+  private final RequestRouter router;
+  private final WorkShares.Share dueTimerShare;
+  private final WorkShares shares;
+
+  /** The shares while only the detached runs that are reserved for timers are left. */
+  private final WorkShares timerShares;
+
+  /** The shares while a shortage stops the handlers. Admission then refuses every input. */
+  private final WorkShares shortageShares;
+
+  private final PartitionQuota partitionQuota;
+  private final WorkShares housekeeping;
+  private OverdueTimers overdueTimers;
+
+  /** Sampled once per round, so that a step is taken from the shares that selected it. */
+  private boolean areHandlersStopped;
+
+  private int roundStepCount;
+  private long runStartNanos;
+  private long lastTickNanos;
+  private long nextSampleNanos;
+
+  /** Takes over a partition whose committed log {@code journal} fully reflects. */
+  public PartitionProcessor(
+      int partition,
+      Placement placement,
+      NodeSettings settings,
+      InvocationEnvironment invocations,
+      LeaderHost host,
+      Journal journal) {
+    this.journal = journal;
+    journal.getHeader().recordRecovery(host.getRecoveryId());
+    host.setCallsSuspended(journal.getHeader().areCallsSuspended);
+    clock = new LeaderClock(host, journal.getHeader(), settings.timerGracePeriod());
+    if (clock.isInGracePeriod(clock.getTime())) {
+      journal.markHeaderDirty(); // Passes the grace period on to the next leader.
+    }
+    context = new LeaderContext(partition, placement, settings, invocations, host, journal, clock);
+    keyLoader = new KeyLoader(host);
+    timers = new TimerIndex(journal, keyLoader, settings.limits().pageRowCount());
+    runQueue = new RunnableKeys(context);
+    quarantine = new Quarantine(journal, runQueue, clock);
+    producers = new ProducerTable(context);
+    InboxQuota inboxQuota = new InboxQuota(context);
+    idempotencyKeys = new IdempotencyTable(context, inboxQuota);
+    streams = new Streams(context);
+    arrivals =
+        new QueuedArrivals(clock.getTimerTime(clock.getNanoTime()), new Announcements(context));
+    spillBudget = new SpillBudget(context);
+    spill =
+        new InboxSpill(
+            clock,
+            arrivals,
+            spillBudget,
+            () -> runCosts.areHandlersSlow() || !runQueue.canDetachRun());
+    KeyStore keys = new KeyStore(context, timers, runQueue, inboxQuota, arrivals);
+    calls = Calls.resume(context, keys);
+    DeadLetters deadLetters = new DeadLetters(journal, streams);
+    starter = new InvocationStarter(context, keys, runQueue, timers, arrivals, this::getOutcomes);
+    RecentRecordIndex recentRecords =
+        new RecentRecordIndex(() -> host.getRowBytesPerLeader() / ROW_BYTES_PER_RECORD_INDEX_BYTE);
+    recorder =
+        new InvocationRecorder(
+            context,
+            keys,
+            runQueue,
+            quarantine,
+            this::getOutcomes,
+            streams,
+            new MessageSender(context, streams, runQueue, inboxQuota),
+            calls.queues(),
+            deadLetters,
+            recentRecords);
+    partitionQuota = new PartitionQuota(context, inboxQuota, streams);
+    admission =
+        new InputAdmission(
+            context,
+            producers,
+            idempotencyKeys,
+            keys,
+            keyLoader,
+            starter,
+            inboxQuota,
+            partitionQuota,
+            arrivals,
+            spill);
+    subscriptions = new Subscriptions(context, streams);
+    InboxPurge inboxPurge = new InboxPurge(keys, idempotencyKeys, this::getOutcomes);
+    router =
+        new RequestRouter(
+            context,
+            admission,
+            subscriptions,
+            new KeyQueries(journal, keys, calls.queries(), recentRecords),
+            new KeyCommands(
+                keys, runQueue, recorder, calls.results(), deadLetters, idempotencyKeys),
+            calls,
+            new Purges(
+                context,
+                inboxPurge,
+                new KeyTypePurge(
+                    context, keys, runQueue, quarantine, calls, inboxPurge, deadLetters),
+                deadLetters,
+                streams),
+            this::getStatus);
+    overdueTimers = new OverdueTimers(context, timers, starter);
+    ProducerExpiry producerExpiry = new ProducerExpiry(context, producers);
+    housekeeping =
+        new WorkShares(
+            List.of(
+                WorkShares.Share.ofHousekeeping(
+                    recorder::hasQueuedResults, recorder::recordQueuedResults),
+                WorkShares.Share.ofHousekeeping(streams::needsTrimming, streams::trimStreams),
+                WorkShares.Share.ofHousekeeping(
+                    producers::hasSettledResults, producers::deleteSettledResults),
+                WorkShares.Share.ofHousekeeping(
+                    producerExpiry::isDue, producerExpiry::scanNextPage)));
+    WorkShares.Share spillShare =
+        new WorkShares.Share(
+            SPILL_STEPS_PER_TURN,
+            () -> spill.isQueueUrgent() && admission.hasWork(),
+            admission::admitNext);
+    WorkShares.Share urgentKeyShare =
+        new WorkShares.Share(
+            2 * STEPS_PER_TURN,
+            runQueue::hasUrgentKeys,
+            () -> startWaitingInput(runQueue.removeFirstUrgent()));
+    dueTimerShare =
+        new WorkShares.Share(
+            STEPS_PER_TURN,
+            () -> timers.getCurrentCursor().hasHint(),
+            () -> starter.startTimer(timers.getCurrentCursor()));
+    WorkShares.Share timeoutShare =
+        new WorkShares.Share(
+            STEPS_PER_TURN, calls.timeouts()::hasDueTimeout, calls.timeouts()::handleNextTimeout);
+    WorkShares.Share housekeepingShare =
+        new WorkShares.Share(2, housekeeping::selectShare, housekeeping::runStep);
+    shortageShares =
+        new WorkShares(
+            List.of(
+                new WorkShares.Share(STEPS_PER_TURN, admission::hasWork, admission::admitNext),
+                housekeepingShare));
+    timerShares =
+        new WorkShares(
+            List.of(spillShare, urgentKeyShare, dueTimerShare, timeoutShare, housekeepingShare));
+    // Waiting inputs get more steps than new ones, so that a hot key's inbox drains under any load.
+    shares =
+        new WorkShares(
+            List.of(
+                new WorkShares.Share(
+                    2 * STEPS_PER_TURN,
+                    () -> !runQueue.isEmpty(),
+                    () -> startWaitingInput(runQueue.removeFirst())),
+                new WorkShares.Share(
+                    2 * STEPS_PER_TURN,
+                    runQueue::hasExpeditedKeys,
+                    () -> startWaitingInput(runQueue.removeFirstExpedited())),
+                new WorkShares.Share(STEPS_PER_TURN, admission::hasWork, admission::admitNext),
+                spillShare,
+                urgentKeyShare,
+                dueTimerShare,
+                timeoutShare,
+                housekeepingShare,
+                new WorkShares.Share(
+                    256, () -> overdueTimers.needsCounting(), () -> overdueTimers.countNext()),
+                new WorkShares.Share(
+                    32, () -> overdueTimers.canFire(), () -> overdueTimers.fireNext()),
+                new WorkShares.Share(
+                    32,
+                    () -> !admission.hasWork() && overdueTimers.canPreload(),
+                    () -> overdueTimers.preloadNext())));
+    lastTickNanos = clock.getNanoTime();
+
+    nextSampleNanos = lastTickNanos;
+  }
+
+  /** Handles a request that reached the node at {@code arrivalNanos} in {@code byteCount} bytes. */
+  public void handleRequest(
+      Caller caller, Request.ToPartition request, long arrivalNanos, int byteCount) {
+    router.routeRequest(caller, request, arrivalNanos, byteCount);
+  }
+
+  /** Takes an event that found the queue full, or returns false if it has to be refused. */
+  public boolean offerExcessEvent(
+      Caller caller, Request.SubmitEvent event, long arrivalNanos, int byteCount) {
+    return admission.offerExcessEvent(caller, event, arrivalNanos, byteCount);
+  }
+
+  /** Handles node {@code nodeId}'s answer to a batch of messages. */
+  public void handleOutboxResponse(OutboxRoute route, int nodeId, Response response) {
+    streams.getOutboxById(route.outboxId()).onResponse(nodeId, response);
+  }
+
+  /** Releases the effects of this leader's oldest uncommitted entry. */
+  public void onEntryCommitted(long index) {
+    journal.onEntryCommitted(index);
+  }
+
+  /**
+   * Keeps a pause of this node from firing timers before waiting inputs, and from timing out runs.
+   */
+  public void recordPause(long startNanos, long endNanos) {
+    if (clock.recordPause(startNanos, endNanos)) {
+      timers.reopenCursors();
+      overdueTimers = new OverdueTimers(context, timers, starter);
+      journal.markHeaderDirty();
+    }
+    for (Execution run : runQueue.getDetachedRuns()) {
+      if (run.startNanos != null) {
+        run.startNanos += Math.clamp(endNanos - run.startNanos, 0, endNanos - startNanos);
+      }
+    }
+  }
+
+  /** Starts a round. Every request that arrived before {@code handledNanos} has been handled. */
+  public void beginRound(long handledNanos) {
+    clock.update();
+    long handledTime = clock.getTimerTime(handledNanos);
+    arrivals.advanceHandledTime(handledTime);
+    timers.setHorizon(
+        Math.clamp(
+            arrivals.getOldestTime(), handledTime - MAX_SHARED_QUEUE_DELAY_MILLIS, handledTime));
+    runQueue.loadInheritedUrgentKeys();
+    boolean isRunQueueEmpty = runQueue.isEmpty() && !runQueue.hasExpeditedKeys();
+    spillBudget.updateBlockedBytes(
+        isRunQueueEmpty && !runQueue.hasUrgentKeys() && runQueue.canDetachRun());
+    spill.update(admission.getWaitNanos());
+    if (isRunQueueEmpty) {
+      spill.clearSpilledInputs();
+    }
+    // The keys of due timers join those of the new inputs.
+    timers.getCurrentCursor().hasHint();
+    keyLoader.startBatch();
+    roundStepCount = 0;
+    areHandlersStopped = partitionQuota.areHandlersStopped();
+    boolean areTimersLate =
+        timers.getCurrentCursor().getFirstTime() <= handledTime - PRIORITY_LATENESS_MILLIS;
+    shares.setPriorityShare(areTimersLate ? dueTimerShare : null);
+    timerShares.setPriorityShare(areTimersLate ? dueTimerShare : null);
+    shares.advanceTime(clock.getNanoTime());
+    timerShares.advanceTime(clock.getNanoTime());
+    shortageShares.advanceTime(clock.getNanoTime());
+    if (clock.getNanoTime() - lastTickNanos >= BUSY_TICK_NANOS) {
+      tick(clock.getNanoTime(), handledNanos);
+    }
+  }
+
+  /** Returns the round's next run, or null if the round is over. */
+  public @Nullable Execution startNextRun() {
+    for (WorkShares selected; !isRoundFull() && (selected = selectShare()) != null; ) {
+      roundStepCount++;
+      Execution run = selected.runStep();
+      if (run != null) {
+        quarantine.prepareRun(run);
+        run.timerDelayMillis = run.row.data.getFirstDueTime() - clock.getTime();
+        runStartNanos = context.host().getNanoTime();
+        return run;
+      }
+    }
+    return null;
+  }
+
+  /** Records the result of a run, unless the run was abandoned. */
+  public void completeRun(Execution run) {
+    long runEndNanos = context.host().getNanoTime();
+    recorder.recordResult(run);
+    runCosts.addRun(runEndNanos - runStartNanos, context.host().getNanoTime() - runEndNanos);
+  }
+
+  /** Takes the result of a detached run, which is recorded in turn with other work. */
+  public void completeDetachedRun(Execution run) {
+    recorder.queueResult(run);
+  }
+
+  /** Continues without waiting for {@code run}, whose result is recorded in a later round. */
+  public void detachRun(Execution run) {
+    recorder.detachRun(run);
+  }
+
+  /** Proposes what has been written, if anything. No run may be in progress, unless detached. */
+  public void proposeEntry() {
+    admission.flush();
+    producers.flush();
+    streams.flush();
+    recorder.flushCounts();
+    if (journal.hasOpenEntry()) {
+      timers.saveProgress();
+      context.host().propose(clock.sealEntry(journal, arrivals));
+    }
+  }
+
+  /** Returns whether another round could start a run at once. */
+  public boolean hasWork() {
+    return selectShare() != null;
+  }
+
+  /** Returns whether the open entry is so large that it should be proposed before it grows. */
+  public boolean isEntryFull() {
+    return journal.isEntryFull();
+  }
+
+  public long getQueuedInputBytes() {
+    return admission.getQueuedBytes();
+  }
+
+  /** Returns the monotonic time at which a round is needed even if nothing arrives. */
+  public long getNextRoundNanos() {
+    return clock.getNanoTime() + Math.min(getIdleNanos(), IDLE_TICK_NANOS);
+  }
+
+  /** Returns the time from the last round until a timer, a timeout or a retry may be due. */
+  public long getIdleNanos() {
+    boolean isWaiting =
+        runQueue.hasHeldKeys() || streams.getOutboxes().stream().anyMatch(Outbox::isWaiting);
+    long timerDelayNanos =
+        TimeUnit.MILLISECONDS.toNanos(
+            Math.min(timers.getFirstHintTime(), calls.timeouts().getFirstTime()) - clock.getTime());
+    return isWaiting ? Math.min(timerDelayNanos, BUSY_TICK_NANOS) : timerDelayNanos;
+  }
+
+  /** Tells a planned successor that no unfinished run has caused the end of this term. */
+  public void discountDetachedRuns() {
+    for (Execution run : runQueue.getDetachedRuns()) {
+      if (isEntryFull()) {
+        proposeEntry();
+      }
+      quarantine.discountRun(run);
+    }
+  }
+
+  /** Adds what a planned successor should know to the open entry. No attempt may start later. */
+  public void recordHandover() {
+
+    calls.queues().recordHandover();
+  }
+
+  /** Ends the leadership. Nothing that is still uncommitted will take effect through it. */
+  public void close() {
+    runQueue.getDetachedRuns().forEach(Execution::abandon);
+    context.host().getMetrics().removeLeaderSample(context.partition());
+  }
+
+  private InputOutcomes getOutcomes(Trigger.Event event) {
+    return IdempotencyTable.isIdempotent(event) ? idempotencyKeys : producers;
+  }
+
+  /**
+   * Returns the shares that have selected the next step, or null if there is none. Other threads
+   * change the memory budgets, so a second call may choose other shares.
+   */
+  private @Nullable WorkShares selectShare() {
+    WorkShares activeShares = getActiveShares();
+    return !journal.isCongested() && activeShares.selectShare() ? activeShares : null;
+  }
+
+  private WorkShares getActiveShares() {
+    if (areHandlersStopped) {
+      return runQueue.canDetachRun() ? shortageShares : housekeeping;
+    }
+    if (runQueue.canDetachRun()) {
+      return shares;
+    }
+    return runQueue.canDetachReservedRun() ? timerShares : housekeeping;
+  }
+
+  private @Nullable Execution startWaitingInput(KeyId keyId) {
+    spill.countStartedInput();
+    return starter.startWaitingInput(keyId);
+  }
+
+  private boolean isRoundFull() {
+    return roundStepCount >= context.limits().maxRoundStepCount()
+        || isEntryFull()
+        || (roundStepCount > 0
+            && context.host().getNanoTime() - clock.getNanoTime() >= MAX_ROUND_NANOS);
+  }
+
+  private void tick(long nowNanos, long handledNanos) {
+    lastTickNanos = nowNanos;
+    runQueue.endBackoffs(nowNanos);
+    overdueTimers.tick(nowNanos);
+    arrivals.getAnnouncements().expireProducers(timers.getHorizon());
+    recorder.checkDetachedRuns(nowNanos, handledNanos);
+    subscriptions.answerWaitingFetches();
+    idempotencyKeys.expireEntries(nowNanos);
+    streams.getOutboxes().forEach(outbox -> outbox.retryIfDue(nowNanos));
+    if (nowNanos - nextSampleNanos >= 0) {
+      nextSampleNanos = nowNanos + SAMPLE_INTERVAL_NANOS;
+      calls.queues().saveAttempts();
+      // A successor dates an outage from the last entry, and a blocked key's later timers write
+      // none.
+      if (timers.hasBlockedTimer() && !areHandlersStopped && !journal.isCongested()) {
+        journal.markHeaderDirty();
+      }
+      context
+          .host()
+          .getMetrics()
+          .putLeaderSample(
+              new LeaderSample(
+                  context.partition(),
+                  getQueuedInputBytes(),
+                  journal.getHeader().pausedKeyCount,
+                  getStatus()));
+    }
+  }
+
+  private Response.PartitionStatus getStatus() {
+    PartitionHeader header = journal.getHeader();
+    return new Response.PartitionStatus(
+        header.getInvocationCount(),
+        header.backlogBytes,
+        timers.getLagMillis(),
+        calls.queues().getMaxCallAgeMillis(),
+        admission.describeRefusal(),
+        streams.listLags());
+  }
+}

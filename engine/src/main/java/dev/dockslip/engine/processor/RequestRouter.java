@@ -1,0 +1,167 @@
+package dev.dockslip.engine.processor;
+
+import dev.dockslip.engine.admin.DeadLetters;
+import dev.dockslip.engine.admin.KeyCommands;
+import dev.dockslip.engine.admin.PurgePage;
+import dev.dockslip.engine.admin.Purges;
+import dev.dockslip.engine.call.Calls;
+import dev.dockslip.engine.history.LogScanQueue;
+import dev.dockslip.engine.history.RecentKeyScan;
+import dev.dockslip.engine.input.InputAdmission;
+import dev.dockslip.engine.input.InputResultRows;
+import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.engine.key.KeyQueries;
+import dev.dockslip.engine.key.KeyReadReserve;
+import dev.dockslip.engine.output.ConsumerGroups;
+import dev.dockslip.engine.output.Subscriptions;
+import dev.dockslip.protocol.message.Frame;
+import dev.dockslip.protocol.message.FrameCodec;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import java.util.function.Supplier;
+import java.util.zip.CRC32C;
+
+/** Passes each request to the part of the leader that serves it. */
+final class RequestRouter {
+
+  private final LeaderContext context;
+  private final InputAdmission admission;
+  private final Subscriptions subscriptions;
+  private final ConsumerGroups consumerGroups;
+  private final KeyQueries queries;
+  private final KeyCommands commands;
+  private final Calls calls;
+  private final Purges purges;
+  private final KeyReadReserve readReserve;
+
+  /** For fetches and listings, which would otherwise use up the reserve of key reads. */
+  private final KeyReadReserve bulkReadReserve;
+
+  private final Supplier<Response> statusSupplier;
+  private final LogScanQueue scans;
+
+  RequestRouter(
+      LeaderContext context,
+      InputAdmission admission,
+      Subscriptions subscriptions,
+      KeyQueries queries,
+      KeyCommands commands,
+      Calls calls,
+      Purges purges,
+      Supplier<Response> statusSupplier) {
+    this.context = context;
+    this.admission = admission;
+    this.subscriptions = subscriptions;
+    this.consumerGroups = new ConsumerGroups(context.clock());
+    this.scans = new LogScanQueue(context);
+    this.queries = queries;
+    this.commands = commands;
+    this.calls = calls;
+    this.purges = purges;
+    readReserve = new KeyReadReserve(context);
+    bulkReadReserve = new KeyReadReserve(context);
+    this.statusSupplier = statusSupplier;
+  }
+
+  /** Answers and refusals alike wait for a commit, because they reflect speculative rows. */
+  void routeRequest(Caller caller, Request.ToPartition request, long arrivalNanos, int byteCount) {
+    try {
+      switch (request) {
+        case Request.Produce _,
+            Request.SubmitEvent _,
+            Request.OpenProducer _,
+            Request.OpenNamedProducer _ -> {
+          // Idle producers and senders of messages send empty batches by themselves.
+          if (!(request instanceof Request.Produce batch && batch.inputs().isEmpty())) {
+            context.clock().recordInput();
+          }
+          admission.enqueueRequest(caller, request, arrivalNanos, byteCount);
+        }
+        case Request.AnnounceInputs announcement ->
+            admission.announceInputs(caller, announcement, arrivalNanos);
+        case Request.Fetch fetch -> subscriptions.fetchEmits(caller, fetch, bulkReadReserve);
+        case Request.PeekEmits peek -> subscriptions.peekEmits(caller, peek, bulkReadReserve);
+        case Request.JoinSubscription join ->
+            context.host().respond(caller, consumerGroups.joinSubscription(join));
+        case Request.Claim claim ->
+            context.respondAfterCommit(caller, subscriptions.claimSubscription(claim));
+        case Request.ConditionalClaim claim ->
+            context.respondAfterCommit(caller, claimIfCurrent(claim));
+        case Request.Acknowledge acknowledge ->
+            runCommand(caller, () -> subscriptions.acknowledgeEmits(acknowledge));
+        case Request.DeleteSubscription delete ->
+            context.respondAfterCommit(caller, subscriptions.deleteSubscription(delete));
+        case Request.ReadKey read ->
+            readReserve.answerRead(
+                caller, read, () -> queries.readKey(getKeyId(read), read.valueName()));
+        case Request.ReadMapEntries read ->
+            readReserve.answerRead(
+                caller, read, () -> queries.readMapEntries(getKeyId(read), read));
+        case Request.ReadJournal read ->
+            scans.addScan(caller, () -> queries.createJournalScan(getKeyId(read), read));
+        case Request.ListRecentKeys list ->
+            scans.addScan(
+                caller,
+                () -> new RecentKeyScan(list.limit(), context.journal().estimateOpenIndex()));
+        case Request.ListFailures list ->
+            answerListing(caller, list, () -> queries.listFailures(list));
+        case Request.ListFailedInputs list ->
+            answerListing(
+                caller,
+                list,
+                () ->
+                    list.listsReplies()
+                        ? InputResultRows.listReplies(list, caller.session(), context)
+                        : DeadLetters.listFailedInputs(
+                            list, caller.session(), new PurgePage(context)));
+        case Request.ControlKey control ->
+            context.respondAfterCommit(caller, commands.controlKey(getKeyId(control), control));
+        case Request.ResolveCall resolve ->
+            runCommand(caller, () -> calls.results().resolveCall(getKeyId(resolve), resolve));
+        case Request.StopCall stop ->
+            context.respondAfterCommit(
+                caller, calls.timeouts().stopCall(getKeyId(stop), stop.callId()));
+        case Request.ListOpenCalls list ->
+            answerListing(caller, list, () -> calls.queries().listOpenCalls(list));
+        case Request.Purge purge -> context.respondAfterCommit(caller, purges.purgePage(purge));
+        case Request.EnableCalls _ -> runCommand(caller, this::enableCalls);
+        case Request.GetPartitionStatus _ ->
+            context.respondAfterCommit(caller, statusSupplier.get());
+      }
+    } catch (RequestException exception) {
+      context.respondAfterCommit(caller, exception.toFailure());
+    }
+  }
+
+  private void answerListing(Caller caller, Request request, Supplier<Response> query) {
+    // Page tokens are arrays, so repeated requests are not equal.
+    CRC32C checksum = new CRC32C();
+    checksum.update(FrameCodec.encode(new Frame(/* requestId= */ 1, request)));
+    bulkReadReserve.answerRead(caller, checksum.getValue(), query);
+  }
+
+  private Response.ClaimResult claimIfCurrent(Request.ConditionalClaim request) {
+    long epoch = subscriptions.getEpoch(request);
+    return epoch == request.expectedEpoch()
+        ? new Response.ClaimResult(
+            /* isClaimed= */ true,
+            subscriptions.claimSubscription(
+                new Request.Claim(request.partition(), request.output(), request.subscription())))
+        : new Response.ClaimResult(/* isClaimed= */ false, new Response.Claimed(epoch, 0, 0));
+  }
+
+  private void enableCalls() {
+    context.journal().getHeader().areCallsSuspended = false;
+    context.journal().afterCommit(() -> context.host().setCallsSuspended(false));
+  }
+
+  private void runCommand(Caller caller, Runnable command) {
+    command.run();
+    context.respondAfterCommit(caller, new Response.Done());
+  }
+
+  private KeyId getKeyId(Request.ToKey request) {
+    RequestException.validate(() -> context.checkKey(request.keyType(), request.key()));
+    return new KeyId(request.keyType(), request.key());
+  }
+}

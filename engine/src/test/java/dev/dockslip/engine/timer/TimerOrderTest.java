@@ -1,0 +1,482 @@
+package dev.dockslip.engine.timer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.api.Context;
+import dev.dockslip.api.FiredTimer;
+import dev.dockslip.api.KeyedHandler;
+import dev.dockslip.engine.NodeSettings;
+import dev.dockslip.engine.invocation.Execution;
+import dev.dockslip.engine.journal.Table;
+import dev.dockslip.engine.limit.EngineLimits;
+import dev.dockslip.engine.limit.MemoryAccount;
+import dev.dockslip.engine.limit.MemoryUse;
+import dev.dockslip.engine.processor.LeaderFixture;
+import dev.dockslip.engine.processor.PartitionProcessor;
+import dev.dockslip.protocol.message.Input;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Timers and timeouts of a partition that has a backlog. */
+class TimerOrderTest {
+  private static final Duration TIMER_DELAY = Duration.ofSeconds(1);
+  private static final Duration RUN_DURATION = Duration.ofMillis(2);
+
+  private final LeaderFixture fixture = new LeaderFixture();
+
+  /** The events and timers that key "driver" has run. */
+  private final List<String> triggers = new ArrayList<>();
+
+  private PartitionProcessor leader = fixture.createLeader(new Handler());
+  private Duration lateness = Duration.ZERO;
+  private int eventCount;
+
+  @Test
+  void redriveDoesNotLetATimerOvertakeAQueuedInput() {
+    redriveAfterDueTime("driver");
+
+    assertThat(triggers).containsExactly("fail", "arm", "fail", "cancel");
+  }
+
+  @Test
+  void queuedInputOfAnotherKeyDoesNotLetARedriveOvertakeATimer() {
+    redriveAfterDueTime("other");
+
+    assertThat(triggers).containsExactly("fail", "arm", "timer", "fail");
+  }
+
+  @Test
+  void inputThatWasQueuedAtAHandoverPrecedesALaterTimer() {
+    processEvent("driver", "arm");
+    submitBacklog(1_000);
+    submitEvent("driver", "cancel");
+    while (fixture.nowNanos < TIMER_DELAY.plusMillis(200).toNanos()) {
+      fixture.runRound(leader);
+    }
+
+    fixture.nowNanos += Duration.ofMillis(50).toNanos();
+    leader = fixture.createSuccessor(new Handler());
+    processEvent("driver", "cancel");
+
+    assertThat(triggers).containsExactly("arm", "cancel");
+  }
+
+  @Test
+  void keysWithManyDueTimersDoNotDelayAnIdleKey() {
+    for (int index = 0; index < 5; index++) {
+      processEvent("busy" + index, "arm many");
+    }
+    processEvent("driver", "arm");
+    fixture.nowNanos += TIMER_DELAY.toNanos();
+
+    assertTimerIsTimely("arm", "timer");
+  }
+
+  @Test
+  void lateTimersDoNotStarveInput() {
+    for (int index = 0; index < 10_000; index++) {
+      submitEvent("fast" + index, "arm slow");
+    }
+    fixture.runUntilIdle(leader);
+    fixture.nowNanos += TIMER_DELAY.toNanos();
+    long submissionNanos = fixture.nowNanos + Duration.ofSeconds(4).toNanos();
+    while (fixture.nowNanos < submissionNanos) {
+      fixture.runRound(leader);
+      fixture.nowNanos += RUN_DURATION.toNanos();
+    }
+
+    for (int index = 0; index < 2_000; index++) {
+      submitEvent("fast input" + index, "work");
+    }
+    submitEvent("driver", "work");
+    while (triggers.isEmpty()) {
+      fixture.runRound(leader);
+      fixture.nowNanos += RUN_DURATION.toNanos();
+    }
+
+    assertThat(Duration.ofNanos(fixture.nowNanos - submissionNanos))
+        .as("latency of the input")
+        .isLessThan(Duration.ofSeconds(2));
+  }
+
+  @Test
+  void queuedInputsOfOtherKeysDoNotDelayAnIdleKey() {
+    processEvent("driver", "arm");
+    submitBacklog(5_000);
+
+    assertTimerIsTimely("arm", "timer");
+  }
+
+  @Test
+  void queuedInputsOfOtherKeysDoNotDelayATimerBehindAnEarlierInput() {
+    processEvent("driver", "arm");
+    submitBacklog(5_000);
+    submitEvent("driver", "work");
+
+    assertTimerIsTimely("arm", "work", "timer");
+  }
+
+  @Test
+  void inputDeepInTheQueueCancelsItsTimer() {
+    processEvent("driver", "arm");
+    submitBacklog(5_000);
+    submitEvent("driver", "cancel");
+    fixture.runUntilIdle(leader);
+    runFor(TIMER_DELAY);
+
+    assertThat(triggers).containsExactly("arm", "cancel");
+  }
+
+  @Test
+  void timerFiresAfterTheInputThatDelayedItIsRefused() {
+    processEvent("driver", "arm");
+    submitBacklog(5_000);
+    fixture.submitEvent(leader, "driver", /* idempotencyKey= */ "", "cancel".getBytes(UTF_8));
+
+    assertTimerIsTimely("arm", "timer");
+  }
+
+  @Test
+  void spilledInputsCountAsQueuedUntilTheyHaveRun() {
+    processEvent("driver", "arm");
+    submitBacklog(5_000);
+    submitEvent("driver", "work");
+    long queuedBytes = leader.getQueuedInputBytes();
+
+    while (!triggers.contains("timer")) {
+      fixture.runRound(leader);
+    }
+    assertThat(leader.getQueuedInputBytes()).isGreaterThan(queuedBytes / 2);
+    fixture.runUntilIdle(leader);
+    assertThat(leader.getQueuedInputBytes()).isZero();
+  }
+
+  @Test
+  void expeditedKeyThatAScanQueuesAgainHasOneRunAtATime() {
+    processEvent("driver", "arm");
+    // These keys exceed the memory of the run queue, which therefore scans the runnable keys.
+    submitBacklog(13_000);
+    submitEvent("driver", "work");
+    while (!triggers.contains("timer")) {
+      fixture.runRound(leader);
+    }
+    List<String> runningKeys = new ArrayList<>();
+
+    for (int roundIndex = 0; roundIndex < 10; roundIndex++) {
+      leader.beginRound(fixture.nowNanos);
+      for (Execution run; (run = leader.startNextRun()) != null; ) {
+        runningKeys.add(run.getKey());
+        leader.detachRun(run);
+      }
+      fixture.finishRound(leader);
+    }
+
+    assertThat(runningKeys).isNotEmpty().doesNotHaveDuplicates();
+  }
+
+  @Test
+  void inputsOfFastHandlersRunInsteadOfBeingSpilled() {
+    fixture.nanosPerClockReading = Duration.ofMillis(1).toNanos() / 10;
+    processEvent("fast driver", "arm");
+    for (int index = 0; index < 5_000; index++) {
+      submitEvent("fast" + index, "work");
+    }
+    submitEvent("fast driver", "cancel");
+    long maxInboxBytes = 0;
+
+    while (leader.hasWork()) {
+      fixture.runRound(leader);
+      maxInboxBytes =
+          Math.max(maxInboxBytes, fixture.journal.getHeader().backlogParts.getBytes(Table.INBOX));
+    }
+
+    assertThat(Duration.ofNanos(fixture.nowNanos)).isGreaterThan(TIMER_DELAY.plusSeconds(1));
+    assertThat(maxInboxBytes).as("size of the spilled inputs").isZero();
+  }
+
+  @Test
+  void slowInputsDoNotDelayManyFastTimers() {
+    for (int index = 0; index < 5_000; index++) {
+      processEvent("fast" + index, "arm");
+    }
+    runFor(Duration.ofMillis(1));
+    processEvent("driver", "arm");
+    fixture.nowNanos += TIMER_DELAY.toNanos();
+    submitBacklog(10_000);
+
+    assertTimerIsTimely("arm", "timer");
+  }
+
+  @Test
+  void lateTimersGetMostOfTheTimeBesideSlowerInputs() {
+    for (int index = 0; index < 1_500; index++) {
+      processEvent("fast" + index, "arm slow");
+    }
+    runFor(Duration.ofMillis(1));
+    processEvent("driver", "arm");
+    fixture.nowNanos += TIMER_DELAY.toNanos();
+    for (int index = 0; index < 1_000; index++) {
+      submitEvent("other" + index, "slow work");
+    }
+
+    assertTimerIsTimely("arm", "timer");
+  }
+
+  @Test
+  void timerStartsWhileInputsHoldAllDetachedRuns() {
+    processEvent("driver", "arm");
+    submitBacklog(2 * EngineLimits.DEFAULT.maxDetachedRunCount());
+    while (leader.hasWork()) {
+      leader.beginRound(fixture.nowNanos);
+      for (Execution run; (run = leader.startNextRun()) != null; ) {
+        leader.detachRun(run);
+      }
+      fixture.finishRound(leader);
+    }
+    runFor(TIMER_DELAY.multipliedBy(2));
+
+    assertTimerIsTimely("arm", "timer");
+  }
+
+  @Test
+  void memoryThatRunsOutDuringTheChoiceOfAStepDoesNotChangeIt() {
+    for (int index = 0; index <= EngineLimits.DEFAULT.pageRowCount(); index++) {
+      processEvent("fast" + index, "arm");
+    }
+    runFor(Duration.ofMillis(1));
+    processEvent("driver", "arm");
+    fixture.nowNanos += TIMER_DELAY.toNanos();
+    leader.beginRound(fixture.nowNanos);
+
+    // Other partitions can exhaust the shared budget at any time: here, at the second page of
+    // hints.
+    MemoryAccount runMemory = fixture.firstAccountsByUse.get(MemoryUse.DETACHED_RUNS);
+    fixture.loadListener = () -> runMemory.setUsedBytes(NodeSettings.DEFAULT.maxBufferBytes());
+    for (Execution run; (run = leader.startNextRun()) != null; ) {
+      run.execute();
+      leader.completeRun(run);
+    }
+
+    assertThat(runMemory.isExhausted()).isTrue();
+    assertTimerIsTimely("arm", "timer");
+  }
+
+  @Test
+  void successiveShortPausesDoNotStopTimers() {
+    processEvent("driver", "arm");
+
+    for (int index = 0; index < 40; index++) {
+      pauseLeader(Duration.ofMillis(250));
+      fixture.runUntilIdle(leader);
+    }
+
+    assertTimerIsTimely("arm", "timer");
+  }
+
+  @Test
+  void inputThatArrivesDuringAShortPausePrecedesALaterTimer() {
+    processEvent("driver", "arm");
+    fixture.nowNanos += TIMER_DELAY.minusMillis(200).toNanos();
+
+    pauseLeader(Duration.ofMillis(400));
+    fixture.runUntilIdle(leader);
+    processEvent("driver", "cancel");
+    runFor(TIMER_DELAY);
+
+    assertThat(triggers).containsExactly("arm", "cancel");
+  }
+
+  @Test
+  void timersThatWereDueDuringAPauseDoNotDelayLaterOnes() {
+    for (int index = 0; index < 5_000; index++) {
+      processEvent("fast" + index, "arm slow");
+    }
+    pauseLeader(Duration.ofMinutes(1));
+    runFor(NodeSettings.DEFAULT.timerGracePeriod());
+
+    processEvent("driver", "arm");
+    runFor(TIMER_DELAY);
+
+    assertTimerIsTimely("arm", "timer");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 150_000})
+  void slowHandlersDoNotKeepAResendFromEndingInTheGracePeriod(long nanosPerClockReading) {
+    fixture.nanosPerClockReading = nanosPerClockReading;
+    processEvent("driver", "arm");
+    fixture.leaderlessNanos = Duration.ofSeconds(30).toNanos();
+    fixture.nowNanos += fixture.leaderlessNanos;
+    leader = fixture.createSuccessor(new Handler());
+
+    fixture.handleRequest(
+        leader, new Request.OpenProducer(0, "gateway", 0, 1, /* ephemeral= */ false));
+
+    // A producer sends its next batch once the previous one is answered.
+    for (int batchIndex = 0; batchIndex < 10; batchIndex++) {
+      submitBatch(batchIndex, 500);
+      while (fixture.responses.stream().filter(Response.Produced.class::isInstance).count()
+          <= batchIndex) {
+        fixture.runRound(leader);
+      }
+    }
+    processEvent("driver", "cancel");
+    runFor(TIMER_DELAY);
+
+    assertThat(triggers).containsExactly("arm", "cancel");
+  }
+
+  @Test
+  void pauseOfTheNodeDoesNotCountTowardTheHandlerTimeout() {
+    Execution run = startDetachedRun();
+
+    pauseLeader(NodeSettings.DEFAULT.handlerTimeout().plusSeconds(2));
+    fixture.runRound(leader);
+    leader.completeDetachedRun(run);
+    fixture.runUntilIdle(leader);
+
+    assertThat(fixture.journal.getHeader().pausedKeyCount).isZero();
+  }
+
+  @Test
+  void runDoesNotTimeOutWhileItsResultIsInTheMailbox() {
+    Execution run = startDetachedRun();
+    long handledNanos = fixture.nowNanos;
+
+    fixture.nowNanos += NodeSettings.DEFAULT.handlerTimeout().toNanos();
+    leader.beginRound(handledNanos);
+    leader.completeDetachedRun(run);
+    fixture.runUntilIdle(leader);
+
+    assertThat(fixture.journal.getHeader().pausedKeyCount).isZero();
+  }
+
+  private Execution startDetachedRun() {
+    submitEvent("driver", "work");
+    leader.beginRound(fixture.nowNanos);
+    Execution run = requireNonNull(leader.startNextRun());
+    leader.detachRun(run);
+    run.execute();
+    fixture.nowNanos += Duration.ofMillis(20).toNanos();
+    fixture.runRound(leader);
+    return run;
+  }
+
+  private void pauseLeader(Duration duration) {
+    long startNanos = fixture.nowNanos;
+    fixture.nowNanos += duration.toNanos();
+    leader.recordPause(startNanos, fixture.nowNanos);
+  }
+
+  private void runFor(Duration duration) {
+    for (long endNanos = fixture.nowNanos + duration.toNanos(); fixture.nowNanos < endNanos; ) {
+      fixture.nowNanos += Duration.ofMillis(1).toNanos();
+      fixture.runRound(leader);
+    }
+  }
+
+  private void redriveAfterDueTime(String cancelledKey) {
+    processEvent("driver", "fail");
+    long invocationId = fixture.journal.getHeader().lastInvocationId;
+    controlKey(Request.KeyAction.SKIP, invocationId);
+    processEvent("driver", "arm");
+    submitEvent(cancelledKey, "cancel");
+    fixture.nowNanos += TIMER_DELAY.multipliedBy(2).toNanos();
+    leader.beginRound(fixture.nowNanos);
+    controlKey(Request.KeyAction.REDRIVE, invocationId);
+    fixture.runUntilIdle(leader);
+  }
+
+  private void controlKey(Request.KeyAction action, long invocationId) {
+    fixture.handleRequest(
+        leader, new Request.ControlKey(0, "item", "driver", action, invocationId, 1, 0));
+  }
+
+  private void assertTimerIsTimely(String... expectedTriggers) {
+    fixture.runUntilIdle(leader);
+    fixture.runUntilIdle(leader);
+    assertThat(triggers).containsExactly(expectedTriggers);
+    assertThat(lateness).as("lateness of the timer").isLessThan(Duration.ofSeconds(5));
+  }
+
+  private void submitBacklog(int inputCount) {
+    for (int index = 0; index < inputCount; index++) {
+      submitEvent("other" + index, "work");
+    }
+  }
+
+  private void submitBatch(int batchIndex, int inputCount) {
+    long previousPosition = (long) batchIndex * inputCount;
+    List<Input> inputs =
+        LongStream.rangeClosed(previousPosition + 1, previousPosition + inputCount)
+            .mapToObj(
+                position ->
+                    new Input(position, "item", "other" + position, "work".getBytes(UTF_8), null))
+            .toList();
+    fixture.handleRequest(
+        leader, new Request.Produce(0, "gateway", 1, previousPosition, 0, inputs));
+  }
+
+  private void submitEvent(String key, String event) {
+    fixture.submitEvent(leader, key, "id" + eventCount++, event.getBytes(UTF_8));
+  }
+
+  private void processEvent(String key, String event) {
+    submitEvent(key, event);
+    fixture.runUntilIdle(leader);
+  }
+
+  private final class Handler implements KeyedHandler<byte[]> {
+    @Override
+    public void onEvent(Context context, byte[] payload) {
+      String event = new String(payload, UTF_8);
+      recordRun(context, event);
+      switch (event) {
+        case "arm" -> context.timers().set("check-in", TIMER_DELAY);
+        case "arm slow" -> context.timers().set("slow", TIMER_DELAY);
+        case "cancel" -> context.timers().cancel("check-in");
+        case "slow work" -> fixture.nowNanos += RUN_DURATION.multipliedBy(4).toNanos();
+        case "arm many" -> {
+          for (int index = 0; index < 1_000; index++) {
+            context.timers().set("timer" + index, TIMER_DELAY);
+          }
+        }
+        case "fail" -> {
+          if (triggers.size() == 1) {
+            throw new IllegalStateException("the first run fails");
+          }
+        }
+        default -> {}
+      }
+    }
+
+    @Override
+    public void onTimer(Context context, FiredTimer timer) {
+      recordRun(context, "timer");
+      if (timer.name().equals("slow")) {
+        fixture.nowNanos += RUN_DURATION.toNanos();
+      }
+      if (context.key().equals("driver")) {
+        lateness = Duration.between(timer.dueTime(), context.now());
+      }
+    }
+
+    private void recordRun(Context context, String trigger) {
+      if (!context.key().startsWith("fast")) {
+        fixture.nowNanos += RUN_DURATION.toNanos();
+      }
+      if (context.key().equals("driver")) {
+        triggers.add(trigger);
+      }
+    }
+  }
+}
