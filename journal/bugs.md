@@ -253,8 +253,8 @@ The review also ran these checks:
 
 ## Open failures
 
-These reproduced at `2e1ca19c`. Both suspicions were confirmed and fixed later, as [K1](bug-K1-timers-behind-input.md) and
-[K2](bug-K2-false-handler-timeout.md).
+These reproduced at `2e1ca19c`. Both suspicions were confirmed and fixed later, as [K1](bugs/K1-timers-behind-input.md) and
+[K2](bugs/K2-false-handler-timeout.md).
 
 | symptom | seeds | evidence |
 | --- | --- | --- |

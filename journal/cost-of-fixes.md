@@ -1,7 +1,7 @@
 # What the correctness fixes cost
 
 `3f50a6f` and `e9403ee`, alternately and three times each, on an otherwise idle 32-vCPU AMD EPYC virtual machine with a shared
-host. Every run was verified. `e9403ee` has the [sealed log](bug-K4-damaged-last-write.md), the fixes of timer order, and the
+host. Every run was verified. `e9403ee` has the [sealed log](bugs/K4-damaged-last-write.md), the fixes of timer order, and the
 first version of the refusal of input that keeps timers on time. The fixes were not measured one by one.
 
 ```sh

@@ -77,4 +77,4 @@ One draw was removed: entries of 256 bytes, which hold one record. With a 30 ms 
 a second, less than the offered load, and `TimersTimely` failed in 2 of about 3,700 seeds, with timers up to 11.6 s late. That promise
 does not cover an overloaded cluster, so the smallest entry is now 2 KiB. It does show that timers wait behind queued input for as long as that takes.
 
-That was bug K1, and removing the draw hid it. The draw is back since its fix; see `bug-K1-timers-behind-input.md`.
+That was bug K1, and removing the draw hid it. The draw is back since its fix; see `bugs/K1-timers-behind-input.md`.

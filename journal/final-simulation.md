@@ -9,7 +9,7 @@ Seeds 1,300,001 to 1,340,000 of `e8d22d81` had 17 failures. None lost or repeate
 
 Two later seeds were of other kinds:
 
-- 1325846 was [SIM-F1](bug-SIM-F1-removed-controller.md).
+- 1325846 was [SIM-F1](bugs/SIM-F1-removed-controller.md).
 - 1322350 paused a key for a handler timeout that the simulator had not recorded. The run had in fact been detached for 94 ms, with a timeout of 50 ms. Its result arrived just
   before the leader's check, and the simulator records only runs that it has not yet completed. So the pause was right. The checker is unchanged.
 

@@ -52,7 +52,7 @@ two objects per entry (three alternating runs). A profile had put 60% of the sam
 allocation, so the gain was smaller than expected. Reading and verifying do not overlap yet.
 
 ## Torn tail or corruption
-This section's choice was later replaced: a manifest now seals every batch. See [K4](bug-K4-damaged-last-write.md).
+This section's choice was later replaced: a manifest now seals every batch. See [K4](bugs/K4-damaged-last-write.md).
 
 One batch is in flight at a time, and it starts on a 4 KiB boundary, so a torn write touches no
 synced block. An invalid batch is corruption if the manifest says that it was durable, or if a later

@@ -1,12 +1,0 @@
-# DELTA-F1: a restore deleted an intact manifest mirror
-
-- **Found by** the independent tester of recent changes. A stopped node had 7 damaged bytes in its manifest. It repaired itself, but a trusted copy of its directory set the whole store aside and exited.
-- **Cause:** `StoreDirectory.deleteCorruptionMarker` deleted the [mirror](bug-CORE-F1-corrupt-partition.md) of every copied or trusted directory, because it can be from another time than the other files.
-- **Fix:** each of the two ways to get such a mirror has its own check.
-  - A backup without a mirror, copied over a directory, leaves that of the discarded history. A node now writes `server/manifest-mirror` into its log once its store has a mirror. A copy whose log lacks that loses its mirror, as before.
-  - A file-by-file copy of a running node can have a mirror that names table files which were not copied. `ManifestRecords` verifies the manifest by RocksDB's own checksums. If it is intact, the mirror is created again from it. Otherwise the mirror stays, and the start repairs the manifest.
-- **Rejected, by reading:** using the mirror whenever the store cannot open without it. The discarded history's table files can be left behind too, so the store could open with rows that its log never had. RocksDB also opens a truncated manifest, and then deletes the later table files.
-- **Tests:** `StoreRepairTest.restoredCopyWithADamagedManifestKeepsItsRows` and the four tests after it, `DiskRecoveryTest.trustedCopiesRepairTheirManifests`, and `DockslipServerTest.trustDeletesAMirrorThatItsLogHasNotRecorded`.
-- **Cost:** one log record per directory. A copy's manifest is read and mirrored once or twice more.
-- **Limits:** a copy's manifest that was truncated exactly after a record equals an earlier intact one, and is not repaired. `3f50a6f` has no mirror at all.
-- **Verdict:** an independent tester confirmed the fix, also with stale and foreign mirrors, and constructed one regression, REDRIVE-F3. If a copy's manifest ends in a partial record, and its mirror is newer, the repair adds records whose table files were not copied, and the store is lost. None of 24 real copies under load had a newer mirror, so the fix stays. Both remainders need a check of the mirror's records against the files, which was not attempted. `StoreRepairTest` has an expected failure for each.

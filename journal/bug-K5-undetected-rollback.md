@@ -1,22 +1,0 @@
-# K5: old data that looks intact
-
-- **Known from** [restored copies](restored-copies.md). Old data served with calls enabled, and reused call ids.
-- **Cause:** the link that exposes an in-place restore was renamed only when the log opened or closed. A backup of a running node that was restored after a crash, without links, matched it. A block-level snapshot, and a directory that is moved aside and back, change nothing that a node can see.
-- **Fix:** after each batch, the link's modification time gets the manifest's generation, with a checksum in the microseconds so that `touch` is ignored. Since [CORE-F3](bug-CORE-F3-call-id-after-restore.md), even an undetected rollback reuses no call id for another request.
-- **Rejected:** renaming or replacing the link would make a running backup fail on a file that has vanished. New id ranges in every term would turn each repeated timer's call into a second effect, and would not suspend calls either.
-- **What cannot be fixed:** snapshots of all disks at one instant are bit for bit what a power loss at that instant leaves, and after a power loss the cluster must serve without an operator. The same holds for a directory that was moved back, since `mv` must leave it intact. Only a witness outside the rolled-back disks can tell: a peer, or a producer or consumer with a later position, and those already fail.
-- **Tests:** `WriteAheadLogFileTest.detectsABackupOfAnOpenLogThatIsRestoredAfterACrash` and `StaleCopyTest.blockLevelRollbackOfAllNodesReusesNoCallId`. `blockLevelRollbackOfAllNodesSuspendsCalls` is the expected failure for the rest.
-- **Cost:** one `utimensat` per batch, without a sync; not measured.
-
-## In-place restores that equal `chown -R`
-
-- **Found by** the independent tester of the operator's tools, beside [TOOLS-F3](bug-TOOLS-F3-truncated-link-time.md). `rsync -a --inplace --ignore-times` of running nodes' backups, after a crash, lost 20 of 20 later events.
-- **Why it stays open:** it keeps every inode and creation time, restores every modification time, and advances every change time. So does `chown -hR` after a crash at the time of the backup, which must stay intact. A marker that is replaced while the node runs would tell them apart, and was rejected above.
-- **Test:** `WriteAheadLogFileTest.detectsARestoreInPlaceThatAlsoRewritesTheIdentityFile` is the expected failure.
-
-## Witnesses outside the partition
-
-- **Found by** a second reading of the argument above. It names peers as witnesses, but only nodes that shared a group remembered a position. One rolled-back copyset of a larger cluster served with calls enabled, although the controller had seen its newer data.
-- **Fix:** at format 3, every node remembers the position of each node that sends to it. Such a memory can predate a later loss, so it counts only if its boot number is at most 64 above the current one. A loss restarts those numbers from the clock in milliseconds.
-- **Test:** `StaleCopyTest.blockLevelRollbackOfOneCopysetWaitsForTheOperator`.
-- **Cost and limits:** up to one small metadata write per second and sender. A rollback to before the node's last loss or restore is still left to the peers. The argument above holds if all witnesses are rolled back or unreachable.
