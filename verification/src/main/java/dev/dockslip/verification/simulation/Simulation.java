@@ -137,6 +137,7 @@ public final class Simulation {
                 history,
                 scripts,
                 configuration.servicePolicy().idempotencyWindow(),
+                configuration.faultTypes().contains(FaultType.CLOCK_JUMP),
                 health.getHealthySinceNanos(),
                 simulator.getNowNanos())));
     return violations;

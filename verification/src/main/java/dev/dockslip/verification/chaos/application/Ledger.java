@@ -15,6 +15,7 @@ public record Ledger(int version, long checksum) {
     hash = mixHash(hash, invocation.inputId());
     hash = mixHash(hash, invocation.nowMs());
     hash = mixHash(hash, invocation.dueTimeMs());
+    hash = mixHash(hash, invocation.watermarkMs());
     return new Ledger(version + 1, mixHash(hash, invocation.result()));
   }
 

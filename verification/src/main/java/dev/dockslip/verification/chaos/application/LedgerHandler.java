@@ -61,7 +61,14 @@ final class LedgerHandler implements KeyedHandler<Event> {
     Event event = timer.decodePayload(LEDGERS.eventCodec());
     long result = callService(context, event, event.service() == null ? 0 : 1);
     appendInvocation(
-        context, Trigger.TIMER, event.inputId(), timer.dueTime().toEpochMilli(), result);
+        context,
+        new Invocation(
+            Trigger.TIMER,
+            event.inputId(),
+            context.now().toEpochMilli(),
+            timer.dueTime().toEpochMilli(),
+            result,
+            timer.inputWatermark().toEpochMilli()));
   }
 
   @Override
@@ -79,8 +86,12 @@ final class LedgerHandler implements KeyedHandler<Event> {
 
   private static Ledger appendInvocation(
       Context context, Trigger trigger, int inputId, long dueTimeMs, long result) {
-    var invocation =
-        new Invocation(trigger, inputId, context.now().toEpochMilli(), dueTimeMs, result);
+    long nowMs = context.now().toEpochMilli();
+    return appendInvocation(
+        context, new Invocation(trigger, inputId, nowMs, dueTimeMs, result, /* watermarkMs= */ 0));
+  }
+
+  private static Ledger appendInvocation(Context context, Invocation invocation) {
     Ledger ledger = context.state(LEDGER).orElse(Ledger.EMPTY).append(invocation);
     context.state(LEDGER).set(ledger);
     context.emit(RECEIPTS, new Receipt(Integer.parseInt(context.key()), invocation, ledger));

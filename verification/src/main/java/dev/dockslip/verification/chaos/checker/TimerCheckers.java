@@ -22,6 +22,11 @@ final class TimerCheckers {
   /** How far the cluster's estimate of the time may trail the real time while it is healthy. */
   private static final long CLOCK_UNCERTAINTY_US = 100_000;
 
+  /**
+   * The same during and after faults, when round trips to a node that has just started are slow.
+   */
+  private static final long FAULT_CLOCK_UNCERTAINTY_US = 1_000_000;
+
   /** The timers of one key, as the invocations that set them. */
   private static final class ArmedTimers {
     final Map<Integer, Invocation> byName = new HashMap<>();
@@ -74,26 +79,47 @@ final class TimerCheckers {
     }
   }
 
-  /** A key runs timers by due time, after the inputs that arrived earlier and before the others. */
+  /**
+   * A key runs timers by due time, after the inputs that were submitted earlier and before the
+   * others. A fault or another sender's input may let a timer fire first, which its watermark then
+   * shows.
+   */
   static void checkOrder(HistoryIndex index, Reporter reporter) {
     index.forEachKey(deliveries -> checkKeyOrder(index, deliveries, reporter));
   }
 
   /**
-   * A timer fires within 5 s of its due time if the cluster is healthy meanwhile. While the clients
-   * catch up, its receipt waits behind their backlog, so the invocation's own time counts.
+   * A timer fires within 5 s if the cluster is healthy meanwhile, counted from its due time or the
+   * run of its key's last earlier input. While the clients catch up, its receipt waits behind their
+   * backlog, so the invocation's own time counts.
    */
   static void checkDeadlines(HistoryIndex index, Reporter reporter) {
+    index.forEachKey(deliveries -> checkKeyDeadlines(index, deliveries, reporter));
+  }
+
+  private static void checkKeyDeadlines(
+      HistoryIndex index, List<Delivery> deliveries, Reporter reporter) {
     History history = index.getHistory();
-    for (Delivery delivery : history.deliveries()) {
-      long dueTimeUs = getDueTimeUs(delivery.getInvocation());
-      Interval allowed = new Interval(dueTimeUs, dueTimeUs + MAX_HEALTHY_LATENESS_US);
-      if (delivery.getInvocation().trigger() == Trigger.TIMER
-          && delivery.timeUs() > allowed.endUs()
-          && history.isHealthyDuring(allowed)
-          && (delivery.getInvocation().nowMs() * 1000 > allowed.endUs()
-              || history.catchUps().stream().noneMatch(allowed::overlaps))) {
-        reporter.report("a timer fired more than 5 s late", delivery);
+    long lastSubmitUs = Long.MAX_VALUE;
+    long lastEventUs = 0;
+    for (Delivery delivery : deliveries) {
+      Invocation invocation = delivery.getInvocation();
+      if (invocation.trigger() == Trigger.EVENT) {
+        lastSubmitUs = history.inputs().get(invocation.inputId()).submitUs();
+        lastEventUs = invocation.nowMs() * 1000;
+      } else if (invocation.trigger() == Trigger.TIMER) {
+        long dueTimeUs = getDueTimeUs(invocation);
+        long startUs =
+            lastSubmitUs - CLOCK_UNCERTAINTY_US < dueTimeUs
+                ? Math.max(dueTimeUs, lastEventUs)
+                : dueTimeUs;
+        Interval allowed = new Interval(startUs, startUs + MAX_HEALTHY_LATENESS_US);
+        if (delivery.timeUs() > allowed.endUs()
+            && history.isHealthyDuring(allowed)
+            && (invocation.nowMs() * 1000 > allowed.endUs()
+                || history.catchUps().stream().noneMatch(allowed::overlaps))) {
+          reporter.report("a timer fired more than 5 s late", delivery);
+        }
       }
     }
   }
@@ -127,32 +153,62 @@ final class TimerCheckers {
     History history = index.getHistory();
     ArmedTimers timers = new ArmedTimers();
     long lastFiredDueTimeUs = 0;
+    long watermarkUs = 0;
+    // The due time of the latest firing after which only lastSource's events have run.
+    long unforcedDueTimeUs = 0;
+    History.Source lastSource = null;
     for (Delivery delivery : deliveries) {
       Invocation invocation = delivery.getInvocation();
       Input input = history.inputs().get(invocation.inputId());
       long firstDueTimeUs = timers.findFirstDueTimeUs();
       if (invocation.trigger() == Trigger.TIMER) {
         lastFiredDueTimeUs = Math.max(lastFiredDueTimeUs, getDueTimeUs(invocation));
+        watermarkUs = Math.max(watermarkUs, invocation.watermarkMs() * 1000);
+        unforcedDueTimeUs = getDueTimeUs(invocation);
+        lastSource = null;
         if (firstDueTimeUs < getDueTimeUs(invocation)) {
           reporter.report("a timer overtook one that was due at " + firstDueTimeUs, delivery);
         }
+      } else if (invocation.trigger() == Trigger.MESSAGE) {
+        unforcedDueTimeUs = 0;
       } else if (invocation.trigger() == Trigger.EVENT) {
-        Acknowledgement acknowledgement = index.findDurableAcknowledgement(invocation.inputId());
-        if (acknowledgement != null
-            && acknowledgement.timeUs() + history.clockToleranceUs() < lastFiredDueTimeUs) {
-          reporter.report(
-              "an input ran after a timer that was due later, at " + lastFiredDueTimeUs,
-              delivery,
-              acknowledgement);
+        if (lastSource != null && !lastSource.equals(input.source())) {
+          unforcedDueTimeUs = 0;
         }
-        if (input.submitUs() - CLOCK_UNCERTAINTY_US > firstDueTimeUs
-            && history.isHealthyDuring(new Interval(firstDueTimeUs, delivery.timeUs()))) {
+        lastSource = input.source();
+        Acknowledgement acknowledgement = index.findDurableAcknowledgement(invocation.inputId());
+        if (acknowledgement != null) {
+          long bufferedUs = acknowledgement.bufferedUs();
+          if (acknowledgement.timeUs() + history.clockToleranceUs() < lastFiredDueTimeUs
+              || (bufferedUs < unforcedDueTimeUs - CLOCK_UNCERTAINTY_US
+                  && history.isHealthyDuring(new Interval(bufferedUs, delivery.timeUs())))) {
+            reporter.report(
+                "an input ran after a timer that was due later, at " + lastFiredDueTimeUs,
+                delivery,
+                acknowledgement);
+          } else if (bufferedUs < watermarkUs - history.clockToleranceUs()) {
+            reporter.report(
+                "an input ran after a firing with the watermark " + watermarkUs,
+                delivery,
+                acknowledgement);
+          }
+        }
+        if (isLate(history, delivery, firstDueTimeUs)) {
           reporter.report(
               "an input overtook a timer that was due at " + firstDueTimeUs, delivery, input);
         }
       }
       timers.applyInvocation(invocation, input.event());
     }
+  }
+
+  /** During a fault, a wrong clock may keep the cluster's own time before the due time. */
+  private static boolean isLate(History history, Delivery event, long dueTimeUs) {
+    long submitUs = history.inputs().get(event.getInvocation().inputId()).submitUs();
+    long nowUs = event.getInvocation().nowMs() * 1000;
+    return submitUs - CLOCK_UNCERTAINTY_US > dueTimeUs
+        && (Math.min(submitUs, nowUs) - FAULT_CLOCK_UNCERTAINTY_US > dueTimeUs
+            || history.isHealthyDuring(new Interval(dueTimeUs, event.timeUs())));
   }
 
   private static long computeRequestedTimeUs(Input input) {

@@ -44,9 +44,21 @@ public record History(
   /** A submitted event. It was scheduled for {@code submitUs}, and not sent before. */
   public record Input(Event event, Source source, long submitUs) {}
 
-  /** The outcome of one submission. */
+  /**
+   * The outcome of one submission.
+   *
+   * @param bufferedUs a time at which a Java producer had taken the input, or {@link #NOT_BUFFERED}
+   */
   public record Acknowledgement(
-      int inputId, Outcome.Status status, long timeUs, @Nullable Ledger reply) {
+      int inputId, Outcome.Status status, long bufferedUs, long timeUs, @Nullable Ledger reply) {
+    public static final long NOT_BUFFERED = Long.MAX_VALUE;
+
+    /** Creates the outcome of a submission without a Java producer. */
+    public Acknowledgement(
+        int inputId, Outcome.Status status, long timeUs, @Nullable Ledger reply) {
+      this(inputId, status, NOT_BUFFERED, timeUs, reply);
+    }
+
     public boolean isDurable() {
       return status != Outcome.Status.NOT_APPLIED && status != Outcome.Status.UNKNOWN;
     }

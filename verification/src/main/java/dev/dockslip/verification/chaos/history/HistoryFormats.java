@@ -26,13 +26,13 @@ import org.jspecify.annotations.Nullable;
 /** The encodings of the observations of which a run has millions. They never leave its memory. */
 final class HistoryFormats {
   static final Format<Acknowledgement> ACKNOWLEDGEMENT =
-      new Format<>(26, HistoryFormats::writeAcknowledgement, HistoryFormats::readAcknowledgement);
+      new Format<>(34, HistoryFormats::writeAcknowledgement, HistoryFormats::readAcknowledgement);
   static final Format<Integer> INPUT_ID =
       new Format<>(Integer.BYTES, ByteBuffer::putInt, ByteBuffer::getInt);
   static final Format<Receipt> RECEIPT =
-      new Format<>(45, HistoryFormats::writeReceipt, HistoryFormats::readReceipt);
+      new Format<>(53, HistoryFormats::writeReceipt, HistoryFormats::readReceipt);
   static final Format<Delivery> DELIVERY =
-      new Format<>(61, HistoryFormats::writeDelivery, HistoryFormats::readDelivery);
+      new Format<>(69, HistoryFormats::writeDelivery, HistoryFormats::readDelivery);
 
   private static final int INPUT_BYTES = 34;
   private static final int NO_SERVICE = -1;
@@ -87,6 +87,7 @@ final class HistoryFormats {
     bytes
         .putInt(acknowledgement.inputId())
         .put((byte) acknowledgement.status().ordinal())
+        .putLong(acknowledgement.bufferedUs())
         .putLong(acknowledgement.timeUs())
         .put((byte) (acknowledgement.reply() == null ? 0 : 1));
     writeLedger(bytes, Objects.requireNonNullElse(acknowledgement.reply(), Ledger.EMPTY));
@@ -96,6 +97,7 @@ final class HistoryFormats {
     return new Acknowledgement(
         bytes.getInt(),
         STATUSES.get(bytes.get()),
+        bytes.getLong(),
         bytes.getLong(),
         bytes.get() == 0 ? null : readLedger(bytes));
   }
@@ -117,7 +119,8 @@ final class HistoryFormats {
         .putInt(invocation.inputId())
         .putLong(invocation.nowMs())
         .putLong(invocation.dueTimeMs())
-        .putLong(invocation.result());
+        .putLong(invocation.result())
+        .putLong(invocation.watermarkMs());
     writeLedger(bytes, receipt.ledger());
   }
 
@@ -127,6 +130,7 @@ final class HistoryFormats {
         new Invocation(
             TRIGGERS.get(bytes.get()),
             bytes.getInt(),
+            bytes.getLong(),
             bytes.getLong(),
             bytes.getLong(),
             bytes.getLong());

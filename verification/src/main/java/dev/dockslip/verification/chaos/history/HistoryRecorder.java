@@ -64,10 +64,16 @@ public final class HistoryRecorder {
   }
 
   public void recordOutcome(Event event, Outcome outcome) {
+    recordOutcome(event, outcome, Acknowledgement.NOT_BUFFERED);
+  }
+
+  /** Records the outcome of an event that a Java producer had taken by {@code bufferedUs}. */
+  public void recordOutcome(Event event, Outcome outcome, long bufferedUs) {
     Ledger reply = outcome.decodeReply(ChaosApplication.REPLY_CODEC).orElse(null);
     synchronized (this) {
       acknowledgements.add(
-          new Acknowledgement(event.inputId(), outcome.status(), RunClock.getTimeUs(), reply));
+          new Acknowledgement(
+              event.inputId(), outcome.status(), bufferedUs, RunClock.getTimeUs(), reply));
       if (outcome.isDurable()) {
         durableCount++;
         lastAcknowledgedKey = event.key();

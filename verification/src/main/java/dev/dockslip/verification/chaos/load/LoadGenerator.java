@@ -133,11 +133,12 @@ public final class LoadGenerator {
       source = new Source(load.name(), source.instance() + 1);
       return;
     }
+    long bufferedUs = RunClock.getTimeUs();
     pendingCount.incrementAndGet();
     var _ =
         outcome.thenAccept(
             result -> {
-              recorder.recordOutcome(event, result);
+              recorder.recordOutcome(event, result, bufferedUs);
               pendingCount.decrementAndGet();
             });
   }

@@ -7,6 +7,7 @@ import java.util.List;
  *
  * @param triggerDetail for a timer, {@code name@dueTimeMillis}; for a call result, {@code
  *     callId=>body}; else empty
+ * @param inputWatermarkMillis that of a timer, or 0
  * @param previousHead the id of the key's previous invocation, as the key's state held it
  * @param runNanos the simulation time of the run that produced this report
  * @param results one element per step of the command's script: what it read, wrote or received
@@ -14,6 +15,7 @@ import java.util.List;
 public record InvocationReport(
     Trigger trigger,
     String triggerDetail,
+    long inputWatermarkMillis,
     Command command,
     long invocationId,
     long nowMillis,

@@ -172,7 +172,7 @@ public final class ScriptedApplication {
 
     @Override
     public void onEvent(Context context, Command command) {
-      runScript(context, InvocationReport.Trigger.EVENT, "", command);
+      runScript(context, InvocationReport.Trigger.EVENT, "", 0, command);
     }
 
     @Override
@@ -182,7 +182,12 @@ public final class ScriptedApplication {
               ? new Command(timer.name(), 0)
               : timer.decodePayload(Command.CODEC);
       String detail = timer.name() + "@" + timer.dueTime().toEpochMilli();
-      runScript(context, InvocationReport.Trigger.TIMER, detail, command);
+      runScript(
+          context,
+          InvocationReport.Trigger.TIMER,
+          detail,
+          timer.inputWatermark().toEpochMilli(),
+          command);
     }
 
     @Override
@@ -192,7 +197,7 @@ public final class ScriptedApplication {
               + InvocationReport.CALL_SEPARATOR
               + (result.isOutcomeUnknown() ? UNKNOWN_OUTCOME : new String(result.body(), UTF_8));
       runScript(
-          context, InvocationReport.Trigger.CALL_RESULT, detail, new Command(result.name(), 0));
+          context, InvocationReport.Trigger.CALL_RESULT, detail, 0, new Command(result.name(), 0));
     }
 
     @Override
@@ -206,7 +211,11 @@ public final class ScriptedApplication {
     }
 
     private void runScript(
-        Context context, InvocationReport.Trigger trigger, String triggerDetail, Command command) {
+        Context context,
+        InvocationReport.Trigger trigger,
+        String triggerDetail,
+        long inputWatermarkMillis,
+        Command command) {
       runListener.onRun(
           new KeyId(keyType, context.key()), context.invocationId(), trigger, command);
       Script script = scripts.getScript(command.id());
@@ -223,6 +232,7 @@ public final class ScriptedApplication {
           new InvocationReport(
               trigger,
               triggerDetail,
+              inputWatermarkMillis,
               command,
               context.invocationId(),
               context.now().toEpochMilli(),

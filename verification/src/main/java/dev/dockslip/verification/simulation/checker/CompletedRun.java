@@ -31,6 +31,7 @@ public final class CompletedRun {
   private final History history;
   private final ScriptGenerator scripts;
   private final Duration idempotencyWindow;
+  private final boolean hasWrongClocks;
   private final long healthySinceNanos;
   private final long endNanos;
   private final Map<KeyId, List<CommittedInvocation>> keyHistories = new LinkedHashMap<>();
@@ -42,17 +43,20 @@ public final class CompletedRun {
   /**
    * Indexes {@code history}.
    *
+   * @param hasWrongClocks whether the run has moved wall clocks
    * @param healthySinceNanos the time from which the cluster had no fault and no backlog of one
    */
   public CompletedRun(
       History history,
       ScriptGenerator scripts,
       Duration idempotencyWindow,
+      boolean hasWrongClocks,
       long healthySinceNanos,
       long endNanos) {
     this.history = history;
     this.scripts = scripts;
     this.idempotencyWindow = idempotencyWindow;
+    this.hasWrongClocks = hasWrongClocks;
     this.healthySinceNanos = healthySinceNanos;
     this.endNanos = endNanos;
     history.submissions.forEach(
@@ -120,6 +124,10 @@ public final class CompletedRun {
 
   Duration getIdempotencyWindow() {
     return idempotencyWindow;
+  }
+
+  boolean hasWrongClocks() {
+    return hasWrongClocks;
   }
 
   long getHealthySinceNanos() {

@@ -1,51 +1,130 @@
 package dev.dockslip.verification.simulation.checker;
 
+import dev.dockslip.verification.simulation.application.Command;
+import dev.dockslip.verification.simulation.application.InvocationReport;
 import dev.dockslip.verification.simulation.history.SubmittedEvent;
 import dev.dockslip.verification.simulation.kernel.Simulator;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * An event that was accepted before a timer's due time runs before that timer. In a healthy
- * cluster, an event that was submitted after the due time of a timer runs after it.
+ * Events and timers run in the order of submit time and due time:
+ *
+ * <ul>
+ *   <li>An event that was submitted after a timer's due time runs after that timer, also during
+ *       faults, unless a wrong clock makes the time uncertain.
+ *   <li>An event that was accepted before the due time runs first.
+ *   <li>So does one that a known producer submitted before it, if the cluster is healthy and no
+ *       other sender's input has reached the key first.
+ *   <li>No event of a known producer runs after a firing whose watermark exceeds its submit time.
+ * </ul>
  */
 final class TimersOrderedWithInputs implements Checker {
   /** Covers the uncertainty between the replicas' clocks, which grows with network latency. */
   private static final long CLOCK_TOLERANCE_NANOS = Duration.ofMillis(200).toNanos();
 
+  /** An instance of a producer, or the sender of one event with an idempotency key. */
+  private record Sender(String producer, long instance) {
+    static Sender fromEvent(SubmittedEvent event) {
+      return new Sender(event.getProducer(), event.getCommand().nonce());
+    }
+  }
+
+  /** {@code index} is that of the firing in its key's history. */
+  private record Firing(KeyModel.Timer timer, long watermarkNanos, int index) {}
+
   @Override
   public void check(CompletedRun run, Consumer<String> violations) {
+    Map<Command, SubmittedEvent> submissions = new HashMap<>();
+    run.getHistory().submissions.forEach(event -> submissions.put(event.getCommand(), event));
     for (List<CommittedInvocation> keyHistory : run.getKeyHistories().values()) {
-      KeyModel model = new KeyModel();
-      KeyModel.Timer latestFired = null;
-      for (CommittedInvocation invocation : keyHistory) {
-        KeyModel.Timer fired = model.findFiredTimer(invocation);
-        if (fired != null && (latestFired == null || fired.dueMillis() > latestFired.dueMillis())) {
-          latestFired = fired;
-        }
-        SubmittedEvent submission = run.findFirstSubmission(invocation.command().id());
-        if (submission != null && !invocation.isRedriven()) {
-          if (latestFired != null && submission.getAcceptedNanos() < latestFired.getDueNanos()) {
+      checkKey(run, keyHistory, submissions, violations);
+    }
+  }
+
+  private static void checkKey(
+      CompletedRun run,
+      List<CommittedInvocation> keyHistory,
+      Map<Command, SubmittedEvent> submissions,
+      Consumer<String> violations) {
+    KeyModel model = new KeyModel();
+    List<Firing> firings = new ArrayList<>();
+    // A partition knows a producer at the latest once it has accepted one of its inputs.
+    Map<Sender, Long> knownSinceNanos = new HashMap<>();
+    int lastInputIndex = -1;
+    for (int index = 0; index < keyHistory.size(); index++) {
+      CommittedInvocation invocation = keyHistory.get(index);
+      KeyModel.Timer fired = model.findFiredTimer(invocation);
+      SubmittedEvent event = submissions.get(invocation.command());
+      if (fired != null) {
+        firings.add(new Firing(fired, getWatermarkNanos(invocation), index));
+      } else if (event != null && !invocation.isRedriven()) {
+        long knownNanos = knownSinceNanos.getOrDefault(Sender.fromEvent(event), Long.MAX_VALUE);
+        knownSinceNanos.merge(Sender.fromEvent(event), event.getAcceptedNanos(), Math::min);
+        for (Firing firing : firings) {
+          boolean isKnown = knownNanos < firing.timer().getDueNanos();
+          boolean followsOtherInput =
+              firing.index() < lastInputIndex
+                  && keyHistory.subList(firing.index(), index).stream()
+                      .anyMatch(other -> isFromOtherSender(other, event, submissions));
+          if (mustPrecede(run, event, firing, isKnown, followsOtherInput)) {
             violations.accept(
-                "%s was accepted at %s, but ran after %s"
+                "%s was submitted at %s and accepted at %s, but ran after %s"
                     .formatted(
                         invocation,
-                        Simulator.formatTime(submission.getAcceptedNanos()),
-                        latestFired));
-          }
-          for (KeyModel.Timer timer : model.getTimers()) {
-            if (timer.getDueNanos() > run.getHealthySinceNanos()
-                && timer.getDueNanos() + CLOCK_TOLERANCE_NANOS < submission.getSubmitNanos()) {
-              violations.accept(
-                  "%s was submitted at %s, but ran before %s"
-                      .formatted(
-                          invocation, Simulator.formatTime(submission.getSubmitNanos()), timer));
-            }
+                        Simulator.formatTime(event.getSubmitNanos()),
+                        Simulator.formatTime(event.getAcceptedNanos()),
+                        firing));
           }
         }
-        model.apply(run, invocation);
+        for (KeyModel.Timer timer : model.getTimers()) {
+          if ((!run.hasWrongClocks() || timer.getDueNanos() > run.getHealthySinceNanos())
+              && timer.getDueNanos() + CLOCK_TOLERANCE_NANOS < event.getSubmitNanos()) {
+            violations.accept(
+                "%s was submitted at %s, but ran before %s"
+                    .formatted(invocation, Simulator.formatTime(event.getSubmitNanos()), timer));
+          }
+        }
       }
+      lastInputIndex = fired == null ? index : lastInputIndex;
+      model.apply(run, invocation);
     }
+  }
+
+  private static boolean mustPrecede(
+      CompletedRun run,
+      SubmittedEvent event,
+      Firing firing,
+      boolean isKnown,
+      boolean followsOtherInput) {
+    long submitNanos = event.getSubmitNanos();
+    long dueNanos = firing.timer().getDueNanos();
+    return event.getAcceptedNanos() < dueNanos
+        || (isKnown && submitNanos < firing.watermarkNanos())
+        || (isKnown
+            && !followsOtherInput
+            && submitNanos > run.getHealthySinceNanos()
+            && submitNanos + CLOCK_TOLERANCE_NANOS < dueNanos);
+  }
+
+  private static boolean isFromOtherSender(
+      CommittedInvocation invocation,
+      SubmittedEvent event,
+      Map<Command, SubmittedEvent> submissions) {
+    SubmittedEvent other = submissions.get(invocation.command());
+    return invocation.trigger() == InvocationReport.Trigger.EVENT
+        && (other == null || !Sender.fromEvent(other).equals(Sender.fromEvent(event)));
+  }
+
+  /** A dead letter does not show the watermark of its firing. */
+  private static long getWatermarkNanos(CommittedInvocation firing) {
+    InvocationReport report = firing.report();
+    return report == null
+        ? Long.MIN_VALUE
+        : Simulator.toSimulationNanos(report.inputWatermarkMillis());
   }
 }

@@ -283,6 +283,50 @@ class PromiseTest {
   }
 
   @Test
+  void detectsErasedDeadlineDuringAFault() {
+    history.faults().add(Interval.ALL);
+    sample.setTimer(0, 2000);
+    sample.nowMs = 4000;
+    sample.processEvent(sample.submitEvent(Operation.CANCEL_TIMER, 0));
+    assertViolated(Promise.TIMER_ORDER);
+  }
+
+  @Test
+  void detectsTimerThatOvertakesABufferedInputUnlessFaultOverlaps() {
+    sample.watermarkMs = 0;
+    overtakeBufferedInput();
+    assertViolated(Promise.TIMER_ORDER);
+    history.faults().add(Interval.ALL);
+    assertViolated();
+  }
+
+  @Test
+  void detectsWrongWatermarkDuringAFault() {
+    history.faults().add(Interval.ALL);
+    overtakeBufferedInput();
+    assertViolated(Promise.TIMER_ORDER);
+  }
+
+  @Test
+  void countsTheDeadlineFromTheKeysLastEarlierInput() {
+    Event timer = sample.setTimer(0, 2000);
+    Event earlier = sample.submitEvent(Operation.CANCEL_TIMER, 1);
+    sample.nowMs = 20_000;
+    sample.processEvent(earlier);
+    sample.fireTimer(timer, 24_000);
+    assertViolated();
+    sample.fireTimer(sample.setTimer(0, 25_000), 30_001);
+    assertViolated(Promise.TIMER_DEADLINE);
+  }
+
+  private void overtakeBufferedInput() {
+    Event timer = sample.setTimer(0, 2000);
+    Event ping = sample.submitEvent(Operation.CANCEL_TIMER, 0);
+    sample.fireTimer(timer, 3000);
+    sample.processBufferedEvent(ping, 1500);
+  }
+
+  @Test
   void detectsLateTimerUnlessFaultOverlaps() {
     sample.fireTimer(sample.setTimer(0, 2000), 7001);
     assertViolated(Promise.TIMER_DEADLINE);

@@ -33,6 +33,9 @@ final class SampleHistory {
   final History history = History.createEmpty(0);
   long nowMs = 1000;
 
+  /** Limits the input watermark of the following firings. */
+  long watermarkMs = Long.MAX_VALUE;
+
   Event submitEvent(Operation operation, int operand) {
     return submitEvent(operation, operand, 0);
   }
@@ -79,7 +82,14 @@ final class SampleHistory {
   }
 
   Ledger commitInvocation(int key, Trigger trigger, Event event, long result) {
-    var invocation = new Invocation(trigger, event.inputId(), nowMs, event.timeMs(), result);
+    var invocation =
+        new Invocation(
+            trigger,
+            event.inputId(),
+            nowMs,
+            event.timeMs(),
+            result,
+            trigger == Trigger.TIMER ? Math.min(event.timeMs(), watermarkMs) : 0);
     Ledger ledger = getLedger(key).append(invocation);
     history.finalStates().put(key, ledger);
     history
@@ -90,6 +100,18 @@ final class SampleHistory {
                 history.deliveries().size(),
                 advanceTimeUs()));
     return ledger;
+  }
+
+  /**
+   * Commits {@code event}, which a Java producer took at {@code bufferedMs}, and acknowledges it.
+   */
+  void processBufferedEvent(Event event, long bufferedMs) {
+    commitInvocation(KEY, Trigger.EVENT, event, NO_RESULT);
+    history
+        .acknowledgements()
+        .add(
+            new Acknowledgement(
+                event.inputId(), Status.PROCESSED, bufferedMs * 1000, advanceTimeUs(), null));
   }
 
   void acknowledgeEvent(Event event, Status status, @Nullable Ledger reply) {

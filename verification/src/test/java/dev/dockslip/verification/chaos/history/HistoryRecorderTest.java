@@ -13,9 +13,10 @@ import org.junit.jupiter.api.Test;
 
 class HistoryRecorderTest {
   private static final Receipt FIRST_RECEIPT =
-      new Receipt(1, new Invocation(Invocation.Trigger.TIMER, 2, 3, 4, 5), new Ledger(6, 7));
+      new Receipt(1, new Invocation(Invocation.Trigger.TIMER, 2, 3, 4, 5, 15), new Ledger(6, 7));
   private static final Receipt SECOND_RECEIPT =
-      new Receipt(8, new Invocation(Invocation.Trigger.EVENT, 9, 10, 11, 12), new Ledger(13, 14));
+      new Receipt(
+          8, new Invocation(Invocation.Trigger.EVENT, 9, 10, 11, 12, 16), new Ledger(13, 14));
 
   private final HistoryRecorder recorder = new HistoryRecorder(0);
 

@@ -48,6 +48,7 @@ class PackedListTest {
                 random.nextInt(),
                 chooseValue(Status.values()),
                 random.nextLong(),
+                random.nextLong(),
                 random.nextBoolean() ? null : createLedger()));
   }
 
@@ -62,6 +63,7 @@ class PackedListTest {
                     new Invocation(
                         chooseValue(Invocation.Trigger.values()),
                         random.nextInt(),
+                        random.nextLong(),
                         random.nextLong(),
                         random.nextLong(),
                         random.nextLong()),
