@@ -65,7 +65,7 @@ public final class CallResults {
         row, keys.getOpenInvocation(row).withWaitTimeout(call.request().callId()));
     row.isWaitingForCall = false;
     keys.save(row);
-    keys.expediteKey(call.keyId(), /* followsCall= */ true);
+    keys.expediteKey(call.keyId());
   }
 
   /** Gives an awaited call whose row has no version the one that its invocation is pinned to. */
@@ -181,7 +181,7 @@ public final class CallResults {
       row.isWaitingForCall = false;
     }
     keys.save(row);
-    keys.expediteKey(call.keyId(), /* followsCall= */ true);
+    keys.expediteKey(call.keyId());
   }
 
   static byte[] createExpiredKey(KeyId keyId, String callId) {

@@ -12,8 +12,6 @@ import dev.dockslip.engine.processor.Caller;
 import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.engine.processor.LeaderHost;
 import dev.dockslip.engine.processor.RequestException;
-import dev.dockslip.engine.scheduler.InboxSpill;
-import dev.dockslip.engine.scheduler.QueueReserve;
 import dev.dockslip.protocol.Limits;
 import dev.dockslip.protocol.message.Input;
 import dev.dockslip.protocol.message.InputResult;
@@ -31,9 +29,6 @@ import org.jspecify.annotations.Nullable;
  * advances in the same log entry that holds the input, so a position alone identifies duplicates.
  */
 public final class InputAdmission {
-  /** The spilled inputs of such a request do not wait for those of producers that are behind. */
-  private static final int MAX_SMALL_REQUEST_INPUT_COUNT = 128;
-
   /** Input, or an {@code OpenProducer}, which must not overtake the batches it fences. */
   private record QueuedRequest(
       Caller caller,
@@ -41,7 +36,6 @@ public final class InputAdmission {
       long arrivalNanos,
       long arrivalTime,
       int byteCount,
-      int reservedBytes,
       List<KeyId> keyIds,
       KeyLoader.Batch keyBatch) {}
 
@@ -55,8 +49,6 @@ public final class InputAdmission {
   private final PartitionQuota partitionQuota;
   private final ArrayDeque<QueuedRequest> queue = new ArrayDeque<>();
   private final QueuedArrivals arrivals;
-  private final InboxSpill spill;
-  private final QueueReserve reserve;
   private long queuedBytes;
 
   /** The producer of the batch at the head of the queue, once that batch has begun. */
@@ -75,8 +67,7 @@ public final class InputAdmission {
       InvocationStarter starter,
       InboxQuota inboxQuota,
       PartitionQuota partitionQuota,
-      QueuedArrivals arrivals,
-      InboxSpill spill) {
+      QueuedArrivals arrivals) {
     this.context = context;
     this.producers = producers;
     this.idempotencyKeys = idempotencyKeys;
@@ -86,27 +77,9 @@ public final class InputAdmission {
     this.inboxQuota = inboxQuota;
     this.partitionQuota = partitionQuota;
     this.arrivals = arrivals;
-    this.spill = spill;
-    reserve = new QueueReserve(context, keys, arrivals);
   }
 
   public void enqueueRequest(Caller caller, Request request, long arrivalNanos, int byteCount) {
-    enqueueRequest(caller, request, arrivalNanos, byteCount, /* reservedBytes= */ 0);
-  }
-
-  /** Returns whether the {@link QueueReserve} has taken an event that found the queue full. */
-  public boolean offerExcessEvent(
-      Caller caller, Request.SubmitEvent event, long arrivalNanos, int byteCount) {
-    KeyId keyId = new KeyId(event.keyType(), event.key());
-    if (!reserve.tryReserveBytes(keyId, context.clock().getTimerTime(arrivalNanos), byteCount)) {
-      return false;
-    }
-    enqueueRequest(caller, event, arrivalNanos, /* byteCount= */ 0, /* reservedBytes= */ byteCount);
-    return true;
-  }
-
-  private void enqueueRequest(
-      Caller caller, Request request, long arrivalNanos, int byteCount, int reservedBytes) {
     List<KeyId> keyIds = requestKeys(request);
     queue.add(
         new QueuedRequest(
@@ -115,7 +88,6 @@ public final class InputAdmission {
             arrivalNanos,
             context.clock().getTimerTime(arrivalNanos),
             byteCount,
-            reservedBytes,
             keyIds,
             keyLoader.getOpenBatch()));
     arrivals.addRequest(queue.getLast().arrivalTime(), keyIds);
@@ -137,7 +109,7 @@ public final class InputAdmission {
   }
 
   public long getQueuedBytes() {
-    return queuedBytes + spill.getSpilledBytes();
+    return queuedBytes;
   }
 
   /** Returns why new input would be refused now, or an empty string. */
@@ -150,11 +122,6 @@ public final class InputAdmission {
     }
   }
 
-  /** Returns for how long the oldest request has been queued, or 0 if there is none. */
-  public long getWaitNanos() {
-    return queue.isEmpty() ? 0 : context.clock().getNanoTime() - queue.element().arrivalNanos();
-  }
-
   public boolean hasWork() {
     return !queue.isEmpty() && queue.element().keyBatch().pollLoaded();
   }
@@ -162,9 +129,8 @@ public final class InputAdmission {
   /** Admits the next input, and returns its run unless it is a duplicate or has to wait. */
   public @Nullable Execution admitNext() {
     QueuedRequest head = queue.element();
-    boolean isSpilling = spill.isActive();
     if (head.request() instanceof Request.SubmitEvent submission) {
-      return admitSingleEvent(removeHead(), submission, isSpilling);
+      return admitSingleEvent(removeHead(), submission);
     }
     if (producer == null) {
       beginRequest(head);
@@ -196,7 +162,7 @@ public final class InputAdmission {
       producers.reportRefused(keyId, event);
       return null;
     }
-    Execution run = startEvent(row, event, head, arrivalTime, isSpilling);
+    Execution run = starter.startEvent(row, event, arrivalTime);
     if (run != null && decodedEvents != null) {
       run.decodedEvent = decodedEvents.takeEvent(inputIndex - 1);
     }
@@ -236,7 +202,7 @@ public final class InputAdmission {
   }
 
   private @Nullable Execution admitSingleEvent(
-      QueuedRequest request, Request.SubmitEvent submission, boolean isSpilling) {
+      QueuedRequest request, Request.SubmitEvent submission) {
     KeyRow row;
     Trigger.Event event;
     try {
@@ -258,26 +224,7 @@ public final class InputAdmission {
       return null;
     }
     recordLatencyAfterCommit(request);
-    return event == null
-        ? null
-        : startEvent(row, event, request, request.arrivalTime(), isSpilling);
-  }
-
-  private @Nullable Execution startEvent(
-      KeyRow row,
-      Trigger.Event event,
-      QueuedRequest request,
-      long arrivalTime,
-      boolean isSpilling) {
-    if (!isSpilling) {
-      return starter.startEvent(row, event, arrivalTime);
-    }
-    spill.countSpilledInput(request.byteCount() / request.keyIds().size());
-    starter.appendEvent(row, event, arrivalTime);
-    if (request.keyIds().size() <= MAX_SMALL_REQUEST_INPUT_COUNT) {
-      keys.expediteKey(row.id, /* followsCall= */ false);
-    }
-    return null;
+    return event == null ? null : starter.startEvent(row, event, request.arrivalTime());
   }
 
   private void beginRequest(QueuedRequest head) {
@@ -343,7 +290,6 @@ public final class InputAdmission {
     QueuedRequest head = queue.remove();
     arrivals.removeOldestRequest();
     queuedBytes -= head.byteCount();
-    reserve.releaseBytes(head.reservedBytes());
     return head;
   }
 

@@ -52,15 +52,10 @@ public final class InvocationStarter {
     if (!keys.mustWait(row) && arrivalTime < row.data.getFirstDueTime()) {
       return startInvocation(row, event, Execution.Source.BATCH);
     }
-    appendEvent(row, event, arrivalTime);
-    return null;
-  }
-
-  /** Puts a new event into the inbox. */
-  public void appendEvent(KeyRow row, Trigger.Event event, long arrivalTime) {
     keys.appendToInbox(row, new KeyStore.InboxItem(arrivalTime, Invocation.createUnstarted(event)));
     keys.save(row);
     outcomes.apply(event).reportAccepted(row.id, event);
+    return null;
   }
 
   /** Starts a key's open invocation, or else the earlier of its first timer and inbox item. */

@@ -97,8 +97,8 @@ public final class KeyStore {
   }
 
   /** Lets the next run of a saved key pass the keys that wait in turn. */
-  public void expediteKey(KeyId keyId, boolean followsCall) {
-    runQueue.expediteKey(keyId, followsCall);
+  public void expediteKey(KeyId keyId) {
+    runQueue.expediteKey(keyId);
   }
 
   /** Returns whether a new input or a due timer of the key has to wait. */
@@ -124,6 +124,9 @@ public final class KeyStore {
         item.invocation().writeRowTo(scratch.clear().writeVarint(item.arrivalTime()));
     journal.insert(key, value.toByteArray());
     inboxQuota.countAddedItem(row, key.length + value.getSize());
+    if (row.isRunnable()) {
+      runQueue.countAppendedInput(row.id);
+    }
   }
 
   public InboxItem getInboxHead(KeyRow row) {

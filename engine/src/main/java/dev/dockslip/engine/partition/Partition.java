@@ -33,9 +33,6 @@ public final class Partition implements ReplicaListener {
    */
   private static final int MAX_SMALL_INPUT_BYTES = 16 << 10;
 
-  /** Bounds the single events that found the queue full, and await the leader's decision. */
-  private static final int MAX_MAILBOX_EXCESS_BYTES = 256 << 10;
-
   /** What a request occupies beyond its encoded size. */
   private static final int REQUEST_OVERHEAD_BYTES = 256;
 
@@ -127,18 +124,12 @@ public final class Partition implements ReplicaListener {
       engine.postRequest(caller, request, nowNanos, heapBytes + REQUEST_OVERHEAD_BYTES);
       lastActiveNanos = nowNanos;
       requestMemory.addBytes(heapBytes);
-    } else if (request instanceof Request.SubmitEvent event
-        && engine.getMailboxExcessBytes() + heapBytes <= MAX_MAILBOX_EXCESS_BYTES) {
-      long nowNanos = services.environment().eventLoop().getNanoTime();
-      detectPause(nowNanos);
-      engine.postExcessEvent(caller, event, nowNanos, heapBytes + REQUEST_OVERHEAD_BYTES);
-      lastActiveNanos = nowNanos;
     } else {
       refuseForFullQueue(caller);
     }
   }
 
-  void refuseForFullQueue(Caller caller) {
+  private void refuseForFullQueue(Caller caller) {
     services.metrics().countRefusal(ErrorCode.OVERLOADED);
     caller.respond(
         new Response.Failure(

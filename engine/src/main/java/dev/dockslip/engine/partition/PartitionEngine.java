@@ -41,7 +41,6 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   private final EventLoop eventLoop;
   private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
   private final AtomicLong mailboxRequestBytes = new AtomicLong();
-  private final AtomicLong mailboxExcessBytes = new AtomicLong();
   private final Runnable wakeAction;
   private volatile long leaderQueuedBytes;
   private volatile long nextRoundNanos;
@@ -98,23 +97,6 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
           }
           mailboxRequestBytes.addAndGet(-byteCount);
         });
-  }
-
-  /** Posts an event that found the queue full. Unless the leader takes it, it is refused. */
-  void postExcessEvent(Caller caller, Request.SubmitEvent event, long arrivalNanos, int byteCount) {
-    mailboxExcessBytes.addAndGet(byteCount);
-    post(
-        () -> {
-          if (leadership == null
-              || !leadership.getLeader().offerExcessEvent(caller, event, arrivalNanos, byteCount)) {
-            runOnLoop(() -> partition.refuseForFullQueue(caller));
-          }
-          mailboxExcessBytes.addAndGet(-byteCount);
-        });
-  }
-
-  long getMailboxExcessBytes() {
-    return mailboxExcessBytes.get();
   }
 
   synchronized long getIdleNanos() {

@@ -24,7 +24,6 @@ import dev.dockslip.engine.invocation.InvocationStarter;
 import dev.dockslip.engine.invocation.Quarantine;
 import dev.dockslip.engine.invocation.Trigger;
 import dev.dockslip.engine.journal.Journal;
-import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.PartitionHeader;
 import dev.dockslip.engine.key.KeyLoader;
 import dev.dockslip.engine.key.KeyQueries;
@@ -35,10 +34,7 @@ import dev.dockslip.engine.message.OutboxRoute;
 import dev.dockslip.engine.metrics.LeaderSample;
 import dev.dockslip.engine.output.Streams;
 import dev.dockslip.engine.output.Subscriptions;
-import dev.dockslip.engine.scheduler.InboxSpill;
-import dev.dockslip.engine.scheduler.RunCostMeter;
 import dev.dockslip.engine.scheduler.RunnableKeys;
-import dev.dockslip.engine.scheduler.SpillBudget;
 import dev.dockslip.engine.scheduler.WorkShares;
 import dev.dockslip.engine.timer.OverdueTimers;
 import dev.dockslip.engine.timer.TimerIndex;
@@ -73,8 +69,6 @@ public final class PartitionProcessor {
 
   private static final int STEPS_PER_TURN = 64;
 
-  private static final int SPILL_STEPS_PER_TURN = 4096;
-
   /** The lateness from which due timers get most of the partition's time, which delays input. */
   private static final long PRIORITY_LATENESS_MILLIS = 1000;
 
@@ -98,9 +92,6 @@ public final class PartitionProcessor {
   private final InvocationRecorder recorder;
   private final InputAdmission admission;
   private final QueuedArrivals arrivals;
-  private final SpillBudget spillBudget;
-  private final InboxSpill spill;
-  private final RunCostMeter runCosts = new RunCostMeter();
   private final Subscriptions subscriptions;
   private final RequestRouter router;
   private final WorkShares.Share dueTimerShare;
@@ -120,7 +111,6 @@ public final class PartitionProcessor {
   private boolean areHandlersStopped;
 
   private int roundStepCount;
-  private long runStartNanos;
   private long lastTickNanos;
   private long nextSampleNanos;
 
@@ -150,13 +140,6 @@ public final class PartitionProcessor {
     streams = new Streams(context);
     arrivals =
         new QueuedArrivals(clock.getTimerTime(clock.getNanoTime()), new Announcements(context));
-    spillBudget = new SpillBudget(context);
-    spill =
-        new InboxSpill(
-            clock,
-            arrivals,
-            spillBudget,
-            () -> runCosts.areHandlersSlow() || !runQueue.canDetachRun());
     KeyStore keys = new KeyStore(context, timers, runQueue, inboxQuota, arrivals);
     calls = Calls.resume(context, keys);
     DeadLetters deadLetters = new DeadLetters(journal, streams);
@@ -186,8 +169,7 @@ public final class PartitionProcessor {
             starter,
             inboxQuota,
             partitionQuota,
-            arrivals,
-            spill);
+            arrivals);
     subscriptions = new Subscriptions(context, streams);
     InboxPurge inboxPurge = new InboxPurge(keys, idempotencyKeys, this::getOutcomes);
     router =
@@ -219,16 +201,11 @@ public final class PartitionProcessor {
                     producers::hasSettledResults, producers::deleteSettledResults),
                 WorkShares.Share.ofHousekeeping(
                     producerExpiry::isDue, producerExpiry::scanNextPage)));
-    WorkShares.Share spillShare =
-        new WorkShares.Share(
-            SPILL_STEPS_PER_TURN,
-            () -> spill.isQueueUrgent() && admission.hasWork(),
-            admission::admitNext);
     WorkShares.Share urgentKeyShare =
         new WorkShares.Share(
             2 * STEPS_PER_TURN,
             runQueue::hasUrgentKeys,
-            () -> startWaitingInput(runQueue.removeFirstUrgent()));
+            () -> starter.startWaitingInput(runQueue.removeFirstUrgent()));
     dueTimerShare =
         new WorkShares.Share(
             STEPS_PER_TURN,
@@ -245,22 +222,24 @@ public final class PartitionProcessor {
                 new WorkShares.Share(STEPS_PER_TURN, admission::hasWork, admission::admitNext),
                 housekeepingShare));
     timerShares =
-        new WorkShares(
-            List.of(spillShare, urgentKeyShare, dueTimerShare, timeoutShare, housekeepingShare));
-    // Waiting inputs get more steps than new ones, so that a hot key's inbox drains under any load.
+        new WorkShares(List.of(urgentKeyShare, dueTimerShare, timeoutShare, housekeepingShare));
+    // Admission pauses while it owes runs, so that the inboxes of runnable keys drain under any
+    // load.
     shares =
         new WorkShares(
             List.of(
                 new WorkShares.Share(
                     2 * STEPS_PER_TURN,
                     () -> !runQueue.isEmpty(),
-                    () -> startWaitingInput(runQueue.removeFirst())),
+                    () -> starter.startWaitingInput(runQueue.removeFirst())),
                 new WorkShares.Share(
                     2 * STEPS_PER_TURN,
                     runQueue::hasExpeditedKeys,
-                    () -> startWaitingInput(runQueue.removeFirstExpedited())),
-                new WorkShares.Share(STEPS_PER_TURN, admission::hasWork, admission::admitNext),
-                spillShare,
+                    () -> starter.startWaitingInput(runQueue.removeFirstExpedited())),
+                new WorkShares.Share(
+                    STEPS_PER_TURN,
+                    () -> runQueue.getOwedRunCount() < 2 * STEPS_PER_TURN && admission.hasWork(),
+                    admission::admitNext),
                 urgentKeyShare,
                 dueTimerShare,
                 timeoutShare,
@@ -282,12 +261,6 @@ public final class PartitionProcessor {
   public void handleRequest(
       Caller caller, Request.ToPartition request, long arrivalNanos, int byteCount) {
     router.routeRequest(caller, request, arrivalNanos, byteCount);
-  }
-
-  /** Takes an event that found the queue full, or returns false if it has to be refused. */
-  public boolean offerExcessEvent(
-      Caller caller, Request.SubmitEvent event, long arrivalNanos, int byteCount) {
-    return admission.offerExcessEvent(caller, event, arrivalNanos, byteCount);
   }
 
   /** Handles node {@code nodeId}'s answer to a batch of messages. */
@@ -325,13 +298,6 @@ public final class PartitionProcessor {
         Math.clamp(
             arrivals.getOldestTime(), handledTime - MAX_SHARED_QUEUE_DELAY_MILLIS, handledTime));
     runQueue.loadInheritedUrgentKeys();
-    boolean isRunQueueEmpty = runQueue.isEmpty() && !runQueue.hasExpeditedKeys();
-    spillBudget.updateBlockedBytes(
-        isRunQueueEmpty && !runQueue.hasUrgentKeys() && runQueue.canDetachRun());
-    spill.update(admission.getWaitNanos());
-    if (isRunQueueEmpty) {
-      spill.clearSpilledInputs();
-    }
     // The keys of due timers join those of the new inputs.
     timers.getCurrentCursor().hasHint();
     keyLoader.startBatch();
@@ -357,7 +323,6 @@ public final class PartitionProcessor {
       if (run != null) {
         quarantine.prepareRun(run);
         run.timerDelayMillis = run.row.data.getFirstDueTime() - clock.getTime();
-        runStartNanos = context.host().getNanoTime();
         return run;
       }
     }
@@ -366,9 +331,7 @@ public final class PartitionProcessor {
 
   /** Records the result of a run, unless the run was abandoned. */
   public void completeRun(Execution run) {
-    long runEndNanos = context.host().getNanoTime();
     recorder.recordResult(run);
-    runCosts.addRun(runEndNanos - runStartNanos, context.host().getNanoTime() - runEndNanos);
   }
 
   /** Takes the result of a detached run, which is recorded in turn with other work. */
@@ -465,11 +428,6 @@ public final class PartitionProcessor {
       return shares;
     }
     return runQueue.canDetachReservedRun() ? timerShares : housekeeping;
-  }
-
-  private @Nullable Execution startWaitingInput(KeyId keyId) {
-    spill.countStartedInput();
-    return starter.startWaitingInput(keyId);
   }
 
   private boolean isRoundFull() {

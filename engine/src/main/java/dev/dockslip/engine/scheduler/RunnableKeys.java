@@ -25,8 +25,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The keys that have an open invocation or inbox item to run, served in turn. A key is held back
  * while it has a detached run or is in backoff. <em>Urgent</em> keys, whose inputs keep a due timer
- * waiting, have a queue of their own. So have <em>expedited</em> keys, which pass a backlog of
- * spilled inputs once.
+ * waiting, have a queue of their own. So have <em>expedited</em> keys, whose call has just ended.
+ *
+ * <p>An input costs several times as much if it passes through an inbox, and it does so whenever
+ * its key has one. That state would sustain itself at a load that the partition otherwise handles.
+ * So each input that joins a runnable key's inbox <em>owes</em> the queues two runs.
  *
  * <p>{@link Table#RUNNABLE_KEY} lists them all. While they exceed the queue's memory, it is filled
  * from that table, in cyclic scans of one page at a time.
@@ -41,6 +44,9 @@ public final class RunnableKeys {
   /** Each blocked timer's key may cost a read from the disk. */
   private static final int BLOCKED_TIMER_PAGE_SIZE = 64;
 
+  /** The least number with which the inboxes shrink. */
+  private static final int OWED_RUNS_PER_INPUT = 2;
+
   private record Backoff(KeyId keyId, long endNanos, boolean followsFailure) {}
 
   private final RowReader rows;
@@ -51,10 +57,6 @@ public final class RunnableKeys {
   private final LinkedHashSet<KeyId> keys = new LinkedHashSet<>();
   private final LinkedHashSet<KeyId> urgentKeys = new LinkedHashSet<>();
   private final LinkedHashSet<KeyId> expeditedKeys = new LinkedHashSet<>();
-
-  /** The expedited keys that have a call result, which precede the others. */
-  private final LinkedHashSet<KeyId> keysAfterCalls = new LinkedHashSet<>();
-
   private final Map<KeyId, Execution> detachedRuns = new LinkedHashMap<>();
   private final Map<KeyId, Backoff> backoffs = new HashMap<>();
   private final PriorityQueue<Backoff> backoffsByEnd =
@@ -64,6 +66,7 @@ public final class RunnableKeys {
   private final Set<KeyId> keysAfterBackoff = new HashSet<>();
 
   private int reservedRunCount;
+  private int owedRunCount;
 
   /** Where the scan in progress continues, or null. */
   private byte @Nullable [] scanKey;
@@ -86,23 +89,32 @@ public final class RunnableKeys {
     if (hasDueTimer && !isHeld(keyId) && hasCapacity(urgentKeys)) {
       keys.remove(keyId);
       expeditedKeys.remove(keyId);
-      keysAfterCalls.remove(keyId);
       urgentKeys.add(keyId);
     } else {
       add(keyId);
     }
   }
 
-  public void expediteKey(KeyId keyId, boolean followsCall) {
-    Set<KeyId> queue = followsCall ? keysAfterCalls : expeditedKeys;
-    if (!isHeld(keyId)
-        && !urgentKeys.contains(keyId)
-        && !keysAfterCalls.contains(keyId)
-        && !queue.contains(keyId)
-        && hasCapacity(queue)) {
-      dequeueKey(keyId);
-      queue.add(keyId);
+  public void expediteKey(KeyId keyId) {
+    if (!isHeld(keyId) && !urgentKeys.contains(keyId) && hasCapacity(expeditedKeys)) {
+      keys.remove(keyId);
+      expeditedKeys.add(keyId);
     }
+  }
+
+  /** Counts an input that has joined the inbox of a key that is neither paused nor in a call. */
+  public void countAppendedInput(KeyId keyId) {
+    if (!isHeld(keyId)) {
+      owedRunCount += OWED_RUNS_PER_INPUT;
+    }
+  }
+
+  /** Returns the runs of waiting inputs that are still owed. None is once no key can run. */
+  public int getOwedRunCount() {
+    if (owedRunCount > 0 && !hasUrgentKeys() && !hasExpeditedKeys() && isEmpty()) {
+      owedRunCount = 0;
+    }
+    return owedRunCount;
   }
 
   /** Queues a key. It must not overtake those that wait for a scan, so it may join them instead. */
@@ -110,8 +122,7 @@ public final class RunnableKeys {
     if (isHeld(keyId)
         || keys.contains(keyId)
         || urgentKeys.contains(keyId)
-        || expeditedKeys.contains(keyId)
-        || keysAfterCalls.contains(keyId)) {
+        || expeditedKeys.contains(keyId)) {
       return;
     }
     hasUnqueuedKeys |= scanKey != null || isFull();
@@ -171,11 +182,11 @@ public final class RunnableKeys {
   }
 
   public boolean hasExpeditedKeys() {
-    return !expeditedKeys.isEmpty() || !keysAfterCalls.isEmpty();
+    return !expeditedKeys.isEmpty();
   }
 
   public KeyId removeFirstExpedited() {
-    return removeFirst(keysAfterCalls.isEmpty() ? expeditedKeys : keysAfterCalls);
+    return removeFirst(expeditedKeys);
   }
 
   /** Returns whether a run may start, given that any run may have to be detached. */
@@ -277,6 +288,7 @@ public final class RunnableKeys {
 
   private KeyId removeFirst(SequencedSet<KeyId> queue) {
     KeyId keyId = queue.removeFirst();
+    owedRunCount = Math.max(0, owedRunCount - 1);
     updateKeyMemory();
     return keyId;
   }
@@ -285,7 +297,6 @@ public final class RunnableKeys {
     keys.remove(keyId);
     urgentKeys.remove(keyId);
     expeditedKeys.remove(keyId);
-    keysAfterCalls.remove(keyId);
   }
 
   /** One page of keys is allowed even if the other queues have taken all the memory. */
@@ -300,8 +311,7 @@ public final class RunnableKeys {
 
   private void updateKeyMemory() {
     keyMemory.setUsedBytes(
-        ((long) keys.size() + urgentKeys.size() + expeditedKeys.size() + keysAfterCalls.size())
-            * QUEUED_KEY_BYTES);
+        ((long) keys.size() + urgentKeys.size() + expeditedKeys.size()) * QUEUED_KEY_BYTES);
   }
 
   private void scanNextPage() {

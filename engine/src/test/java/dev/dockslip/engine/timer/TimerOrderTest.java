@@ -9,7 +9,6 @@ import dev.dockslip.api.FiredTimer;
 import dev.dockslip.api.KeyedHandler;
 import dev.dockslip.engine.NodeSettings;
 import dev.dockslip.engine.invocation.Execution;
-import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.limit.EngineLimits;
 import dev.dockslip.engine.limit.MemoryAccount;
 import dev.dockslip.engine.limit.MemoryUse;
@@ -146,21 +145,6 @@ class TimerOrderTest {
   }
 
   @Test
-  void spilledInputsCountAsQueuedUntilTheyHaveRun() {
-    processEvent("driver", "arm");
-    submitBacklog(5_000);
-    submitEvent("driver", "work");
-    long queuedBytes = leader.getQueuedInputBytes();
-
-    while (!triggers.contains("timer")) {
-      fixture.runRound(leader);
-    }
-    assertThat(leader.getQueuedInputBytes()).isGreaterThan(queuedBytes / 2);
-    fixture.runUntilIdle(leader);
-    assertThat(leader.getQueuedInputBytes()).isZero();
-  }
-
-  @Test
   void expeditedKeyThatAScanQueuesAgainHasOneRunAtATime() {
     processEvent("driver", "arm");
     // These keys exceed the memory of the run queue, which therefore scans the runnable keys.
@@ -181,26 +165,6 @@ class TimerOrderTest {
     }
 
     assertThat(runningKeys).isNotEmpty().doesNotHaveDuplicates();
-  }
-
-  @Test
-  void inputsOfFastHandlersRunInsteadOfBeingSpilled() {
-    fixture.nanosPerClockReading = Duration.ofMillis(1).toNanos() / 10;
-    processEvent("fast driver", "arm");
-    for (int index = 0; index < 5_000; index++) {
-      submitEvent("fast" + index, "work");
-    }
-    submitEvent("fast driver", "cancel");
-    long maxInboxBytes = 0;
-
-    while (leader.hasWork()) {
-      fixture.runRound(leader);
-      maxInboxBytes =
-          Math.max(maxInboxBytes, fixture.journal.getHeader().backlogParts.getBytes(Table.INBOX));
-    }
-
-    assertThat(Duration.ofNanos(fixture.nowNanos)).isGreaterThan(TIMER_DELAY.plusSeconds(1));
-    assertThat(maxInboxBytes).as("size of the spilled inputs").isZero();
   }
 
   @Test

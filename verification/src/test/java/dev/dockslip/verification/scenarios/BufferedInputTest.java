@@ -7,9 +7,7 @@ import dev.dockslip.client.Outcome;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.engine.limit.EngineLimits;
-import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Request;
-import dev.dockslip.protocol.message.Response;
 import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
 import dev.dockslip.verification.simulation.kernel.SimulatedWorkerScheduler;
@@ -313,42 +311,6 @@ class BufferedInputTest extends SimulatedScenario {
   }
 
   @Test
-  void fullQueueTakesASingleEventOnlyIfItsTimerIsDueSoon() {
-    startCluster();
-    dueTime = getTrueTime().plusSeconds(3600);
-    processEvent("distant", "arm");
-    setTimers("timely", "idle");
-    RawConnection connection = fillQueueWithSingleEvents();
-
-    long pingId = connection.sendRequest(createSingleEvent("timely", "id", "cancel"));
-    long distantId = connection.sendRequest(createSingleEvent("distant", "id", "cancel"));
-    connection.assertRefused(createSingleEvent("new", "id", "work"), ErrorCode.OVERLOADED, "queue");
-
-    assertThat(connection.awaitResponse(distantId)).isInstanceOf(Response.Failure.class);
-    assertThat(connection.awaitResponse(pingId))
-        .as("answer to the ping")
-        .isInstanceOf(Response.Submitted.class);
-    runFor(MAX_LATENESS);
-    assertTimelyFirings("idle");
-  }
-
-  @Test
-  void hotKeyWithAnImminentTimerLeavesRoomForAnotherPing() {
-    armTimers("hot", "timely");
-    RawConnection connection = fillQueueWithSingleEvents();
-
-    for (String id : createNames("id", 600)) {
-      connection.sendRequest(createSingleEvent("hot", id, "x".repeat(4 << 10)));
-      runFor(Duration.ofNanos(100_000));
-    }
-    refillQueue(connection, "second");
-
-    assertThat(connection.exchangeRequest(createSingleEvent("timely", "id", "cancel")))
-        .as("answer to the ping")
-        .isInstanceOf(Response.Submitted.class);
-  }
-
-  @Test
   void timerIsTimelyIfTheProducerIsCutOffAfterItsAnnouncement() {
     armTimersAndSubmitBacklog("busy");
     var _ = submitEvent("busy", "work");
@@ -404,31 +366,6 @@ class BufferedInputTest extends SimulatedScenario {
   private void setTimers(String... keys) {
     dueTime = getTrueTime().plusSeconds(2);
     processEvents(List.of(keys), "arm");
-  }
-
-  private RawConnection fillQueueWithSingleEvents() {
-    RawConnection connection = connectToLeader();
-    for (int index = 0;
-        connection.getUnreadResponses().stream().noneMatch(Response.Failure.class::isInstance);
-        index++) {
-      for (String key : createNames("other" + index + "-", 100)) {
-        connection.sendRequest(createSingleEvent(key, "id", "x".repeat(1 << 10)));
-      }
-      runFor(Duration.ofMillis(5));
-    }
-    refillQueue(connection, "first");
-    return connection;
-  }
-
-  /** Replaces the events that have just run, so that the next request finds the queue full. */
-  private static void refillQueue(RawConnection connection, String id) {
-    for (String key : createNames("filler", 10)) {
-      connection.sendRequest(createSingleEvent(key, id, "x".repeat(12 << 10)));
-    }
-  }
-
-  private static Request.SubmitEvent createSingleEvent(String key, String id, String event) {
-    return new Request.SubmitEvent(0, "item", key, id, event.getBytes(UTF_8), 0);
   }
 
   private void submitBacklog() {

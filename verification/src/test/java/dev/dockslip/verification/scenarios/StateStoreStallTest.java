@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.api.ValueState;
 import dev.dockslip.client.Outcome;
 import dev.dockslip.engine.NodeSettings;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.time.Instant;
@@ -15,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checkpoints and snapshots that complete late, on nodes whose logs keep working. */
 class StateStoreStallTest extends SimulatedScenario {
@@ -57,17 +58,10 @@ class StateStoreStallTest extends SimulatedScenario {
     assertThat(KEYS).allSatisfy(key -> assertThat(readCount(key)).isEqualTo(1));
   }
 
-  @Test
-  @ExpectedFailure(bugs = "CI-F6", message = "bytes in inboxes")
-  void inputThatWaitsForCheckpointsIsNotSpilled() {
-    assertThat(measureMaxInboxBytes(/* stateBytes= */ 500))
-        .as("bytes in inboxes")
-        .isLessThan(10_000);
-  }
-
-  @Test
-  void inputWithALargeResultIsSpilledWhileItWaitsForCheckpoints() {
-    assertThat(measureMaxInboxBytes(/* stateBytes= */ 4_000)).isGreaterThan(100_000);
+  @ParameterizedTest
+  @ValueSource(ints = {500, 4_000})
+  void inputThatWaitsForCheckpointsDoesNotPassThroughInboxes(int stateBytes) {
+    assertThat(measureMaxInboxBytes(stateBytes)).as("bytes in inboxes").isLessThan(10_000);
   }
 
   private long measureMaxInboxBytes(int stateBytes) {

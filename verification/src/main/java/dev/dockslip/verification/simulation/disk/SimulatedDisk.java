@@ -32,6 +32,7 @@ public final class SimulatedDisk {
   private long capacityBytes = Long.MAX_VALUE;
   private long operationsUntilCrash = Long.MAX_VALUE;
   private boolean shouldFailSync;
+  private long writtenDataBytes;
 
   /** Creates an empty directory. */
   public SimulatedDisk(long seed) {
@@ -89,6 +90,11 @@ public final class SimulatedDisk {
   /** Makes writes fail that would extend the files beyond {@code capacityBytes} in all. */
   public void setCapacityBytes(long capacityBytes) {
     this.capacityBytes = capacityBytes;
+  }
+
+  /** Returns the bytes written so far, without the zeros that pad blocks and fill new files. */
+  public long getWrittenDataBytes() {
+    return writtenDataBytes;
   }
 
   /** Returns the total length of the files. */
@@ -288,6 +294,9 @@ public final class SimulatedDisk {
       byte[] bytes = new byte[source.remaining()];
       source.get(bytes);
       file.write(Math.toIntExact(offset), bytes);
+      for (byte value : bytes) {
+        writtenDataBytes += value == 0 ? 0 : 1;
+      }
       file.changeTime++;
     }
 

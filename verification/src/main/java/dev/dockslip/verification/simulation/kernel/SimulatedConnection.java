@@ -131,7 +131,9 @@ public final class SimulatedConnection implements Connection {
 
   private void enqueue(SegmentType type, byte[] frame) {
     long latencyNanos =
-        simulator.drawNanos(MIN_LATENCY_MILLIS, network.getSettings().maxLatencyMillis());
+        simulator.drawNanos(MIN_LATENCY_MILLIS, network.getSettings().maxLatencyMillis())
+            + network.getDelayNanos(process.getHost())
+            + network.getDelayNanos(remoteHost);
     long startNanos = Math.max(transmissionEndNanos, simulator.getNowNanos());
     transmissionEndNanos = startNanos + network.computeTransmissionNanos(frame.length);
     for (long nanos = startNanos + PARTIAL_FRAME_INTERVAL_NANOS;

@@ -2,6 +2,7 @@ package dev.dockslip.verification.simulation.kernel;
 
 import dev.dockslip.protocol.transport.ConnectionListener;
 import dev.dockslip.protocol.transport.Network;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -41,6 +42,7 @@ public final class SimulatedNetwork {
   private final Map<Link, Integer> blockCounts = new HashMap<>();
   private final Set<String> poweredOffHosts = new HashSet<>();
   private final Set<SimulatedConnection> openConnections = new LinkedHashSet<>();
+  private final Map<String, Long> delayNanosByHost = new HashMap<>();
   private int connectionCount;
   private double bytesPerSecond = Double.POSITIVE_INFINITY;
 
@@ -96,6 +98,15 @@ public final class SimulatedNetwork {
   /** Limits each direction of each connection to {@code bytesPerSecond}, for later frames. */
   public void limitBandwidth(double bytesPerSecond) {
     this.bytesPerSecond = bytesPerSecond;
+  }
+
+  /** Adds {@code delay} to each later frame that {@code host} sends or receives. */
+  public void setDelay(String host, Duration delay) {
+    delayNanosByHost.put(host, delay.toNanos());
+  }
+
+  long getDelayNanos(String host) {
+    return delayNanosByHost.getOrDefault(host, 0L);
   }
 
   /** Returns the open ends of all connections, oldest first. */

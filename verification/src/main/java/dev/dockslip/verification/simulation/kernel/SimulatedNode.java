@@ -50,6 +50,7 @@ public final class SimulatedNode {
   private long maxRowBytes = Long.MAX_VALUE;
   private long diskStalledUntilNanos;
   private long extraSyncCount;
+  private SimulatedWorkerScheduler.Costs workerCosts = SimulatedWorkerScheduler.Costs.NONE;
   private long stateStoreStalledUntilNanos;
   private final Set<Shortage> shortages = EnumSet.noneOf(Shortage.class);
   private Predicate<Throwable> expectedFailure = _ -> false;
@@ -169,6 +170,10 @@ public final class SimulatedNode {
   /** See {@link NodeEnvironment#maxRowBytes}. */
   public void setMaxRowBytes(long byteCount) {
     maxRowBytes = byteCount;
+  }
+
+  public void setWorkerCosts(SimulatedWorkerScheduler.Costs costs) {
+    workerCosts = costs;
   }
 
   public void setDiskSpaceLow(boolean isLow) {
@@ -329,6 +334,8 @@ public final class SimulatedNode {
                 simulator,
                 process,
                 configuration.workerSettings(),
+                () -> workerCosts,
+                storage.logDisk()::getWrittenDataBytes,
                 () -> cluster.notifyHandlerRun(this),
                 cluster::notifyAbandonedRun),
             (service, callId, request, traceContext, callback) ->

@@ -9,6 +9,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Runs partitions as a thread pool may: after random delays, interleaved with the event loop
@@ -28,6 +30,16 @@ public final class SimulatedWorkerScheduler implements WorkerScheduler {
     public static final Settings DEFAULT = new Settings(0.1, 0, 1);
   }
 
+  /**
+   * The CPU time of a worker, which gives a partition a capacity.
+   *
+   * @param runNanos the time of one inline handler run
+   * @param logByteNanos the time per byte that the node logs, which models the engine's own work
+   */
+  public record Costs(long runNanos, long logByteNanos) {
+    static final Costs NONE = new Costs(0, 0);
+  }
+
   private static final double MIN_DELAY_MILLIS = 0.005;
   private static final double PREEMPTION_PROBABILITY = 0.25;
   private static final double TASK_REFUSAL_PROBABILITY = 0.25;
@@ -35,22 +47,29 @@ public final class SimulatedWorkerScheduler implements WorkerScheduler {
   private final Simulator simulator;
   private final SimulatedProcess process;
   private final Settings settings;
+  private final Supplier<Costs> costs;
+  private final LongSupplier logBytes;
   private final Runnable runListener;
 
   /** Receives each detached run that a poll has abandoned, with the time since it was detached. */
   private final BiConsumer<HandlerRun, Duration> abandonmentListener;
 
   private Runnable spareThread = () -> {};
+  private long chargedLogBytes;
 
   SimulatedWorkerScheduler(
       Simulator simulator,
       SimulatedProcess process,
       Settings settings,
+      Supplier<Costs> costs,
+      LongSupplier logBytes,
       Runnable runListener,
       BiConsumer<HandlerRun, Duration> abandonmentListener) {
     this.simulator = simulator;
     this.process = process;
     this.settings = settings;
+    this.costs = costs;
+    this.logBytes = logBytes;
     this.runListener = runListener;
     this.abandonmentListener = abandonmentListener;
   }
@@ -95,7 +114,10 @@ public final class SimulatedWorkerScheduler implements WorkerScheduler {
       isWoken = true;
       if (!isRunning) {
         isRunning = true;
-        scheduleStep(this::pollWorker);
+        long newLogBytes = logBytes.getAsLong() - chargedLogBytes;
+        chargedLogBytes += newLogBytes;
+        process.schedule(
+            newLogBytes * costs.get().logByteNanos() + drawWakeDelayNanos(), this::pollWorker);
       }
     }
 
@@ -121,7 +143,7 @@ public final class SimulatedWorkerScheduler implements WorkerScheduler {
               continueWith(
                   () -> {
                     worker.complete(run);
-                    resumePolling();
+                    resumePolling(costs.get().runNanos());
                   });
             });
       }
@@ -148,7 +170,7 @@ public final class SimulatedWorkerScheduler implements WorkerScheduler {
                   worker.complete(run);
                 });
           });
-      resumePolling();
+      resumePolling(/* runNanos= */ 0);
     }
 
     private void reportAbandonedRuns() {
@@ -163,8 +185,8 @@ public final class SimulatedWorkerScheduler implements WorkerScheduler {
       }
     }
 
-    private void resumePolling() {
-      process.schedule(1_000, this::pollWorker);
+    private void resumePolling(long runNanos) {
+      process.schedule(1_000 + runNanos, this::pollWorker);
     }
 
     private void continueWith(Runnable step) {
@@ -176,7 +198,11 @@ public final class SimulatedWorkerScheduler implements WorkerScheduler {
     }
 
     private void scheduleStep(Runnable step) {
-      process.schedule(simulator.drawNanos(MIN_DELAY_MILLIS, settings.maxWakeDelayMillis()), step);
+      process.schedule(drawWakeDelayNanos(), step);
+    }
+
+    private long drawWakeDelayNanos() {
+      return simulator.drawNanos(MIN_DELAY_MILLIS, settings.maxWakeDelayMillis());
     }
   }
 }
