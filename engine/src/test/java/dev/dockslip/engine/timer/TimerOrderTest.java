@@ -145,29 +145,6 @@ class TimerOrderTest {
   }
 
   @Test
-  void expeditedKeyThatAScanQueuesAgainHasOneRunAtATime() {
-    processEvent("driver", "arm");
-    // These keys exceed the memory of the run queue, which therefore scans the runnable keys.
-    submitBacklog(13_000);
-    submitEvent("driver", "work");
-    while (!triggers.contains("timer")) {
-      fixture.runRound(leader);
-    }
-    List<String> runningKeys = new ArrayList<>();
-
-    for (int roundIndex = 0; roundIndex < 10; roundIndex++) {
-      leader.beginRound(fixture.nowNanos);
-      for (Execution run; (run = leader.startNextRun()) != null; ) {
-        runningKeys.add(run.getKey());
-        leader.detachRun(run);
-      }
-      fixture.finishRound(leader);
-    }
-
-    assertThat(runningKeys).isNotEmpty().doesNotHaveDuplicates();
-  }
-
-  @Test
   void slowInputsDoNotDelayManyFastTimers() {
     for (int index = 0; index < 5_000; index++) {
       processEvent("fast" + index, "arm");

@@ -71,8 +71,9 @@ abstract class LoadScenario extends SimulatedScenario {
     double measureCapacity() {
       maxPendingCount = 200;
       eventsPerSecond = 100_000;
-      runFor(Duration.ofSeconds(2));
-      double capacity = measureRate(Duration.ofSeconds(2));
+      // Timers have to reach their steady rate.
+      runFor(Duration.ofSeconds(10));
+      double capacity = measureRate(Duration.ofSeconds(5));
       eventsPerSecond = 0;
       maxPendingCount = Long.MAX_VALUE;
       waitUntil("the pending events are processed", () -> getPendingCount() == 0);
