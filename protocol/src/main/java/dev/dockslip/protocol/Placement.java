@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * commits each new version.
  *
  * @param clusterId a random identity, chosen when the cluster is created
+ * @param timelineId identifies the history that the cluster continues; see {@link
+ *     #createTimelineId}
  * @param version 1 for the founding placement, and 0 on a node that has not received one yet
  * @param formatVersion the formats that nodes store and send, which all members support; see {@link
  *     FormatVersions}
@@ -32,11 +36,15 @@ import org.jspecify.annotations.Nullable;
  */
 public record Placement(
     UUID clusterId,
+    long timelineId,
     long version,
     int formatVersion,
     List<Member> members,
     List<Partition> partitions,
     Partition controlGroup) {
+  /** The timeline of a cluster until its first recovery or restore, and of earlier formats. */
+  public static final long FOUNDING_TIMELINE_ID = 0;
+
   /** The id of {@link #controlGroup}, which is above that of any partition. */
   public static final int CONTROL_GROUP_ID = 65_535;
 
@@ -45,6 +53,18 @@ public record Placement(
 
   public Placement {
     partitions = partitions instanceof PartitionList ? partitions : new PartitionList(partitions);
+  }
+
+  /** Creates a placement of the founding timeline. */
+  public Placement(
+      UUID clusterId,
+      long version,
+      int formatVersion,
+      List<Member> members,
+      List<Partition> partitions,
+      Partition controlGroup) {
+    this(
+        clusterId, FOUNDING_TIMELINE_ID, version, formatVersion, members, partitions, controlGroup);
   }
 
   /** What an operator has decided about a node. The ordinal is stored. */
@@ -300,6 +320,20 @@ public record Placement(
         new Partition(CONTROL_GROUP_ID, 0, List.copyOf(nodeIds.subList(0, controlGroupSize))));
   }
 
+  /**
+   * Returns the id of the timeline that a recovery or a restore starts. Its high bits are {@code
+   * recoveryId}, so a later timeline has a greater id. The random low bits distinguish two
+   * timelines with one recovery id.
+   */
+  public static long createTimelineId(int recoveryId, RandomGenerator random) {
+    return (long) recoveryId << Integer.SIZE | Integer.toUnsignedLong(random.nextInt());
+  }
+
+  /** Returns the id of the recovery or restore that started {@code timelineId}, or 0. */
+  public static int getRecoveryId(long timelineId) {
+    return (int) (timelineId >>> Integer.SIZE);
+  }
+
   /** Creates version 0, which has no partitions. */
   public static Placement createEmpty(UUID clusterId, List<Member> members) {
     return new Placement(
@@ -369,7 +403,25 @@ public record Placement(
   }
 
   public Placement withVersion(long newVersion) {
-    return new Placement(clusterId, newVersion, formatVersion, members, partitions, controlGroup);
+    return new Placement(
+        clusterId, timelineId, newVersion, formatVersion, members, partitions, controlGroup);
+  }
+
+  public Placement withTimelineId(long newId) {
+    return new Placement(
+        clusterId, newId, version, formatVersion, members, partitions, controlGroup);
+  }
+
+  /** Returns this placement with {@code mapper} applied to each partition and the control group. */
+  public Placement mapGroups(UnaryOperator<Partition> mapper) {
+    return new Placement(
+        clusterId,
+        timelineId,
+        version,
+        formatVersion,
+        members,
+        partitions.stream().map(mapper).toList(),
+        mapper.apply(controlGroup));
   }
 
   /** Returns this placement with the addresses that {@code other} has for the same members. */
@@ -381,7 +433,13 @@ public record Placement(
       updated.add(member.withAddressesOf(overrides.get(member.id())));
     }
     return new Placement(
-        clusterId, version, formatVersion, List.copyOf(updated), partitions, controlGroup);
+        clusterId,
+        timelineId,
+        version,
+        formatVersion,
+        List.copyOf(updated),
+        partitions,
+        controlGroup);
   }
 
   private static List<Integer> interleaveZones(List<Member> members) {

@@ -44,6 +44,7 @@ final class PlacementDraft {
     base.members().forEach(member -> members.putIfAbsent(member.id(), member));
     return new Placement(
         base.clusterId(),
+        base.timelineId(),
         base.version() + 1,
         formatVersion,
         List.copyOf(members.values()),

@@ -40,6 +40,7 @@ final class PlacementMerger {
     Placement merged =
         new Placement(
             offered.clusterId(),
+            Math.max(current.timelineId(), offered.timelineId()),
             offered.version(),
             Math.max(current.formatVersion(), offered.formatVersion()),
             members.size() == offered.members().size()
@@ -55,15 +56,7 @@ final class PlacementMerger {
 
   /** Returns a successor of {@code current} that has {@code group}, and spreads like a merge. */
   static Placement replaceGroup(Placement current, Placement.Partition group) {
-    UnaryOperator<Placement.Partition> chooser = other -> other.id() == group.id() ? group : other;
-    return advanceVersion(
-        new Placement(
-            current.clusterId(),
-            current.version(),
-            current.formatVersion(),
-            current.members(),
-            current.partitions().stream().map(chooser).toList(),
-            chooser.apply(current.controlGroup())));
+    return advanceVersion(current.mapGroups(other -> other.id() == group.id() ? group : other));
   }
 
   /** Nodes that change the placement at the same time get equal versions only for equal results. */

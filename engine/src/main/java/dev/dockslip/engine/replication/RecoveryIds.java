@@ -27,7 +27,7 @@ public final class RecoveryIds {
    *
    * @throws IllegalArgumentException if {@code now} is too late for an id
    */
-  static long createFirstTerm(long lastTerm, Instant now) {
+  public static long createFirstTerm(long lastTerm, Instant now) {
     long id = Terms.advanceRecoveryId(Duration.between(EPOCH, now).toSeconds(), lastTerm);
     if (id > Integer.MAX_VALUE) {
       throw new IllegalArgumentException(

@@ -2,6 +2,7 @@ package dev.dockslip.protocol.message;
 
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.MalformedDataException;
 import dev.dockslip.protocol.Placement;
 import java.util.List;
@@ -10,6 +11,9 @@ import java.util.stream.Stream;
 
 /** The encoding of a {@link Placement}. In every release, it starts with the format version. */
 public final class PlacementFormat {
+  /** The first format version that stores a timeline id. */
+  private static final int TIMELINE_FORMAT_VERSION = 4;
+
   private PlacementFormat() {}
 
   /**
@@ -31,7 +35,7 @@ public final class PlacementFormat {
    * @throws IllegalStateException if the cluster's format is newer
    */
   public static Placement decodePlacement(byte[] bytes, int maxFormatVersion) {
-    int formatVersion = readFormatVersion(new ByteReader(bytes));
+    int formatVersion = new ByteReader(bytes).readVarintAsInt();
     if (formatVersion > maxFormatVersion) {
       throw new IllegalStateException(
           "the cluster has format version %d, but this release supports at most %d; start this node with a newer release"
@@ -40,13 +44,7 @@ public final class PlacementFormat {
     ByteReader reader = new ByteReader(bytes);
     Placement placement = readPlacement(reader);
     return reader.hasRemaining()
-        ? new Placement(
-            placement.clusterId(),
-            placement.version(),
-            placement.formatVersion(),
-            placement.members(),
-            placement.partitions().stream().map(group -> readRecoveries(group, reader)).toList(),
-            readRecoveries(placement.controlGroup(), reader))
+        ? placement.mapGroups(group -> readRecoveries(group, reader))
         : placement;
   }
 
@@ -59,18 +57,25 @@ public final class PlacementFormat {
         .writeList(placement.members(), PlacementFormat::writeMember)
         .writeList(placement.partitions(), PlacementFormat::writePartition);
     writePartition(placement.controlGroup(), writer);
+    if (placement.formatVersion() >= TIMELINE_FORMAT_VERSION) {
+      writer.writeVarint(placement.timelineId());
+    }
   }
 
   static Placement readPlacement(ByteReader reader) {
-    int formatVersion = readFormatVersion(reader);
+    int storedVersion = reader.readVarintAsInt();
     try {
-      return new Placement(
-          new UUID(reader.readLong(), reader.readLong()),
-          reader.readVarint(),
-          formatVersion,
-          reader.readList(PlacementFormat::readMember),
-          reader.readList(PlacementFormat::readPartition),
-          readPartition(reader));
+      Placement placement =
+          new Placement(
+              new UUID(reader.readLong(), reader.readLong()),
+              reader.readVarint(),
+              Math.max(storedVersion, FormatVersions.MIN),
+              reader.readList(PlacementFormat::readMember),
+              reader.readList(PlacementFormat::readPartition),
+              readPartition(reader));
+      return storedVersion < TIMELINE_FORMAT_VERSION
+          ? placement
+          : placement.withTimelineId(reader.readVarint());
     } catch (IllegalArgumentException cause) {
       throw new MalformedDataException("placement is malformed: " + cause.getMessage());
     }
@@ -107,12 +112,6 @@ public final class PlacementFormat {
 
   static List<Integer> readNodeIds(ByteReader reader) {
     return reader.readList(ByteReader::readVarintAsInt);
-  }
-
-  /** Format 1 becomes 2 when it is opened, because that upgrade restarts all nodes together. */
-  private static int readFormatVersion(ByteReader reader) {
-    int formatVersion = reader.readVarintAsInt();
-    return formatVersion == 1 ? 2 : formatVersion;
   }
 
   private static void writeRecovery(Placement.Recovery recovery, ByteWriter writer) {

@@ -1,6 +1,5 @@
 package dev.dockslip.protocol.message;
 
-import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.TraceContext;
 import java.lang.reflect.ParameterizedType;
@@ -96,7 +95,8 @@ final class MessageGenerator {
     return new Placement(
         (UUID) createValue(UUID.class),
         createLong(),
-        random.nextInt(FormatVersions.MIN, 1000),
+        createLong(),
+        random.nextInt(4, 1000),
         Stream.generate(() -> (Placement.Member) createRecord(Placement.Member.class))
             .limit(random.nextInt(5))
             .toList(),

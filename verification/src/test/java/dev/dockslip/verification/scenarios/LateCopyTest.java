@@ -67,7 +67,6 @@ class LateCopyTest extends RecoveryScenario {
 
   /** Such a leader answers a query for the recovery point with its last entry. */
   @Test
-  @ExpectedFailure(bugs = "MIRROR-F2", message = "events in the copy")
   void newerCopyStaysIntactIfTheLeaderLacksTheRecoveryPoint() {
     startClusterAndCopy(FormatVersions.MIN);
     recoverFromNode3(olderCopies);
