@@ -10,12 +10,17 @@ import org.jspecify.annotations.Nullable;
 
 /** One event that its partition deduplicates by an idempotency key, without a producer. */
 final class IdempotentSubmission {
+  private final InputReporter reporter;
+  private final Request.SubmitEvent request;
   private final CompletableFuture<Outcome> result;
   private final PartitionCall<Response.Submitted> call;
 
   private IdempotentSubmission(
       Router router, Request.SubmitEvent request, CompletableFuture<Outcome> result) {
+    this.request = request;
     this.result = result;
+    reporter = router.getInputReporter();
+    reporter.start();
     call =
         new PartitionCall<>(
             router, request, Response.Submitted.class, this::handleAnswer, this::handleFailure);
@@ -39,21 +44,29 @@ final class IdempotentSubmission {
       throw new IllegalArgumentException(
           "submission has position " + submission.position() + ", which only a producer can use");
     }
+    int partition = router.findPartition(submission.key());
+    InputReporter reporter = router.getInputReporter();
+    Object id = new Object();
     var request =
         new Request.SubmitEvent(
-            router.findPartition(submission.key()),
+            partition,
             submission.keyType(),
             submission.key(),
             idempotencyKey,
             previousIdempotencyKey == null ? "" : previousIdempotencyKey,
             submission.payload(),
             maxWait.toMillis(),
-            submission.traceContext());
+            submission.traceContext(),
+            reporter.addSingleEvent(partition, id, submission));
     Duration timeout = router.getRequestTimeout().plus(maxWait);
-    return router
-        .getLoop()
-        .startOperation(
-            result -> new IdempotentSubmission(router, request, result).call.start(timeout));
+    CompletableFuture<Outcome> outcome =
+        router
+            .getLoop()
+            .startOperation(
+                result -> new IdempotentSubmission(router, request, result).call.start(timeout));
+    var unused =
+        outcome.whenComplete((value, failure) -> reporter.removeSingleEvent(partition, id));
+    return outcome;
   }
 
   private void handleAnswer(Response.Submitted answer) {
@@ -62,6 +75,10 @@ final class IdempotentSubmission {
 
   private void handleFailure(DockslipException cause) {
     DockslipException.Reason reason = cause.getReason();
+    if (reason == DockslipException.Reason.OVERLOADED
+        || reason == DockslipException.Reason.TIMEOUT) {
+      reporter.recordDelay(request.partition(), request.submitNanos());
+    }
     if (reason != DockslipException.Reason.CONFLICT && call.hasUnansweredAttempt()) {
       result.complete(new Outcome(Outcome.Status.UNKNOWN, null, cause.getMessage()));
     } else if (reason == DockslipException.Reason.TIMEOUT) {

@@ -171,7 +171,7 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
     } else if (++silentTicks > silenceTimeoutTicks) {
       disconnect("did not answer within silenceTimeout");
     } else if (ready && silentTicks == PING_TICKS) {
-      send(new Request.Ping(), response -> {});
+      sendPing();
     }
   }
 
@@ -230,6 +230,11 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
     }
   }
 
+  /** The first one precedes every input, whose submit time the node could not convert otherwise. */
+  private void sendPing() {
+    send(new Request.Ping(loop.getNanoTime()), response -> {});
+  }
+
   private void handleMetadata(Response response) {
     metadataRequested = false;
     if (!(response instanceof Response.Metadata metadata)) {
@@ -247,6 +252,9 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
     boolean handshake = !ready;
     ready = true;
     reconnectBackoff.reset();
+    if (handshake) {
+      sendPing();
+    }
     listener.onMetadata(this, metadata, handshake);
   }
 

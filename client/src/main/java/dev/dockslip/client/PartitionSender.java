@@ -66,7 +66,7 @@ final class PartitionSender implements Route.Observer {
   private final ProducerBuffer.PartitionQueue queue;
   private final InputLedger ledger;
   private final Backoff backoff;
-  private final InputAnnouncer announcer;
+  private final BufferedKeyIndex keyIndex = new BufferedKeyIndex();
   private State state = State.UNOPENED;
   private @Nullable PartitionCall<?> openCall;
   private int inFlightCount;
@@ -85,6 +85,9 @@ final class PartitionSender implements Route.Observer {
 
   private String overloadMessage = "";
   private long resendTimeNanos;
+
+  /** When the leader first refused a batch since it last accepted one, or null. */
+  private @Nullable Long refusedSinceNanos;
 
   PartitionSender(Router router, Route route, ProducerSession session, ProducerBuffer buffer) {
     this.router = router;
@@ -106,7 +109,6 @@ final class PartitionSender implements Route.Observer {
             byteCount -> buffer.releaseBytes(queue, byteCount),
             this::handleRefusal);
     backoff = Backoff.createForOverload(loop.getRandom());
-    announcer = new InputAnnouncer(router, route, session, this::listUnacceptedAfter);
     lastQueryTimeNanos = loop.getNanoTime();
     pipeliningTimeNanos = lastQueryTimeNanos;
     if (inherited != null) {
@@ -184,9 +186,6 @@ final class PartitionSender implements Route.Observer {
                       overloadMessage.isEmpty() ? route.describeState() : overloadMessage)));
       return;
     }
-    if (unaccepted != null && state != State.STOPPED) {
-      announcer.announceIfBehind(unaccepted, nowNanos);
-    }
     PendingInput accepted = ledger.findOldestAccepted();
     if (accepted != null
         && nowNanos - accepted.getSubmitTimeNanos() >= QUERY_INTERVAL_NANOS
@@ -195,6 +194,27 @@ final class PartitionSender implements Route.Observer {
       ledger.queryOldestAccepted();
       sendBatches();
     }
+  }
+
+  /** Adds the unaccepted inputs to {@code report}. Returns the first's position, or the maximum. */
+  long reportInputs(InputReport report) {
+    PendingInput oldest = findOldestUnaccepted();
+    long oldestPosition = oldest == null ? Long.MAX_VALUE : oldest.getPosition();
+    keyIndex.removeInputsBefore(oldestPosition);
+    if (oldest == null) {
+      return oldestPosition;
+    }
+    if (refusedSinceNanos != null
+        && TimeUnit.NANOSECONDS.toMillis(report.reportNanos - refusedSinceNanos)
+            >= report.query.maxStallMillis()) {
+      report.addDelayedInputs(oldest.getSubmitTimeNanos());
+    } else {
+      if (!report.query.keyHashes().isEmpty()) {
+        keyIndex.addInputs(listUnacceptedAfter(keyIndex.getLastPosition()));
+      }
+      report.addBufferedInputs(oldest.getSubmitTimeNanos(), keyIndex::findKey);
+    }
+    return oldestPosition;
   }
 
   long getAcceptedBytes() {
@@ -216,6 +236,10 @@ final class PartitionSender implements Route.Observer {
 
   /** Completes every input of a stopped sender. The buffer must refuse new ones already. */
   void abortInputs(DockslipException cause) {
+    PendingInput oldest = findOldestUnaccepted();
+    if (oldest != null) {
+      router.getInputReporter().recordDelay(route.getPartition(), oldest.getSubmitTimeNanos());
+    }
     ledger.abortInputs(
         buffer.takeInputs(queue, 0, Long.MAX_VALUE, /* splitPosition= */ 0), cause.getMessage());
   }
@@ -226,7 +250,7 @@ final class PartitionSender implements Route.Observer {
     backingOff = false;
     overloadMessage = "";
     ledger.prepareResend();
-    announcer.onRouteReset();
+    refusedSinceNanos = null;
     sendBatches();
   }
 
@@ -340,6 +364,7 @@ final class PartitionSender implements Route.Observer {
     recordStoredPosition(request, response);
     if (response instanceof Response.Produced produced) {
       hasAcceptedBatch = true;
+      refusedSinceNanos = batch.isQuery() ? refusedSinceNanos : null;
       backoff.reset();
       overloadMessage = "";
       ledger.completeBatch(batch, produced.results());
@@ -376,6 +401,9 @@ final class PartitionSender implements Route.Observer {
   private void scheduleResend(Response.Failure failure) {
     if (failure.code() == ErrorCode.OVERLOADED) {
       overloadMessage = failure.message();
+    }
+    if (refusedSinceNanos == null && failure.code() == ErrorCode.OVERLOADED) {
+      refusedSinceNanos = loop.getNanoTime();
     }
     if (!backingOff) {
       backingOff = true;

@@ -12,16 +12,14 @@ final class PendingInput {
 
   private static final byte[] NO_PAYLOAD = {};
 
-  private final long submitTimeNanos;
   private final CompletableFuture<Outcome> future;
   private Input input;
 
   /** A final outcome for this position that preceded the answer to the input's batch. */
   private @Nullable Outcome earlyOutcome;
 
-  PendingInput(Input input, long submitTimeNanos, CompletableFuture<Outcome> future) {
+  PendingInput(Input input, CompletableFuture<Outcome> future) {
     this.input = input;
-    this.submitTimeNanos = submitTimeNanos;
     this.future = future;
   }
 
@@ -43,7 +41,7 @@ final class PendingInput {
   }
 
   long getSubmitTimeNanos() {
-    return submitTimeNanos;
+    return input.submitNanos();
   }
 
   @Nullable Outcome getEarlyOutcome() {
@@ -58,7 +56,13 @@ final class PendingInput {
   int discardPayload() {
     int byteCount = input.payload().length;
     input =
-        new Input(input.position(), input.keyType(), input.key(), NO_PAYLOAD, input.traceContext());
+        new Input(
+            input.position(),
+            input.keyType(),
+            input.key(),
+            NO_PAYLOAD,
+            input.traceContext(),
+            input.submitNanos());
     return byteCount;
   }
 

@@ -3,6 +3,7 @@ package dev.dockslip.client;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.api.KeyType;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -165,6 +166,22 @@ public final class Producer implements AutoCloseable {
    */
   public CompletableFuture<Void> checkNotFenced() {
     return router.getLoop().startOperation(session::checkNotFenced);
+  }
+
+  /**
+   * Declares that this producer's source lags, and may still hold events from {@code time} on.
+   * Until the next call, and until the inputs submitted meanwhile have been accepted, no timer
+   * fires with a later {@linkplain dev.dockslip.api.FiredTimer#inputWatermark input watermark}.
+   * This delays no timer and changes no order.
+   */
+  public void setSourceTime(Instant time) {
+    Ranges.checkRange("time", time, Instant.EPOCH, Instant.ofEpochMilli(Long.MAX_VALUE));
+    session.setSourceTime(time.toEpochMilli());
+  }
+
+  /** Declares that the source has caught up. See {@link #setSourceTime}. */
+  public void clearSourceTime() {
+    session.setSourceTime(SourceTimes.NO_TIME);
   }
 
   /** Submits {@code event} at the next position of the producer's own sequence. */

@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  * The hand-over of inputs from submitting threads to the event loop, and their memory budget.
  * Thread-safe.
  *
- * <p>One lock assigns a position and queues the input, so each queue is in position order. A
- * submission wakes the loop only if its partition can send at once; under load, the answer to the
- * previous batch collects the next one.
+ * <p>One lock assigns a position and a submit time, and queues the input, so each queue is in the
+ * order of both. A submission wakes the loop only if its partition can send at once; under load,
+ * the answer to the previous batch collects the next one.
  *
  * <p>Any partition may use three quarters of the budget. The rest is reserved in equal shares, so
  * that the others keep working when one has stalled.
@@ -67,6 +67,7 @@ final class ProducerBuffer {
   private final Condition spaceReleased = lock.newCondition();
   private long usedBytes;
   private long lastPosition;
+  private @Nullable Long blockedSinceNanos;
   private @Nullable DockslipException refusal;
   private volatile boolean hasSourcePositions;
 
@@ -85,17 +86,18 @@ final class ProducerBuffer {
     int cost =
         PendingInput.getCost(submission.key(), submission.payload(), submission.traceContext());
     CompletableFuture<Outcome> future = new CompletableFuture<>();
-    long submitTimeNanos = loop.getNanoTime();
     boolean wakeUp;
     lock.lock();
     try {
       while (refusal == null && !hasCapacity(queue, cost)) {
+        if (blockedSinceNanos == null) {
+          blockedSinceNanos = loop.getNanoTime();
+        }
         if (!blocking) {
           return null;
         }
         loop.checkMayBlock();
         spaceReleased.await();
-        submitTimeNanos = loop.getNanoTime();
       }
       if (refusal != null) {
         throw new DockslipException(refusal);
@@ -110,8 +112,9 @@ final class ProducerBuffer {
               submission.keyType(),
               submission.key(),
               submission.payload(),
-              submission.traceContext());
-      queue.inputs.add(new PendingInput(input, submitTimeNanos, future));
+              submission.traceContext(),
+              loop.getNanoTime());
+      queue.inputs.add(new PendingInput(input, future));
       queue.queuedBytes += cost;
       queue.usedBytes += cost;
       usedBytes += cost;
@@ -199,6 +202,18 @@ final class ProducerBuffer {
       queue.usedBytes -= byteCount;
       usedBytes -= byteCount;
       spaceReleased.signalAll();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Returns when a submission first found no room since the last call, or null if none has. */
+  @Nullable Long takeBlockedSinceNanos() {
+    lock.lock();
+    try {
+      Long sinceNanos = blockedSinceNanos;
+      blockedSinceNanos = lock.hasWaiters(spaceReleased) ? sinceNanos : null;
+      return sinceNanos;
     } finally {
       lock.unlock();
     }

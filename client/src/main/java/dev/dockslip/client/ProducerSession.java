@@ -33,6 +33,7 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
   private final Map<Integer, PartitionSender> senders = new LinkedHashMap<>();
   private final ArrayDeque<Flush> flushes = new ArrayDeque<>();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private final SourceTimes sourceTimes = new SourceTimes();
   private long settledPosition;
 
   /** The highest settled position that the cluster is known to have. */
@@ -57,6 +58,7 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
   }
 
   void start() {
+    router.getInputReporter().addProducer(this);
     for (Route route : router.getRoutes()) {
       PartitionSender sender = new PartitionSender(router, route, this, buffer);
       senders.put(route.getPartition(), sender);
@@ -176,6 +178,27 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
     }
   }
 
+  /** See {@link Producer#setSourceTime}. Thread-safe. */
+  void setSourceTime(long timeMillis) {
+    sourceTimes.setTime(buffer.getLastPosition(), timeMillis);
+  }
+
+  void reportInputs(InputReport report) {
+    // Whatever waits behind a blocked caller may be for any partition.
+    Long blockedSinceNanos = buffer.takeBlockedSinceNanos();
+    if (blockedSinceNanos != null) {
+      senders
+          .keySet()
+          .forEach(
+              partition -> router.getInputReporter().recordDelay(partition, blockedSinceNanos));
+    }
+    // Read before the queue: an input submitted meanwhile has a higher position.
+    long nextPosition = Math.min(buffer.getLastPosition(), Long.MAX_VALUE - 1) + 1;
+    long oldestPosition =
+        requireNonNull(senders.get(report.query.partition())).reportInputs(report);
+    report.addSourceTime(sourceTimes.findEarliestTime(Math.min(oldestPosition, nextPosition)));
+  }
+
   /** Called by a sender after it has completed inputs. */
   void onProgress() {
     if (!flushes.isEmpty()) {
@@ -220,6 +243,7 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
       }
     }
     releaseBlockedInputs(nowNanos);
+    sourceTimes.removeTimesUpTo(settledPosition);
     if (nowNanos - lastBroadcastTimeNanos >= BROADCAST_INTERVAL_NANOS) {
       lastBroadcastTimeNanos = nowNanos;
       broadcastSettledPosition();
@@ -364,6 +388,7 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
   private void detachFromRouter() {
     router.getLoop().removeActivity(this);
     router.removeObserver(this);
+    router.getInputReporter().removeProducer(this);
     senders.values().forEach(PartitionSender::stop);
   }
 }

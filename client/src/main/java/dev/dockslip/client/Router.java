@@ -56,6 +56,7 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
 
   private final PlacementReports placementReports = new PlacementReports();
   private final FormatSupport formatSupport = new FormatSupport(this);
+  private final InputReporter inputReporter;
   private volatile Placement placement;
   private long tickCount;
 
@@ -74,6 +75,7 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
     for (Placement.Partition partition : placement.partitions()) {
       routesByPartition.put(partition.id(), new Route(partition, linksByNodeId));
     }
+    inputReporter = new InputReporter(loop, routesByPartition.values());
   }
 
   void start() {
@@ -87,6 +89,10 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
 
   FormatSupport getFormatSupport() {
     return formatSupport;
+  }
+
+  InputReporter getInputReporter() {
+    return inputReporter;
   }
 
   Duration getRequestTimeout() {
@@ -226,6 +232,8 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
   public void onNotification(NodeLink link, Response notification) {
     if (notification instanceof Response.Leader leader) {
       getRoute(leader.partition()).handleNotification(link, leader);
+    } else if (notification instanceof Response.InputQuery query) {
+      inputReporter.answerQuery(query);
     } else if (notification instanceof Response.PlacementChanged change) {
       if (change.version() > announcedVersion) {
         announcedVersion = change.version();
@@ -247,6 +255,7 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
     if (++tickCount % POLL_INTERVAL_TICKS == 0) {
       getRoutes().forEach(Route::pollReplicas);
       pollPlacement();
+      inputReporter.onTick();
       if (observers.stream().anyMatch(NodeObserver::needsAllLinks)) {
         linksByNodeId.values().forEach(NodeLink::markInUse);
       }
@@ -258,6 +267,8 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
 
   @Override
   public void onClientClose(DockslipException cause) {
+    // The links were started after this router, so they are still open.
+    inputReporter.close();
     loop.removeActivity(this);
   }
 

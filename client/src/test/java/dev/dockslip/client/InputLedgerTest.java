@@ -37,6 +37,6 @@ class InputLedgerTest {
 
   private static PendingInput createInput(long position) {
     return new PendingInput(
-        new Input(position, "item", "key", new byte[0], null), 0, new CompletableFuture<>());
+        new Input(position, "item", "key", new byte[0], null), new CompletableFuture<>());
   }
 }

@@ -252,7 +252,8 @@ final class ScriptedCluster implements Network {
       if (closed || node.paused) {
         return;
       }
-      if (frame.message() instanceof Request.Ping) {
+      if (frame.message() instanceof Request.Ping
+          || frame.message() instanceof Request.RegisterClient) {
         responder.accept(new Response.Done());
       } else if (frame.message() instanceof Request.GetMetadata) {
         responder.accept(node.getMetadata());

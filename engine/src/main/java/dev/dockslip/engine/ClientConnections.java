@@ -11,6 +11,7 @@ import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.transport.Connection;
 import dev.dockslip.protocol.transport.ConnectionListener;
+import dev.dockslip.protocol.transport.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ final class ClientConnections implements ConnectionListener {
   private final LocalPartitions partitions;
   private final ControlPlane controlPlane;
   private final Previews previews;
+  private final EventLoop eventLoop;
   private final Map<Connection, ClientSession> sessions = new LinkedHashMap<>();
 
   ClientConnections(
@@ -33,12 +35,14 @@ final class ClientConnections implements ConnectionListener {
       Application application,
       LocalPartitions partitions,
       ControlPlane controlPlane,
-      Previews previews) {
+      Previews previews,
+      EventLoop eventLoop) {
     this.nodeId = nodeId;
     this.application = application;
     this.partitions = partitions;
     this.controlPlane = controlPlane;
     this.previews = previews;
+    this.eventLoop = eventLoop;
   }
 
   @Override
@@ -67,6 +71,11 @@ final class ClientConnections implements ConnectionListener {
             "expected a request, found " + frame.message().getClass().getSimpleName());
       }
       Caller caller = new Caller(session, frame.requestId());
+      if (request instanceof Request.ReportInputs report) {
+        session
+            .getClientClock()
+            .addSample(report.queryNanos(), report.reportNanos(), eventLoop.getNanoTime());
+      }
       switch (request) {
         case Request.ToPartition partitionRequest -> {
           Response.Failure refusal = DeletionGuard.findRefusal(application, request);
@@ -76,7 +85,10 @@ final class ClientConnections implements ConnectionListener {
             caller.respond(refusal);
           }
         }
-        case Request.Ping _ -> caller.respond(new Response.Done());
+        case Request.Ping ping -> {
+          session.getClientClock().addSample(ping.clientNanos(), eventLoop.getNanoTime());
+          caller.respond(new Response.Done());
+        }
         case Request.GetNodeStatus _ -> caller.respond(controlPlane.getStatus());
         case Request.SetMemberState command ->
             controlPlane.setMemberState(command, /* knownVersion= */ null, caller::respond);

@@ -1,5 +1,6 @@
 package dev.dockslip.engine;
 
+import dev.dockslip.engine.input.ClientClock;
 import dev.dockslip.engine.input.Session;
 import dev.dockslip.engine.processor.ReadResponses;
 import dev.dockslip.protocol.message.Frame;
@@ -9,6 +10,7 @@ import dev.dockslip.protocol.transport.Connection;
 /** One client connection. */
 final class ClientSession implements Session {
   private final Connection connection;
+  private final ClientClock clientClock = new ClientClock();
   private volatile boolean isOpen = true;
 
   ClientSession(Connection connection) {
@@ -43,6 +45,11 @@ final class ClientSession implements Session {
   @Override
   public boolean isPeer() {
     return false;
+  }
+
+  @Override
+  public ClientClock getClientClock() {
+    return clientClock;
   }
 
   void markClosed() {

@@ -123,7 +123,9 @@ public final class Node {
     shutdown = new GracefulShutdown(nodeId, replication, environment.eventLoop(), callScheduler);
     previews = new Previews(environment.eventLoop());
     shortages = new ShortageReports(nodeId, environment, replication::sendToNode);
-    clients = new ClientConnections(nodeId, application, partitions, controlPlane, previews);
+    clients =
+        new ClientConnections(
+            nodeId, application, partitions, controlPlane, previews, environment.eventLoop());
     peers =
         new PeerMessages(replication, partitions, controlPlane, callScheduler, shortages, shutdown);
     checkpointExecutor =

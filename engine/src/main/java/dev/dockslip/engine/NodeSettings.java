@@ -14,8 +14,7 @@ import java.time.Duration;
  * @param maxBufferBytes the {@link MemoryBudgets} of all partitions together
  * @param maxBacklogBytes one partition's quota for unacknowledged emits and messages, inboxes, open
  *     calls and dead letters; at the quota, external input is refused
- * @param timerGracePeriod the longest that timers wait after an outage, so that resent inputs run
- *     first
+ * @param timerGracePeriod how long timers wait for a producer that is silent or stalled
  * @param handlerTimeout how long one run of a handler may take before its key is paused
  * @param limits the bounds that are not configurable
  */
@@ -33,7 +32,7 @@ public record NodeSettings(
           4L << 20,
           1L << 30,
           1L << 30,
-          Duration.ofSeconds(4),
+          Duration.ofSeconds(3),
           Duration.ofSeconds(30),
           EngineLimits.DEFAULT);
 

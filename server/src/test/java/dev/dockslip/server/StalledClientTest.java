@@ -113,7 +113,7 @@ class StalledClientTest {
   @Test
   void answersAJavaClientWhoseFrameArrivesSlowly() throws Exception {
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), getClientPort())) {
-      byte[] ping = FrameCodec.encode(new Frame(1, new Request.Ping()));
+      byte[] ping = FrameCodec.encode(new Frame(1, new Request.Ping(0)));
       DataOutputStream output = new DataOutputStream(socket.getOutputStream());
       output.writeInt(ping.length);
       output.write(ping);

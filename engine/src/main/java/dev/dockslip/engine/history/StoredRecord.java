@@ -150,7 +150,8 @@ public record StoredRecord(
               event.position(),
               event.payload());
       case Trigger.Timer timer ->
-          new JournalRecord.Timer(timer.name(), timer.dueTime(), timer.payload());
+          new JournalRecord.Timer(
+              timer.name(), timer.dueTime(), timer.inputWatermark(), timer.payload());
       case Trigger.AsyncResult result ->
           new JournalRecord.CallResult(
               result.name(), result.callId(), result.refusalStatus(), result.payload());

@@ -34,7 +34,6 @@ public final class InputAdmission {
       Caller caller,
       Request request,
       long arrivalNanos,
-      long arrivalTime,
       int byteCount,
       List<KeyId> keyIds,
       KeyLoader.Batch keyBatch) {}
@@ -83,29 +82,9 @@ public final class InputAdmission {
     List<KeyId> keyIds = requestKeys(request);
     queue.add(
         new QueuedRequest(
-            caller,
-            request,
-            arrivalNanos,
-            context.clock().getTimerTime(arrivalNanos),
-            byteCount,
-            keyIds,
-            keyLoader.getOpenBatch()));
-    arrivals.addRequest(queue.getLast().arrivalTime(), keyIds);
+            caller, request, arrivalNanos, byteCount, keyIds, keyLoader.getOpenBatch()));
+    arrivals.addRequest(context.clock().getTimeAt(arrivalNanos), keyIds);
     queuedBytes += byteCount;
-  }
-
-  /** Takes an announcement at once, even if its producer's opening is still queued. */
-  public void announceInputs(Caller caller, Request.AnnounceInputs request, long arrivalNanos) {
-    RequestException.validate(() -> Limits.checkKey("producer name", request.producer()));
-    ProducerRow announcer =
-        producers.getProducer(ProducerRow.createId(request.producer(), caller.session()));
-    if (request.epoch() >= announcer.epoch) {
-      arrivals
-          .getAnnouncements()
-          .addInputs(
-              request, caller.session(), announcer, context.clock().getTimerTime(arrivalNanos));
-    }
-    context.host().respond(caller, new Response.Done());
   }
 
   public long getQueuedBytes() {
@@ -152,8 +131,6 @@ public final class InputAdmission {
       return null;
     }
     producer.lastPosition = input.position();
-    long arrivalTime =
-        Math.min(head.arrivalTime(), arrivals.getAnnouncements().removeAdmittedInputs(producer));
     KeyRow row = keys.load(keyId);
     Trigger.Event event =
         new Trigger.Event(producer.id, input.position(), input.payload(), input.traceContext());
@@ -162,7 +139,7 @@ public final class InputAdmission {
       producers.reportRefused(keyId, event);
       return null;
     }
-    Execution run = starter.startEvent(row, event, arrivalTime);
+    Execution run = starter.startEvent(row, event, getSubmitTime(head, input.submitNanos()));
     if (run != null && decodedEvents != null) {
       run.decodedEvent = decodedEvents.takeEvent(inputIndex - 1);
     }
@@ -224,7 +201,17 @@ public final class InputAdmission {
       return null;
     }
     recordLatencyAfterCommit(request);
-    return event == null ? null : starter.startEvent(row, event, request.arrivalTime());
+    return event == null
+        ? null
+        : starter.startEvent(row, event, getSubmitTime(request, submission.submitNanos()));
+  }
+
+  /** Returns an upper bound, so that no input overtakes a timer that was due before it. */
+  private long getSubmitTime(QueuedRequest request, long clientNanos) {
+    ClientClock clientClock = request.caller().session().getClientClock();
+    return context
+        .clock()
+        .getTimeAt(clientClock.getLatestNanos(clientNanos, request.arrivalNanos()));
   }
 
   private void beginRequest(QueuedRequest head) {

@@ -5,11 +5,10 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Tells when the inputs that a key has yet to receive arrived, on the timer clock. It mirrors the
- * queue of {@link InputAdmission}, and indexes a request by key only once a lookup needs it.
+ * Tells when the inputs that a key has yet to receive arrived. It mirrors the queue of {@link
+ * InputAdmission}, and indexes a request by key only once a lookup needs it.
  */
 public final class QueuedArrivals {
   private static final class Arrival {
@@ -27,7 +26,6 @@ public final class QueuedArrivals {
     }
   }
 
-  private final Announcements announcements;
   private final ArrayDeque<Arrival> indexedArrivals = new ArrayDeque<>();
   private final ArrayDeque<Arrival> unindexedArrivals = new ArrayDeque<>();
   private final Map<KeyId, ArrayDeque<Arrival>> arrivalsByKey = new HashMap<>();
@@ -35,24 +33,12 @@ public final class QueuedArrivals {
   /** Every request that arrived before this time has been added. */
   private long handledTime;
 
-  /** The latest arrival time of an input that keeps a late timer waiting. */
-  private long urgentTime = Long.MIN_VALUE;
-
-  public QueuedArrivals(long handledTime, Announcements announcements) {
+  public QueuedArrivals(long handledTime) {
     this.handledTime = handledTime;
-    this.announcements = announcements;
-  }
-
-  public Announcements getAnnouncements() {
-    return announcements;
   }
 
   public void advanceHandledTime(long time) {
     handledTime = Math.max(handledTime, time);
-  }
-
-  public long getHandledTime() {
-    return handledTime;
   }
 
   /** Returns when the oldest queued request arrived, or {@link Long#MAX_VALUE} if there is none. */
@@ -82,9 +68,6 @@ public final class QueuedArrivals {
     } else {
       indexedArrivals.remove().getWaitingKeyIds().forEach(this::removeFromIndex);
     }
-    if (getOldestTime() > urgentTime) {
-      urgentTime = Long.MIN_VALUE;
-    }
   }
 
   /** Returns whether an input of {@code keyId} that arrived before {@code time} is queued. */
@@ -92,23 +75,8 @@ public final class QueuedArrivals {
     return getOldestTime() < time && findNextQueuedTime(keyId) < time;
   }
 
-  /** Returns a lower bound on the arrival time of the next input of {@code keyId}. */
-  public long findNextArrivalTime(KeyId keyId) {
-    return Math.min(findNextQueuedTime(keyId), announcements.findFirstTime(keyId));
-  }
-
-  public int countQueuedInputs(KeyId keyId) {
-    ArrayDeque<Arrival> arrivals = findArrivals(keyId);
-    return arrivals == null ? 0 : arrivals.size();
-  }
-
   /** Returns when the first queued input of {@code keyId} arrived, or else the handled time. */
   public long findNextQueuedTime(KeyId keyId) {
-    ArrayDeque<Arrival> arrivals = findArrivals(keyId);
-    return arrivals == null ? handledTime : arrivals.element().time;
-  }
-
-  private @Nullable ArrayDeque<Arrival> findArrivals(KeyId keyId) {
     while (!unindexedArrivals.isEmpty()) {
       Arrival arrival = unindexedArrivals.remove();
       indexedArrivals.add(arrival);
@@ -116,16 +84,8 @@ public final class QueuedArrivals {
         arrivalsByKey.computeIfAbsent(queuedKeyId, _ -> new ArrayDeque<>(1)).add(arrival);
       }
     }
-    return arrivalsByKey.get(keyId);
-  }
-
-  /** Marks the queued requests that arrived before {@code dueTime} as urgent. */
-  public void markUrgentBefore(long dueTime) {
-    urgentTime = Math.max(urgentTime, dueTime - 1);
-  }
-
-  public boolean hasUrgentRequest() {
-    return getOldestTime() <= urgentTime;
+    ArrayDeque<Arrival> arrivals = arrivalsByKey.get(keyId);
+    return arrivals == null ? handledTime : arrivals.element().time;
   }
 
   private void removeFromIndex(KeyId keyId) {

@@ -10,4 +10,9 @@ public interface Session {
 
   /** Returns whether this is another node, whose inputs are messages between keys. */
   boolean isPeer();
+
+  /** Returns the sender's clock. Without samples of it, inputs take their time of arrival. */
+  default ClientClock getClientClock() {
+    return ClientClock.UNSAMPLED;
+  }
 }

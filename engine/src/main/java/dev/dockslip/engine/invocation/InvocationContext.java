@@ -237,7 +237,10 @@ public final class InvocationContext implements Context {
         handler.onTimer(
             this,
             new FiredTimer(
-                timer.name(), Instant.ofEpochMilli(timer.dueTime()), timer.payload().clone()));
+                timer.name(),
+                Instant.ofEpochMilli(timer.dueTime()),
+                timer.payload().clone(),
+                Instant.ofEpochMilli(timer.inputWatermark())));
       }
       case Trigger.AsyncResult result ->
           handler.onCallResult(

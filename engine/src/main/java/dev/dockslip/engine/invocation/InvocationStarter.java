@@ -1,6 +1,5 @@
 package dev.dockslip.engine.invocation;
 
-import dev.dockslip.engine.input.Announcements;
 import dev.dockslip.engine.input.InputOutcomes;
 import dev.dockslip.engine.input.QueuedArrivals;
 import dev.dockslip.engine.journal.KeyId;
@@ -10,6 +9,7 @@ import dev.dockslip.engine.key.KeyStore;
 import dev.dockslip.engine.processor.LeaderClock;
 import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.engine.scheduler.RunnableKeys;
+import dev.dockslip.engine.timer.KeyLookup;
 import dev.dockslip.engine.timer.TimerIndex;
 import java.util.List;
 import java.util.function.Function;
@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides what each key runs next, which gives every key one serial order. */
 public final class InvocationStarter {
-  /** When a timer behind a queued input is checked again, in case that input is refused or lost. */
-  private static final long DEFERRED_HINT_DELAY_MILLIS = 500;
+  /** When a timer behind an input is checked again, in case that input is refused or lost. */
+  private static final long DEFERRED_HINT_DELAY_MILLIS = 1000;
 
   private final LeaderContext context;
   private final KeyStore keys;
@@ -48,11 +48,11 @@ public final class InvocationStarter {
   }
 
   /** Starts a new event, or puts it into the inbox if anything has to run before it. */
-  public @Nullable Execution startEvent(KeyRow row, Trigger.Event event, long arrivalTime) {
-    if (!keys.mustWait(row) && arrivalTime < row.data.getFirstDueTime()) {
+  public @Nullable Execution startEvent(KeyRow row, Trigger.Event event, long submitTime) {
+    if (!keys.mustWait(row) && submitTime < row.data.getFirstDueTime()) {
       return startInvocation(row, event, Execution.Source.BATCH);
     }
-    keys.appendToInbox(row, new KeyStore.InboxItem(arrivalTime, Invocation.createUnstarted(event)));
+    keys.appendToInbox(row, submitTime, Invocation.createUnstarted(event));
     keys.save(row);
     outcomes.apply(event).reportAccepted(row.id, event);
     return null;
@@ -71,8 +71,8 @@ public final class InvocationStarter {
           : new Execution(environment, row, invocation, Execution.Source.OPEN_INVOCATION);
     }
     KeyStore.InboxItem item = keys.getInboxHead(row);
-    if (row.data.getFirstDueTime() <= item.arrivalTime()) {
-      return startInvocation(row, row.data.getFirstTimer(), Execution.Source.TIMER);
+    if (row.data.getFirstDueTime() <= item.submitTime()) {
+      return startFirstTimer(row, item.watermark());
     }
     return item.invocation().redriven()
         ? new Execution(environment, row, item.invocation(), Execution.Source.INBOX)
@@ -82,21 +82,26 @@ public final class InvocationStarter {
 
   /**
    * Starts the first due timer of the key at {@code cursor}. The cursor advances when that key is
-   * busy, has an earlier queued or announced input, has no due timer left or has had its turn, and
-   * the hint is then replaced.
+   * busy, has an earlier queued or buffered input, has no due timer left or has had its turn, and
+   * the hint then waits or is replaced.
    */
   public @Nullable Execution startTimer(TimerIndex.Cursor cursor) {
     TimerIndex.Hint hint = cursor.getHint();
     KeyRow row = keys.load(hint.keyId());
     if (row.hintTime == hint.time()) {
       long dueTime = row.data.getFirstDueTime();
-      boolean isDue = !keys.mustWait(row) && dueTime <= timers.getHorizon();
-      long delayMillis = isDue ? deferTimer(row.id, dueTime) : 0;
-      if (isDue && delayMillis == 0 && cursor.admitFiring(context.clock().getNanoTime())) {
-        return startInvocation(row, row.data.getFirstTimer(), Execution.Source.TIMER);
+      KeyLookup lookup = cursor.getLookup();
+      boolean isDue =
+          !keys.mustWait(row) && dueTime <= Math.min(timers.getHorizon(), lookup.getReleaseTime());
+      boolean isBuffered = isDue && lookup.hasInputBefore(row.id, dueTime);
+      boolean isDeferred = isBuffered || (isDue && arrivals.hasInputBefore(row.id, dueTime));
+      if (isDue && !isDeferred && cursor.admitFiring(context.clock().getNanoTime())) {
+        return startFirstTimer(row, lookup.getWatermark());
       }
-      timers.removeHint(row);
-      keys.save(row, delayMillis);
+      if (!isBuffered || !timers.addWaitingHint(hint)) {
+        timers.removeHint(row);
+        keys.save(row, isDeferred ? DEFERRED_HINT_DELAY_MILLIS : 0);
+      }
     }
     cursor.advance();
     return null;
@@ -111,22 +116,9 @@ public final class InvocationStarter {
     }
   }
 
-  /** Makes a timer wait for its key's earlier inputs. Returns the delay of its hint, or 0. */
-  private long deferTimer(KeyId keyId, long dueTime) {
-    if (arrivals.hasInputBefore(keyId, dueTime)) {
-      arrivals.markUrgentBefore(dueTime);
-      return DEFERRED_HINT_DELAY_MILLIS;
-    }
-    long delayMillis = arrivals.getAnnouncements().deferTimer(keyId, dueTime, timers.getHorizon());
-    if (delayMillis != Announcements.DEADLINE_PASSED) {
-      return delayMillis;
-    }
-    // The deadline is for an input that may never come, and not for one that is queued by now.
-    if (arrivals.countQueuedInputs(keyId) == 0) {
-      return 0;
-    }
-    arrivals.markUrgentBefore(arrivals.findNextQueuedTime(keyId) + 1);
-    return DEFERRED_HINT_DELAY_MILLIS;
+  private Execution startFirstTimer(KeyRow row, long inputWatermark) {
+    Trigger timer = row.data.getFirstTimer().withInputWatermark(inputWatermark);
+    return startInvocation(row, timer, Execution.Source.TIMER);
   }
 
   private Execution startInvocation(KeyRow row, Trigger trigger, Execution.Source source) {

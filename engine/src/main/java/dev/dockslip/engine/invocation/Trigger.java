@@ -30,7 +30,11 @@ public sealed interface Trigger {
               reader.readVarint(),
               reader.readBytes(),
               TraceContext.readNullable(reader));
-      case Timer.TAG -> Timer.readFields(reader);
+      case Timer.FORMAT_3_TAG -> Timer.readFields(reader);
+      case Timer.TAG -> {
+        Timer timer = Timer.readFields(reader);
+        yield timer.withInputWatermark(timer.dueTime() - reader.readVarint());
+      }
       case AsyncResult.TAG ->
           new AsyncResult(
               reader.readString(),
@@ -60,9 +64,24 @@ public sealed interface Trigger {
     }
   }
 
-  /** A named timer, ordered by due time and then by name. */
-  record Timer(String name, long dueTime, byte[] payload) implements Trigger {
-    private static final int TAG = 1;
+  /**
+   * A named timer, ordered by due time and then by name.
+   *
+   * @param inputWatermark that of its firing, and otherwise the due time
+   */
+  record Timer(String name, long dueTime, byte[] payload, long inputWatermark) implements Trigger {
+    /** A firing without a watermark. Its handler has acted as if its inputs were complete. */
+    private static final int FORMAT_3_TAG = 1;
+
+    private static final int TAG = 3;
+
+    public Timer(String name, long dueTime, byte[] payload) {
+      this(name, dueTime, payload, dueTime);
+    }
+
+    Timer withInputWatermark(long watermark) {
+      return new Timer(name, dueTime, payload, Math.min(watermark, dueTime));
+    }
 
     static Timer readFields(ByteReader reader) {
       return new Timer(reader.readString(), reader.readVarint(), reader.readBytes());
@@ -80,6 +99,7 @@ public sealed interface Trigger {
     @Override
     public void writeTo(ByteWriter writer) {
       writeFields(writer.writeByte(TAG));
+      writer.writeVarint(dueTime - inputWatermark);
     }
   }
 

@@ -43,11 +43,11 @@ public final class PartitionHeader {
   /** No timer hint is earlier than this, so a scan skips the tombstones of fired hints. */
   public long firstHintTime;
 
-  /** The time at which the timer clock stands still until {@link #graceEndTime}. */
-  public long outageStartTime;
+  /** No input that was submitted before this time is still to be admitted. */
+  public long inputWatermark;
 
-  /** The end of the latest grace period, or 0. */
-  public long graceEndTime;
+  /** After an outage, {@link #inputWatermark} does not advance until this time. */
+  public long watermarkHoldEndTime;
 
   /** The time up to which a high input rate counts as the resend after an outage. */
   public long resendDeadline;
@@ -122,8 +122,8 @@ public final class PartitionHeader {
       header.backlogBytes = reader.readVarint();
       header.pausedKeyCount = reader.readVarint();
       header.firstHintTime = reader.readVarint();
-      header.outageStartTime = reader.readVarint();
-      header.graceEndTime = reader.readVarint();
+      header.inputWatermark = reader.readVarint();
+      header.watermarkHoldEndTime = reader.readVarint();
       header.resendDeadline = reader.readVarint();
       header.invocationRate = reader.readVarint();
       header.firstIdempotencyDay = reader.readVarint();
@@ -149,8 +149,8 @@ public final class PartitionHeader {
             .writeVarint(backlogBytes)
             .writeVarint(pausedKeyCount)
             .writeVarint(firstHintTime)
-            .writeVarint(outageStartTime)
-            .writeVarint(graceEndTime)
+            .writeVarint(inputWatermark)
+            .writeVarint(watermarkHoldEndTime)
             .writeVarint(resendDeadline)
             .writeVarint(invocationRate)
             .writeVarint(firstIdempotencyDay)

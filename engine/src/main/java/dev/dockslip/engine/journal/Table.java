@@ -52,7 +52,9 @@ public enum Table {
   /** Key: the long runs of its open invocation that have started and not ended. */
   UNFINISHED_RUN_COUNT(21),
   /** The key of a backlog row, index: a key that owns part of that row. */
-  BACKLOG_SAMPLE(24);
+  BACKLOG_SAMPLE(24),
+  /** Client id: a client that may hold input, for which timers wait. */
+  KNOWN_CLIENT(40);
 
   private final int tag;
 

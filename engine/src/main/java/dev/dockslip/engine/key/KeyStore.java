@@ -10,6 +10,7 @@ import dev.dockslip.engine.journal.SectionedRow;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.engine.scheduler.RunnableKeys;
+import dev.dockslip.engine.timer.KnownClients;
 import dev.dockslip.engine.timer.TimeIndex;
 import dev.dockslip.engine.timer.TimerIndex;
 import dev.dockslip.protocol.ByteReader;
@@ -19,8 +20,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Loads and saves keys with their inboxes and open invocations, and keeps the indexes in step. */
 public final class KeyStore {
-  /** An input that waits for its key, and when it arrived on the timer clock. */
-  public record InboxItem(long arrivalTime, Invocation invocation) {}
+  /** Starts an inbox row. Up to format 3, a row starts with its submit time instead. */
+  private static final int INBOX_ROW_VERSION = 2;
+
+  /**
+   * An input that waits for its key.
+   *
+   * @param watermark the partition's when the item was added, and so a lower bound on the submit
+   *     times of the items behind it
+   */
+  public record InboxItem(long submitTime, long watermark, Invocation invocation) {}
 
   private final Journal journal;
   private final RowReader synchronizedRows;
@@ -28,6 +37,7 @@ public final class KeyStore {
   private final RunnableKeys runQueue;
   private final InboxQuota inboxQuota;
   private final QueuedArrivals arrivals;
+  private final KnownClients clients;
   private final ByteWriter scratch = new ByteWriter();
 
   /** The row of the latest save, until a load takes it. Nothing else writes a key's main row. */
@@ -38,13 +48,15 @@ public final class KeyStore {
       TimerIndex timers,
       RunnableKeys runQueue,
       InboxQuota inboxQuota,
-      QueuedArrivals arrivals) {
+      QueuedArrivals arrivals,
+      KnownClients clients) {
     journal = context.journal();
     synchronizedRows = context.host().getSynchronizedRows();
     this.timers = timers;
     this.runQueue = runQueue;
     this.inboxQuota = inboxQuota;
     this.arrivals = arrivals;
+    this.clients = clients;
   }
 
   /** Returns a private copy of the key's stored row. */
@@ -107,21 +119,31 @@ public final class KeyStore {
   }
 
   /**
-   * Appends a call result or a redrive. It overtakes the key's queued inputs, so it takes their
-   * arrival time: a later one would fire the timers that they may cancel.
+   * Appends a call result or a redrive. It overtakes the key's queued and buffered inputs, so it
+   * takes their time: a later one would fire the timers that they may cancel.
    */
   public void appendUnqueuedInput(KeyRow row, Invocation invocation) {
-    long time = arrivals.getHandledTime();
+    long time = clients.getReleaseTime();
     boolean mayFollowTimer = mustWait(row) || row.data.getFirstDueTime() <= time;
     appendToInbox(
         row,
-        new InboxItem(mayFollowTimer ? arrivals.findNextArrivalTime(row.id) : time, invocation));
+        mayFollowTimer ? Math.min(time, arrivals.findNextQueuedTime(row.id)) : time,
+        invocation);
+  }
+
+  public void appendToInbox(KeyRow row, long submitTime, Invocation invocation) {
+    appendToInbox(row, new InboxItem(submitTime, clients.getWatermark(), invocation));
   }
 
   public void appendToInbox(KeyRow row, InboxItem item) {
     byte[] key = createInboxKey(row, row.inboxTail++);
     ByteWriter value =
-        item.invocation().writeRowTo(scratch.clear().writeVarint(item.arrivalTime()));
+        scratch
+            .clear()
+            .writeVarint(INBOX_ROW_VERSION)
+            .writeVarint(item.submitTime())
+            .writeVarint(Math.max(0, item.submitTime() - item.watermark()));
+    item.invocation().writeRowTo(value);
     journal.insert(key, value.toByteArray());
     inboxQuota.countAddedItem(row, key.length + value.getSize());
     if (row.isRunnable()) {
@@ -131,7 +153,13 @@ public final class KeyStore {
 
   public InboxItem getInboxHead(KeyRow row) {
     ByteReader reader = new ByteReader(journal.getExisting(createInboxKey(row, row.inboxHead)));
-    return new InboxItem(reader.readVarint(), Invocation.readRowFrom(reader));
+    long versionOrTime = reader.readVarint();
+    if (versionOrTime != INBOX_ROW_VERSION) {
+      return new InboxItem(versionOrTime, versionOrTime, Invocation.readRowFrom(reader));
+    }
+    long submitTime = reader.readVarint();
+    return new InboxItem(
+        submitTime, submitTime - reader.readVarint(), Invocation.readRowFrom(reader));
   }
 
   public void removeInboxHead(KeyRow row) {

@@ -1,28 +1,12 @@
 package dev.dockslip.engine.processor;
 
-import dev.dockslip.engine.input.QueuedArrivals;
-import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.PartitionHeader;
 import dev.dockslip.engine.replication.ClockBounds;
 import dev.dockslip.engine.scheduler.ResendDetector;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
-/**
- * A leader's time, in epoch milliseconds, read once per round from the majority's clock bounds.
- *
- * <p>Timers and the arrival of inputs are compared on the <em>timer clock</em>. After an outage it
- * stands still, at the time at which the outage began, for a <em>grace period</em> as long as the
- * outage, up to a limit. Resent inputs so precede the timers that they would have cancelled. The
- * header stores the period, so that it outlasts a change of leader.
- *
- * <p>The sole survivor of a recovery cannot tell a long outage from a fast clock. Until a second
- * clock answers or an operator enables calls, its timer clock continues from the last entry. So
- * does the partition's time, which can never be lowered again, until an input or an invocation
- * needs it.
- */
+/** A leader's time, in epoch milliseconds, read once per round from the majority's clock bounds. */
 public final class LeaderClock {
   /** Allows for the time that a follower needs to notice that its leader is gone. */
   private static final long MAX_UNNOTICED_OUTAGE_MILLIS = 1000;
@@ -30,109 +14,39 @@ public final class LeaderClock {
   /** A shorter pause of the node is no outage, since a busy node may have one after the other. */
   private static final long MIN_OUTAGE_PAUSE_MILLIS = 1000;
 
-  /** The time after a term's last entry in which the inputs that it had queued are resent. */
-  private static final long QUEUE_RESEND_MILLIS = 2000;
-
   private final LeaderHost host;
   private final PartitionHeader header;
-  private final long maxGraceMillis;
+  private final boolean hasPredecessor;
+  private final long outageMillis;
   private ResendDetector resendDetector;
   private long nanoTime;
   private long uncertainty;
 
-  /** The latest short pause. Its grace period is not stored, and no later pause extends it. */
-  private long pauseStartTime;
-
-  private long pauseGraceEndTime;
-
-  /** Whether the term began with a survivor's unconfirmed clock. */
-  private final boolean hasStartedUnconfirmed;
-
-  private final long initialInvocationId;
-
-  /** The lower bound's offset that continues from the last entry. */
-  private final long logOffsetNanos;
-
-  /** The last bounds that were confirmed in this term. */
-  private @Nullable ClockBounds confirmedBounds;
-
-  private boolean hasReceivedInput;
-
-  LeaderClock(LeaderHost host, PartitionHeader header, Duration maxGracePeriod) {
+  LeaderClock(LeaderHost host, PartitionHeader header) {
     this.host = host;
     this.header = header;
-    maxGraceMillis = maxGracePeriod.toMillis();
     long lastEntryTime = header.time;
-    initialInvocationId = header.lastInvocationId;
-    long lastTimerTime =
-        isInGracePeriod(lastEntryTime)
-            ? Math.min(header.outageStartTime, lastEntryTime)
-            : lastEntryTime;
-    logOffsetNanos = TimeUnit.MILLISECONDS.toNanos(lastTimerTime) - host.getNanoTime();
-    ClockBounds bounds = host.getClockBounds();
-    hasStartedUnconfirmed = lastTimerTime > 0 && !isConfirmed(bounds);
-    confirmedBounds = hasStartedUnconfirmed ? null : bounds;
+    hasPredecessor = lastEntryTime != 0;
     readTime();
     // The last entry of an idle partition is older than its outage.
-    long outageMillis =
-        lastEntryTime == 0
-            ? 0
-            : Math.min(
-                Math.max(header.time, bounds.getEarliestMillis(nanoTime)) - lastEntryTime,
+    outageMillis =
+        hasPredecessor
+            ? Math.min(
+                header.time - lastEntryTime,
                 TimeUnit.NANOSECONDS.toMillis(host.getLeaderlessNanos())
-                    + MAX_UNNOTICED_OUTAGE_MILLIS);
-    startGracePeriod(lastEntryTime, outageMillis);
+                    + MAX_UNNOTICED_OUTAGE_MILLIS)
+            : 0;
     resendDetector = new ResendDetector(header, outageMillis);
   }
 
-  /**
-   * Starts a grace period after a pause that did not end the term. Returns whether the pause counts
-   * as an outage.
-   */
-  boolean recordPause(long startNanos, long endNanos) {
+  /** Follows a pause that did not end the term. Returns whether it counts as an outage. */
+  boolean recordPause(long pauseNanos) {
     readTime();
-    long startTime = readBounds().getEarliestMillis(startNanos);
-    long pauseMillis = TimeUnit.NANOSECONDS.toMillis(endNanos - startNanos);
+    long pauseMillis = TimeUnit.NANOSECONDS.toMillis(pauseNanos);
     if (pauseMillis >= MIN_OUTAGE_PAUSE_MILLIS) {
-      startGracePeriod(getTimerTime(startNanos), pauseMillis);
       resendDetector = new ResendDetector(header, pauseMillis);
-      return true;
     }
-    if (maxGraceMillis > 0) {
-      pauseStartTime = startTime;
-      pauseGraceEndTime = getGraceStartTime() + Math.min(pauseMillis, maxGraceMillis);
-    }
-    return false;
-  }
-
-  /**
-   * Seals the open entry. If it is the term's last, the inputs that have not been admitted are
-   * lost. Its header therefore holds a grace period from their arrival or announcement, which only
-   * a successor uses.
-   */
-  Supplier<byte[]> sealEntry(Journal journal, QueuedArrivals arrivals) {
-    long outageStartTime = header.outageStartTime;
-    long graceEndTime = header.graceEndTime;
-    long oldestTime =
-        Math.min(arrivals.getOldestTime(), arrivals.getAnnouncements().findOldestTime());
-    long queueStartTime = Math.min(arrivals.getOldestTime(), arrivals.getHandledTime());
-    // Earlier timers have stopped waiting for announced inputs. A grace period prolongs that wait.
-    long minLostTime =
-        queueStartTime - maxGraceMillis < graceEndTime
-            ? Math.min(outageStartTime, queueStartTime) - maxGraceMillis
-            : queueStartTime - maxGraceMillis;
-    long firstLostTime = Math.clamp(oldestTime, minLostTime, queueStartTime);
-    long resendMillis =
-        Math.min(oldestTime == Long.MAX_VALUE ? 1 : QUEUE_RESEND_MILLIS, maxGraceMillis);
-    if (resendMillis > 0) {
-      header.outageStartTime =
-          isInGracePeriod(header.time) ? Math.min(outageStartTime, firstLostTime) : firstLostTime;
-      header.graceEndTime = Math.max(graceEndTime, header.time + resendMillis);
-    }
-    Supplier<byte[]> entry = journal.sealEntry();
-    header.outageStartTime = outageStartTime;
-    header.graceEndTime = graceEndTime;
-    return entry;
+    return pauseMillis >= MIN_OUTAGE_PAUSE_MILLIS;
   }
 
   void update() {
@@ -140,17 +54,17 @@ public final class LeaderClock {
     resendDetector.update();
   }
 
-  /** Precedes a request whose time is stored, as for its deduplication. */
-  void recordInput() {
-    hasReceivedInput = true;
-  }
-
   /** Returns a lower bound on the time that never decreases. */
   public long getTime() {
-    if (confirmedBounds == null) {
-      advanceTime();
-    }
     return header.time;
+  }
+
+  /** Returns a lower bound on the time at monotonic time {@code atNanos}, which has passed. */
+  public long getTimeAt(long atNanos) {
+    long time = Math.max(0, host.getClockBounds().getEarliestMillis(atNanos));
+    // The bounds change between readings, and a timer must not see a time before its due time.
+    header.time = Math.max(header.time, time);
+    return time;
   }
 
   /** Returns the milliseconds from {@link #getTime} to the upper bound. */
@@ -172,72 +86,24 @@ public final class LeaderClock {
     return nanoTime;
   }
 
+  /** Returns whether an earlier leader has written an entry. */
+  public boolean hasPredecessor() {
+    return hasPredecessor;
+  }
+
+  /** Returns how long the partition had no leader before this term. */
+  public long getOutageMillis() {
+    return outageMillis;
+  }
+
   public ResendDetector getResendDetector() {
     return resendDetector;
   }
 
-  public boolean isInGracePeriod(long time) {
-    return time < header.graceEndTime;
-  }
-
-  /** Returns what the timer clock showed at monotonic time {@code atNanos}. */
-  public long getTimerTime(long atNanos) {
-    long earliest = readBounds().getEarliestMillis(atNanos);
-    // The bounds change between readings, and a timer must not see a time before its due time.
-    header.time = Math.max(header.time, earliest);
-    long time = earliest < pauseGraceEndTime ? Math.min(earliest, pauseStartTime) : earliest;
-    return isInGracePeriod(earliest) ? Math.min(time, header.outageStartTime) : time;
-  }
-
-  private void startGracePeriod(long outageStartTime, long outageMillis) {
-    if (!isInGracePeriod(outageStartTime)) {
-      header.outageStartTime = outageStartTime;
-    }
-    long graceMillis = Math.min(outageMillis, maxGraceMillis);
-    if (graceMillis > 0) {
-      header.graceEndTime = Math.max(header.graceEndTime, getGraceStartTime() + graceMillis);
-    }
-  }
-
   private void readTime() {
     nanoTime = host.getNanoTime();
-    advanceTime();
-  }
-
-  private void advanceTime() {
-    ClockBounds bounds = readBounds();
-    if (confirmedBounds == null
-        && (hasReceivedInput || header.lastInvocationId != initialInvocationId)) {
-      // With a right clock, the log's time would be too early by the whole outage.
-      bounds = host.getClockBounds();
-    }
+    ClockBounds bounds = host.getClockBounds();
     header.time = Math.max(header.time, bounds.getEarliestMillis(nanoTime));
     uncertainty = Math.max(0, bounds.getLatestMillis(nanoTime) - header.time);
-  }
-
-  /** Returns the bounds for timers. Their first confirmation ends an outage of the timer clock. */
-  private ClockBounds readBounds() {
-    ClockBounds bounds = host.getClockBounds();
-    if (isConfirmed(bounds)) {
-      boolean isFirst = confirmedBounds == null;
-      confirmedBounds = bounds;
-      if (isFirst) {
-        long logTime = TimeUnit.NANOSECONDS.toMillis(nanoTime + logOffsetNanos);
-        startGracePeriod(logTime, bounds.getEarliestMillis(nanoTime) - logTime);
-      }
-    }
-    return confirmedBounds != null
-        ? confirmedBounds
-        : new ClockBounds(
-            Math.min(bounds.earliestOffsetNanos(), logOffsetNanos), bounds.latestOffsetNanos());
-  }
-
-  private boolean isConfirmed(ClockBounds bounds) {
-    return !bounds.isUnconfirmed() || !header.areCallsSuspended;
-  }
-
-  /** An unconfirmed clock may have advanced the partition's time far beyond the timer clock. */
-  private long getGraceStartTime() {
-    return hasStartedUnconfirmed ? readBounds().getEarliestMillis(nanoTime) : header.time;
   }
 }

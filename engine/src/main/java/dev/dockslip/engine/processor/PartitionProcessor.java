@@ -8,7 +8,6 @@ import dev.dockslip.engine.admin.KeyTypePurge;
 import dev.dockslip.engine.admin.Purges;
 import dev.dockslip.engine.call.Calls;
 import dev.dockslip.engine.history.RecentRecordIndex;
-import dev.dockslip.engine.input.Announcements;
 import dev.dockslip.engine.input.IdempotencyTable;
 import dev.dockslip.engine.input.InboxQuota;
 import dev.dockslip.engine.input.InputAdmission;
@@ -36,6 +35,7 @@ import dev.dockslip.engine.output.Streams;
 import dev.dockslip.engine.output.Subscriptions;
 import dev.dockslip.engine.scheduler.RunnableKeys;
 import dev.dockslip.engine.scheduler.WorkShares;
+import dev.dockslip.engine.timer.KnownClients;
 import dev.dockslip.engine.timer.OverdueTimers;
 import dev.dockslip.engine.timer.TimerIndex;
 import dev.dockslip.protocol.Placement;
@@ -43,6 +43,7 @@ import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,6 +82,7 @@ public final class PartitionProcessor {
   private final Journal journal;
   private final LeaderClock clock;
   private final KeyLoader keyLoader;
+  private final KnownClients clients;
   private final TimerIndex timers;
   private final InvocationStarter starter;
   private final RunnableKeys runQueue;
@@ -125,22 +127,19 @@ public final class PartitionProcessor {
     this.journal = journal;
     journal.getHeader().recordRecovery(host.getRecoveryId());
     host.setCallsSuspended(journal.getHeader().areCallsSuspended);
-    clock = new LeaderClock(host, journal.getHeader(), settings.timerGracePeriod());
-    if (clock.isInGracePeriod(clock.getTime())) {
-      journal.markHeaderDirty(); // Passes the grace period on to the next leader.
-    }
+    clock = new LeaderClock(host, journal.getHeader());
     context = new LeaderContext(partition, placement, settings, invocations, host, journal, clock);
     keyLoader = new KeyLoader(host);
-    timers = new TimerIndex(journal, keyLoader, settings.limits().pageRowCount());
+    clients = new KnownClients(context);
+    timers = new TimerIndex(context, keyLoader, clients);
     runQueue = new RunnableKeys(context);
     quarantine = new Quarantine(journal, runQueue, clock);
     producers = new ProducerTable(context);
     InboxQuota inboxQuota = new InboxQuota(context);
     idempotencyKeys = new IdempotencyTable(context, inboxQuota);
     streams = new Streams(context);
-    arrivals =
-        new QueuedArrivals(clock.getTimerTime(clock.getNanoTime()), new Announcements(context));
-    KeyStore keys = new KeyStore(context, timers, runQueue, inboxQuota, arrivals);
+    arrivals = new QueuedArrivals(clock.getTimeAt(clock.getNanoTime()));
+    KeyStore keys = new KeyStore(context, timers, runQueue, inboxQuota, arrivals, clients);
     calls = Calls.resume(context, keys);
     DeadLetters deadLetters = new DeadLetters(journal, streams);
     starter = new InvocationStarter(context, keys, runQueue, timers, arrivals, this::getOutcomes);
@@ -176,6 +175,7 @@ public final class PartitionProcessor {
         new RequestRouter(
             context,
             admission,
+            clients,
             subscriptions,
             new KeyQueries(journal, keys, calls.queries(), recentRecords),
             new KeyCommands(
@@ -206,11 +206,8 @@ public final class PartitionProcessor {
             2 * STEPS_PER_TURN,
             runQueue::hasUrgentKeys,
             () -> starter.startWaitingInput(runQueue.removeFirstUrgent()));
-    dueTimerShare =
-        new WorkShares.Share(
-            STEPS_PER_TURN,
-            () -> timers.getCurrentCursor().hasHint(),
-            () -> starter.startTimer(timers.getCurrentCursor()));
+    dueTimerShare = createTimerShare(timers::getCurrentCursor);
+    WorkShares.Share waitingTimerShare = createTimerShare(timers::getWaitingCursor);
     WorkShares.Share timeoutShare =
         new WorkShares.Share(
             STEPS_PER_TURN, calls.timeouts()::hasDueTimeout, calls.timeouts()::handleNextTimeout);
@@ -222,7 +219,9 @@ public final class PartitionProcessor {
                 new WorkShares.Share(STEPS_PER_TURN, admission::hasWork, admission::admitNext),
                 housekeepingShare));
     timerShares =
-        new WorkShares(List.of(urgentKeyShare, dueTimerShare, timeoutShare, housekeepingShare));
+        new WorkShares(
+            List.of(
+                urgentKeyShare, dueTimerShare, waitingTimerShare, timeoutShare, housekeepingShare));
     // Admission pauses while it owes runs, so that the inboxes of runnable keys drain under any
     // load.
     shares =
@@ -242,6 +241,7 @@ public final class PartitionProcessor {
                     admission::admitNext),
                 urgentKeyShare,
                 dueTimerShare,
+                waitingTimerShare,
                 timeoutShare,
                 housekeepingShare,
                 new WorkShares.Share(
@@ -277,10 +277,11 @@ public final class PartitionProcessor {
    * Keeps a pause of this node from firing timers before waiting inputs, and from timing out runs.
    */
   public void recordPause(long startNanos, long endNanos) {
-    if (clock.recordPause(startNanos, endNanos)) {
+    boolean isOutage = clock.recordPause(endNanos - startNanos);
+    clients.recordPause(endNanos - startNanos);
+    if (isOutage) {
       timers.reopenCursors();
       overdueTimers = new OverdueTimers(context, timers, starter);
-      journal.markHeaderDirty();
     }
     for (Execution run : runQueue.getDetachedRuns()) {
       if (run.startNanos != null) {
@@ -292,8 +293,9 @@ public final class PartitionProcessor {
   /** Starts a round. Every request that arrived before {@code handledNanos} has been handled. */
   public void beginRound(long handledNanos) {
     clock.update();
-    long handledTime = clock.getTimerTime(handledNanos);
+    long handledTime = clock.getTimeAt(handledNanos);
     arrivals.advanceHandledTime(handledTime);
+    clients.update(handledNanos, handledTime, arrivals.getOldestTime());
     timers.setHorizon(
         Math.clamp(
             arrivals.getOldestTime(), handledTime - MAX_SHARED_QUEUE_DELAY_MILLIS, handledTime));
@@ -350,9 +352,10 @@ public final class PartitionProcessor {
     producers.flush();
     streams.flush();
     recorder.flushCounts();
+    clients.sendQueries();
     if (journal.hasOpenEntry()) {
       timers.saveProgress();
-      context.host().propose(clock.sealEntry(journal, arrivals));
+      context.host().propose(journal.sealEntry());
     }
   }
 
@@ -407,6 +410,11 @@ public final class PartitionProcessor {
     context.host().getMetrics().removeLeaderSample(context.partition());
   }
 
+  private WorkShares.Share createTimerShare(Supplier<TimerIndex.Cursor> cursor) {
+    return new WorkShares.Share(
+        STEPS_PER_TURN, () -> cursor.get().hasHint(), () -> starter.startTimer(cursor.get()));
+  }
+
   private InputOutcomes getOutcomes(Trigger.Event event) {
     return IdempotencyTable.isIdempotent(event) ? idempotencyKeys : producers;
   }
@@ -441,7 +449,6 @@ public final class PartitionProcessor {
     lastTickNanos = nowNanos;
     runQueue.endBackoffs(nowNanos);
     overdueTimers.tick(nowNanos);
-    arrivals.getAnnouncements().expireProducers(timers.getHorizon());
     recorder.checkDetachedRuns(nowNanos, handledNanos);
     subscriptions.answerWaitingFetches();
     idempotencyKeys.expireEntries(nowNanos);

@@ -14,6 +14,7 @@ import dev.dockslip.engine.key.KeyQueries;
 import dev.dockslip.engine.key.KeyReadReserve;
 import dev.dockslip.engine.output.ConsumerGroups;
 import dev.dockslip.engine.output.Subscriptions;
+import dev.dockslip.engine.timer.KnownClients;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.FrameCodec;
 import dev.dockslip.protocol.message.Request;
@@ -26,6 +27,7 @@ final class RequestRouter {
 
   private final LeaderContext context;
   private final InputAdmission admission;
+  private final KnownClients clients;
   private final Subscriptions subscriptions;
   private final ConsumerGroups consumerGroups;
   private final KeyQueries queries;
@@ -43,6 +45,7 @@ final class RequestRouter {
   RequestRouter(
       LeaderContext context,
       InputAdmission admission,
+      KnownClients clients,
       Subscriptions subscriptions,
       KeyQueries queries,
       KeyCommands commands,
@@ -51,6 +54,7 @@ final class RequestRouter {
       Supplier<Response> statusSupplier) {
     this.context = context;
     this.admission = admission;
+    this.clients = clients;
     this.subscriptions = subscriptions;
     this.consumerGroups = new ConsumerGroups(context.clock());
     this.scans = new LogScanQueue(context);
@@ -70,15 +74,16 @@ final class RequestRouter {
         case Request.Produce _,
             Request.SubmitEvent _,
             Request.OpenProducer _,
-            Request.OpenNamedProducer _ -> {
-          // Idle producers and senders of messages send empty batches by themselves.
-          if (!(request instanceof Request.Produce batch && batch.inputs().isEmpty())) {
-            context.clock().recordInput();
-          }
-          admission.enqueueRequest(caller, request, arrivalNanos, byteCount);
+            Request.OpenNamedProducer _ ->
+            admission.enqueueRequest(caller, request, arrivalNanos, byteCount);
+        case Request.RegisterClient registration -> {
+          clients.registerClient(caller, registration);
+          context.host().respond(caller, new Response.Done());
         }
-        case Request.AnnounceInputs announcement ->
-            admission.announceInputs(caller, announcement, arrivalNanos);
+        case Request.ReportInputs report -> {
+          clients.handleReport(caller, report);
+          context.host().respond(caller, new Response.Done());
+        }
         case Request.Fetch fetch -> subscriptions.fetchEmits(caller, fetch, bulkReadReserve);
         case Request.PeekEmits peek -> subscriptions.peekEmits(caller, peek, bulkReadReserve);
         case Request.JoinSubscription join ->

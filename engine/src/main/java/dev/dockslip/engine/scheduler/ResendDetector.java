@@ -29,7 +29,6 @@ public final class ResendDetector {
   private final long startTime;
   private long sampleTime;
   private long sampleInvocationId;
-  private boolean wasLastRateHigh = true;
   private boolean hasSeenResend;
 
   /** Starts at the header's time, which is the end of an outage of {@code outageMillis}. */
@@ -53,10 +52,6 @@ public final class ResendDetector {
     return Math.max(0, header.resendDeadline - header.time);
   }
 
-  public boolean wasLastRateHigh() {
-    return wasLastRateHigh;
-  }
-
   /** Excludes from the rate one invocation that no producer caused. */
   public void excludeInvocation() {
     sampleInvocationId++;
@@ -69,9 +64,8 @@ public final class ResendDetector {
       return;
     }
     long rate = (header.lastInvocationId - sampleInvocationId) * 1000 / elapsedMillis;
-    wasLastRateHigh =
+    hasSeenResend |=
         rate >= Math.max(MIN_RESEND_RATE, MIN_RESEND_RATE_FACTOR * header.invocationRate);
-    hasSeenResend |= wasLastRateHigh;
     if (header.time >= header.resendDeadline) {
       header.invocationRate = rate;
     }

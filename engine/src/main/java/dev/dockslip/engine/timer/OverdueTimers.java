@@ -3,16 +3,15 @@ package dev.dockslip.engine.timer;
 import dev.dockslip.engine.invocation.Execution;
 import dev.dockslip.engine.invocation.InvocationStarter;
 import dev.dockslip.engine.metrics.BacklogPacer;
-import dev.dockslip.engine.processor.LeaderClock;
 import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.engine.scheduler.ResendDetector;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Works off the timers that were overdue at the end of an outage. They wait for the grace period,
- * and a storm of them also for the producers' resend. Meanwhile their keys are read into memory,
- * and the hints of postponed timers leave the backlog. They then fire at a pace that leaves CPU for
- * live input. See journal/timer-storm.md.
+ * Works off the timers that were overdue at the end of an outage. A storm of them waits for the
+ * producers' resend. Meanwhile their keys are read into memory, and the hints of postponed timers
+ * leave the backlog. They then fire at a pace that leaves CPU for live input. See
+ * journal/timer-storm.md.
  */
 public final class OverdueTimers {
   /** Pacing always lets this many timers fire in time: 2 million on 12 partitions. */
@@ -61,11 +60,7 @@ public final class OverdueTimers {
   }
 
   public boolean canPreload() {
-    LeaderClock clock = context.clock();
-    return (clock.isInGracePeriod(clock.getTime())
-            ? !resendDetector.wasLastRateHigh()
-            : hintCount > 0)
-        && preloadCursor.hasLoadedHintUpTo(Long.MAX_VALUE);
+    return hintCount > 0 && preloadCursor.hasLoadedHintUpTo(Long.MAX_VALUE);
   }
 
   /** Checks the next loaded key, which needs no handler run. */

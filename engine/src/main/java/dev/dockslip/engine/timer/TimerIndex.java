@@ -8,10 +8,16 @@ import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.key.KeyLoader;
 import dev.dockslip.engine.key.KeyRow;
+import dev.dockslip.engine.limit.MemoryAccount;
+import dev.dockslip.engine.limit.MemoryUse;
+import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Two cursors read the hints. One covers those that were overdue at the end of the latest
  * outage, and the other all later ones, so that a backlog does not delay timers that are due now.
+ * Each page of hints waits for a {@link KeyLookup}. The hint of a key that has earlier input in a
+ * client stays in place, and a third cursor returns to it, so that waiting writes nothing.
  */
 public final class TimerIndex {
   /** Keeps a key that re-arms a timer in the past from starving the keys behind it. */
@@ -29,15 +37,32 @@ public final class TimerIndex {
   /** Does the same for a key with many due timers and a slow handler. */
   private static final long MAX_NANOS_PER_HINT = TimeUnit.MILLISECONDS.toNanos(10);
 
+  /** How many full pages a cursor looks up in one round trip to the clients. */
+  private static final int MAX_PAGE_COUNT = 32;
+
+  /** The pause between two passes over the waiting hints, if there are few. */
+  private static final long RECHECK_DELAY_MILLIS = 250;
+
+  /** Keeps those passes at about a tenth of the partition's time, however many hints wait. */
+  private static final int RECHECKS_PER_MILLISECOND = 50;
+
+  /** The approximate heap size of a hint with its key. */
+  private static final int HINT_BYTES = 160;
+
   public record Hint(long time, KeyId keyId) {}
+
+  private record Page(ArrayDeque<Hint> hints, KeyLookup lookup) {}
 
   private final Journal journal;
   private final KeyLoader keyLoader;
+  private final KnownClients clients;
+  private final MemoryAccount memory;
   private final int pageSize;
   private final TimeIndex blockedTimers;
   private final BlockedTimerBackfill backfill;
   private Cursor overdueCursor;
   private Cursor currentCursor;
+  private WaitingCursor waitingCursor;
 
   /** A cursor may have passed this time, so new hints are later. */
   private long scannedTime;
@@ -45,10 +70,12 @@ public final class TimerIndex {
   /** Timers up to this time may fire. */
   private long horizon;
 
-  public TimerIndex(Journal journal, KeyLoader keyLoader, int pageSize) {
-    this.pageSize = pageSize;
+  public TimerIndex(LeaderContext context, KeyLoader keyLoader, KnownClients clients) {
     this.keyLoader = keyLoader;
-    this.journal = journal;
+    this.clients = clients;
+    journal = context.journal();
+    pageSize = context.limits().pageRowCount();
+    memory = context.host().openAccount(MemoryUse.CACHED_PRODUCERS);
     blockedTimers = new TimeIndex(journal, Table.BLOCKED_TIMER);
     backfill = new BlockedTimerBackfill(journal, blockedTimers, pageSize);
     openCursors(journal.getHeader().firstHintTime);
@@ -72,6 +99,21 @@ public final class TimerIndex {
     return currentCursor;
   }
 
+  public Cursor getWaitingCursor() {
+    return waitingCursor;
+  }
+
+  /** Has the waiting cursor return to {@code hint}. Returns false if no memory is left for it. */
+  public boolean addWaitingHint(Hint hint) {
+    updateMemory();
+    if (memory.isExhausted()) {
+      return false;
+    }
+    waitingCursor.hints.add(hint);
+    waitingCursor.firstTime = Math.min(waitingCursor.firstTime, hint.time());
+    return true;
+  }
+
   public long getHorizon() {
     return horizon;
   }
@@ -79,11 +121,14 @@ public final class TimerIndex {
   public void setHorizon(long horizon) {
     this.horizon = horizon;
     scannedTime = Math.max(scannedTime, horizon);
+    updateMemory();
   }
 
   /** Returns a lower bound on the time of the first unprocessed hint. */
   public long getFirstHintTime() {
-    return Math.min(overdueCursor.getFirstTime(), currentCursor.getFirstTime());
+    return Math.min(
+        waitingCursor.getFirstTime(),
+        Math.min(overdueCursor.getFirstTime(), currentCursor.getFirstTime()));
   }
 
   /** Returns for how long the oldest timer has been due without a committed invocation, or 0. */
@@ -138,24 +183,37 @@ public final class TimerIndex {
     scannedTime = journal.getHeader().time;
     overdueCursor = new Cursor(firstHintTime, scannedTime);
     currentCursor = new Cursor(scannedTime + 1, Long.MAX_VALUE - 1);
+    waitingCursor = new WaitingCursor();
+    clients.cancelLookups();
+  }
+
+  private void updateMemory() {
+    memory.setUsedBytes(
+        ((long) overdueCursor.hintCount + currentCursor.hintCount + waitingCursor.countHints())
+            * HINT_BYTES);
   }
 
   private static byte[] createHintKey(KeyRow row) {
     return row.id.writeTo(Table.TIMER_HINT.startKey().writeLong(row.hintTime)).toByteArray();
   }
 
+  private static byte[] createTimeKey(long time) {
+    return Table.TIMER_HINT.startKey().writeLong(time).toByteArray();
+  }
+
   /** Reads the hints of a time range in order, a page at a time. */
-  public final class Cursor {
+  public sealed class Cursor permits WaitingCursor {
     final long lastTime;
-    private final ArrayDeque<Hint> page = new ArrayDeque<>();
+    private final ArrayDeque<Page> pages = new ArrayDeque<>();
+    int hintCount;
     private byte[] nextKey;
     private int firingCount;
     private long firstFiringNanos;
 
-    /** The reads of the page's keys, once they have been requested. */
+    /** The reads of the first page's keys, once they have been requested. */
     private KeyLoader.@Nullable Batch pageKeys;
 
-    /** A lower bound on the hints after the page, which spares a scan while none is due. */
+    /** A lower bound on the hints after the pages, which spares a scan while none is due. */
     private long nextTime;
 
     private Cursor(long firstTime, long lastTime) {
@@ -165,10 +223,23 @@ public final class TimerIndex {
     }
 
     /**
-     * Returns whether a hint has been reached and its key loaded. It may have been removed since.
+     * Returns whether a hint has been reached, and its key looked up and loaded. It may have been
+     * removed since.
      */
     public boolean hasHint() {
-      return hasLoadedHintUpTo(horizon);
+      if (!hasHintUpTo(horizon)) {
+        return false;
+      }
+      if (clients.pollLookup(getLookup())) {
+        return hasLoadedHintUpTo(horizon);
+      }
+      // The next query covers these pages too, so a storm does not take a round trip per page.
+      while (hintCount < MAX_PAGE_COUNT * pageSize
+          && (hintCount < pageSize || !memory.isHalfExhausted())
+          && addPage(horizon)) {
+        clients.pollLookup(pages.getLast().lookup());
+      }
+      return false;
     }
 
     boolean hasLoadedHintUpTo(long time) {
@@ -176,21 +247,23 @@ public final class TimerIndex {
         return false;
       }
       if (pageKeys == null) {
-        page.forEach(hint -> keyLoader.addKey(hint.keyId()));
+        pages.element().hints().forEach(hint -> keyLoader.addKey(hint.keyId()));
         pageKeys = keyLoader.getOpenBatch();
       }
       return pageKeys.pollLoaded();
     }
 
     boolean hasHintUpTo(long time) {
-      if (page.isEmpty() && nextTime <= Math.min(time, lastTime)) {
-        readPage(Math.min(time, lastTime));
-      }
-      return !page.isEmpty();
+      return !pages.isEmpty() || addPage(time);
     }
 
     public Hint getHint() {
-      return page.element();
+      return pages.element().hints().element();
+    }
+
+    /** Returns the lookup that covers the current hint's key. */
+    public KeyLookup getLookup() {
+      return pages.element().lookup();
     }
 
     /** Counts a firing for the current hint, and returns whether it is within the hint's limits. */
@@ -203,18 +276,26 @@ public final class TimerIndex {
     }
 
     public void advance() {
-      page.remove();
+      pages.element().hints().remove();
+      hintCount--;
       firingCount = 0;
+      if (pages.element().hints().isEmpty()) {
+        pages.remove();
+        pageKeys = null;
+      }
     }
 
     public long getFirstTime() {
-      return !page.isEmpty()
-          ? page.element().time()
-          : nextTime <= lastTime ? nextTime : Long.MAX_VALUE;
+      return !pages.isEmpty() ? getHint().time() : nextTime <= lastTime ? nextTime : Long.MAX_VALUE;
     }
 
-    private void readPage(long limitTime) {
-      pageKeys = null;
+    /** Returns the next page's hints, which may be none. */
+    List<Hint> readHints(long time) {
+      long limitTime = Math.min(time, lastTime);
+      if (nextTime > limitTime) {
+        return List.of();
+      }
+      List<Hint> hints = new ArrayList<>();
       byte[] startKey = nextKey;
       nextKey = createTimeKey(limitTime + 1);
       nextTime = Long.MAX_VALUE;
@@ -223,21 +304,70 @@ public final class TimerIndex {
           startKey,
           (key, _) -> {
             ByteReader fields = Table.readFields(key);
-            long time = fields.readLong();
-            if (time <= limitTime && page.size() < pageSize) {
-              page.add(new Hint(time, KeyId.readFrom(fields)));
+            long hintTime = fields.readLong();
+            if (hintTime <= limitTime && hints.size() < pageSize) {
+              hints.add(new Hint(hintTime, KeyId.readFrom(fields)));
               return true;
             }
-            nextTime = time;
-            if (time <= limitTime) {
+            nextTime = hintTime;
+            if (hintTime <= limitTime) {
               nextKey = key;
             }
             return false;
           });
+      return hints;
     }
 
-    private static byte[] createTimeKey(long time) {
-      return Table.TIMER_HINT.startKey().writeLong(time).toByteArray();
+    private boolean addPage(long time) {
+      List<Hint> hints = readHints(time);
+      if (!hints.isEmpty()) {
+        long latestTime = hints.stream().mapToLong(Hint::time).max().orElseThrow();
+        List<KeyId> keyIds = hints.stream().map(Hint::keyId).toList();
+        pages.add(new Page(new ArrayDeque<>(hints), new KeyLookup(latestTime, keyIds)));
+        hintCount += hints.size();
+      }
+      return !hints.isEmpty();
+    }
+  }
+
+  /** Passes over the hints whose keys had earlier input in a client, again and again. */
+  private final class WaitingCursor extends Cursor {
+    final ArrayDeque<Hint> hints = new ArrayDeque<>();
+
+    /** A lower bound on the times of {@link #hints} and of the pages. */
+    long firstTime = Long.MAX_VALUE;
+
+    /** How many of {@link #hints} belong to the current pass. */
+    private int remainingCount;
+
+    private long nextPassTime;
+
+    WaitingCursor() {
+      super(/* firstTime= */ 0, /* lastTime= */ 0);
+    }
+
+    int countHints() {
+      return hints.size() + hintCount;
+    }
+
+    @Override
+    public long getFirstTime() {
+      return countHints() == 0 ? Long.MAX_VALUE : firstTime;
+    }
+
+    @Override
+    List<Hint> readHints(long time) {
+      if (remainingCount + hintCount == 0 && time >= nextPassTime) {
+        remainingCount = hints.size();
+        nextPassTime = time + RECHECK_DELAY_MILLIS + remainingCount / RECHECKS_PER_MILLISECOND;
+        firstTime = hints.stream().mapToLong(Hint::time).min().orElse(Long.MAX_VALUE);
+      }
+      if (remainingCount == 0) {
+        return List.of();
+      }
+      int count = Math.min(remainingCount, pageSize);
+      remainingCount -= count;
+      return Stream.generate(hints::remove).limit(count).toList();
     }
   }
 }

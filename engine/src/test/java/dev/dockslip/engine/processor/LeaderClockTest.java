@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.engine.journal.PartitionHeader;
 import dev.dockslip.engine.replication.ClockBounds;
 import java.lang.reflect.Proxy;
-import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class LeaderClockTest {
@@ -21,10 +20,10 @@ class LeaderClockTest {
                 getClass().getClassLoader(),
                 new Class<?>[] {LeaderHost.class},
                 (_, method, _) -> method.getName().equals("getClockBounds") ? bounds : (Object) 0L);
-    LeaderClock clock = new LeaderClock(host, new PartitionHeader(), Duration.ZERO);
+    LeaderClock clock = new LeaderClock(host, new PartitionHeader());
 
     bounds = new ClockBounds(1_004 * MILLIS, 1_010 * MILLIS);
-    assertThat(clock.getTimerTime(0)).isEqualTo(1_004);
+    assertThat(clock.getTimeAt(0)).isEqualTo(1_004);
     assertThat(clock.getTime()).isEqualTo(1_004);
 
     bounds = new ClockBounds(1_001 * MILLIS, 1_010 * MILLIS);

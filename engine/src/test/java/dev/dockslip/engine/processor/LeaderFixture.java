@@ -157,7 +157,7 @@ public final class LeaderFixture {
         new InvocationEnvironment(placement.clusterId(), application, host),
         host,
         journal,
-        new LeaderClock(host, journal.getHeader(), NodeSettings.DEFAULT.timerGracePeriod()));
+        new LeaderClock(host, journal.getHeader()));
   }
 
   private static final class ClosedSession implements Session {

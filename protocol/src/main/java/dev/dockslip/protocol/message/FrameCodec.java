@@ -39,6 +39,7 @@ public final class FrameCodec {
             JournalFormats.ALL,
             ControlFormats.ALL,
             OperatorFormats.ALL,
+            WatermarkFormats.ALL,
             PermitFormats.ALL)
         .flatMap(List::stream)
         .forEach(FrameCodec::registerFormat);

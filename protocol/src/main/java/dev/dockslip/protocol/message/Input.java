@@ -7,14 +7,26 @@ import org.jspecify.annotations.Nullable;
  * An event for one key.
  *
  * @param position positive, and increasing within its producer
+ * @param submitNanos when the client took the event, on the clock of its {@link Request.Ping}
  */
 public record Input(
     long position,
     String keyType,
     String key,
     byte[] payload,
-    @Nullable TraceContext traceContext) {
-  /** Creates an input without trace context. */
+    @Nullable TraceContext traceContext,
+    long submitNanos) {
+  /** Creates an input for a connection without pings, which therefore has no submit time. */
+  public Input(
+      long position,
+      String keyType,
+      String key,
+      byte[] payload,
+      @Nullable TraceContext traceContext) {
+    this(position, keyType, key, payload, traceContext, 0);
+  }
+
+  /** Creates an input without trace context or submit time. */
   public Input(long position, String keyType, String key, byte[] payload) {
     this(position, keyType, key, payload, null);
   }

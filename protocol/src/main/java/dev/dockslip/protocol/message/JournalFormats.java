@@ -125,7 +125,11 @@ final class JournalFormats {
           .writeString(event.sourceId())
           .writeVarint(event.position());
     } else if (trigger instanceof JournalRecord.Timer timer) {
-      writer.writeByte(TIMER_TAG).writeString(timer.name()).writeVarint(timer.dueTimeMillis());
+      writer
+          .writeByte(TIMER_TAG)
+          .writeString(timer.name())
+          .writeVarint(timer.dueTimeMillis())
+          .writeVarint(timer.inputWatermarkMillis());
     } else if (trigger instanceof JournalRecord.CallResult result) {
       writer
           .writeByte(CALL_RESULT_TAG)
@@ -146,7 +150,8 @@ final class JournalFormats {
               reader.readVarint(),
               reader.readBytes());
       case TIMER_TAG ->
-          new JournalRecord.Timer(reader.readString(), reader.readVarint(), reader.readBytes());
+          new JournalRecord.Timer(
+              reader.readString(), reader.readVarint(), reader.readVarint(), reader.readBytes());
       case CALL_RESULT_TAG ->
           new JournalRecord.CallResult(
               reader.readString(),

@@ -72,8 +72,9 @@ public record JournalRecord(
     MESSAGE
   }
 
-  /** A timer that fired. */
-  public record Timer(String name, long dueTimeMillis, byte[] payload) implements Trigger {}
+  /** A timer that fired, and the time up to which its key's inputs were complete. */
+  public record Timer(String name, long dueTimeMillis, long inputWatermarkMillis, byte[] payload)
+      implements Trigger {}
 
   /**
    * The result of an asynchronous call. {@code refusalStatus} is 0 for a response, and -1 for an

@@ -16,13 +16,16 @@ import java.util.List;
  * +-------------------------+-------------------------+------------+-----+---------+-------+
  * </pre>
  *
+ * <p>The trace is followed by the submit time, as a varint difference from the previous input's.
+ *
  * <p>Key types are numbered in order of first use in the batch, and only that use has the name.
  */
 final class ProduceFormat {
   /**
-   * A typical size of an input's position delta, key type index, length prefixes and trace flag.
+   * A typical size of an input's position delta, key type index, length prefixes, trace flag and
+   * submit time.
    */
-  private static final int INPUT_HEADER_BYTES = 9;
+  private static final int INPUT_HEADER_BYTES = 12;
 
   /** Bounds the objects that one frame decodes into. Clients and outboxes send far fewer. */
   private static final int MAX_INPUT_COUNT = 1 << 17;
@@ -59,6 +62,7 @@ final class ProduceFormat {
     writer.writeVarint(produce.inputs().size());
     List<String> keyTypes = new ArrayList<>();
     long position = produce.previousPosition();
+    long submitNanos = 0;
     for (Input input : produce.inputs()) {
       writer.writeVarint(input.position() - position);
       position = input.position();
@@ -71,6 +75,8 @@ final class ProduceFormat {
       }
       writer.writeString(input.key()).writeBytes(input.payload());
       TraceContext.writeNullable(input.traceContext(), writer);
+      writer.writeVarint(input.submitNanos() - submitNanos);
+      submitNanos = input.submitNanos();
     }
   }
 
@@ -103,6 +109,7 @@ final class ProduceFormat {
   private static final class InputReader {
     private final List<String> keyTypes = new ArrayList<>();
     private long position;
+    private long submitNanos;
     private int inputCount;
 
     InputReader(long previousPosition) {
@@ -125,12 +132,12 @@ final class ProduceFormat {
                 + keyTypes.size()
                 + " defined so far");
       }
+      String key = reader.readString();
+      byte[] payload = reader.readBytes();
+      TraceContext traceContext = TraceContext.readNullable(reader);
+      submitNanos += reader.readVarint();
       return new Input(
-          position,
-          keyTypes.get(keyTypeIndex),
-          reader.readString(),
-          reader.readBytes(),
-          TraceContext.readNullable(reader));
+          position, keyTypes.get(keyTypeIndex), key, payload, traceContext, submitNanos);
     }
   }
 }

@@ -14,8 +14,13 @@ public sealed interface Request extends Message {
   /** An {@code expectedVersion} that never matches, so that the answer has the current one. */
   long UNKNOWN_VERSION = -1;
 
-  /** Answered at once by {@link Response.Done}, to show that the node is alive. */
-  record Ping() implements Request {}
+  /**
+   * Answered at once by {@link Response.Done}, to show that the node is alive.
+   *
+   * @param clientNanos the client's monotonic clock, which relates its submit times to the node's.
+   *     On a connection without a ping, an input's submit time is that of its arrival
+   */
+  record Ping(long clientNanos) implements Request {}
 
   /** Answered by {@link Response.Metadata}. */
   record GetMetadata() implements Request {}
@@ -110,17 +115,36 @@ public sealed interface Request extends Message {
   }
 
   /**
-   * Names inputs that wait in a producer's buffer, in position order. For the order with timers,
-   * they count as having arrived now. Answered by {@link Response.Done}, from cluster format 3 on.
-   * The leader keeps them in memory, until its term or the connection ends.
+   * Adds a client to those whose input the partition's timers wait for, or removes it. The leader
+   * sends {@link Response.InputQuery} to the connection of the latest registration, so a client
+   * repeats this for each leader and connection. Answered by {@link Response.Done}.
+   *
+   * @param clientId random, and the same for the client's lifetime
    */
-  record AnnounceInputs(int partition, String producer, long epoch, List<AnnouncedInput> inputs)
-      implements ToPartition {
-    /** The first cluster format whose nodes decode this request. */
-    public static final int MIN_FORMAT_VERSION = 3;
+  record RegisterClient(int partition, long clientId, boolean isRegistered)
+      implements ToPartition {}
 
-    public static final int MAX_INPUT_COUNT = 4096;
-  }
+  /**
+   * Answers {@link Response.InputQuery}. Answered by {@link Response.Done}. Apart from {@code
+   * queryNanos}, its times in nanoseconds are on the client's monotonic clock, and are {@code
+   * reportNanos} if there is no such input.
+   *
+   * @param bufferedNanos the submit time of the oldest unaccepted input that timers wait for
+   * @param delayedNanos the time of the oldest input that only lowers the watermark: that of a
+   *     stalled producer, or of a caller that was blocked or refused
+   * @param sourceTimeMillis the earliest time that a lagging source has declared, or the maximum
+   * @param bufferedKeys those of the query's keys that have an input that timers wait for
+   */
+  record ReportInputs(
+      int partition,
+      long clientId,
+      long queryNanos,
+      long reportNanos,
+      long bufferedNanos,
+      long delayedNanos,
+      long sourceTimeMillis,
+      List<BufferedKey> bufferedKeys)
+      implements ToPartition {}
 
   /**
    * Submits inputs, in position order. Positions that the partition has already accepted are not
@@ -198,6 +222,7 @@ public sealed interface Request extends Message {
    * @param previousIdempotencyKey unless it is empty, a new event is refused with {@code
    *     PREDECESSOR_MISSING} if the key has not accepted that one
    * @param maxWaitMillis how long the answer may wait for an accepted event to be processed
+   * @param submitNanos see {@link Input#submitNanos}
    */
   record SubmitEvent(
       int partition,
@@ -207,9 +232,10 @@ public sealed interface Request extends Message {
       String previousIdempotencyKey,
       byte[] payload,
       long maxWaitMillis,
-      @Nullable TraceContext traceContext)
+      @Nullable TraceContext traceContext,
+      long submitNanos)
       implements ToKey {
-    /** Creates a request without a predecessor or trace context. */
+    /** Creates a request without a predecessor, trace context or submit time. */
     public SubmitEvent(
         int partition,
         String keyType,
@@ -217,7 +243,7 @@ public sealed interface Request extends Message {
         String idempotencyKey,
         byte[] payload,
         long maxWaitMillis) {
-      this(partition, keyType, key, idempotencyKey, "", payload, maxWaitMillis, null);
+      this(partition, keyType, key, idempotencyKey, "", payload, maxWaitMillis, null, 0);
     }
   }
 

@@ -9,7 +9,10 @@ final class RequestFormats {
   static final List<MessageFormat<?>> ALL =
       List.of(
           new MessageFormat<>(
-              1, Request.Ping.class, (request, writer) -> {}, reader -> new Request.Ping()),
+              1,
+              Request.Ping.class,
+              (request, writer) -> writer.writeLong(request.clientNanos()),
+              reader -> new Request.Ping(reader.readLong())),
           new MessageFormat<>(
               2,
               Request.GetMetadata.class,
@@ -44,27 +47,6 @@ final class RequestFormats {
                       reader.readLong(),
                       reader.readBoolean())),
           new MessageFormat<>(
-              70,
-              Request.AnnounceInputs.class,
-              (request, writer) ->
-                  writer
-                      .writeVarint(request.partition())
-                      .writeString(request.producer())
-                      .writeVarint(request.epoch())
-                      .writeList(
-                          request.inputs(),
-                          (input, inputWriter) ->
-                              inputWriter.writeVarint(input.position()).writeLong(input.keyHash())),
-              reader ->
-                  new Request.AnnounceInputs(
-                      reader.readVarintAsInt(),
-                      reader.readString(),
-                      reader.readVarint(),
-                      reader.readList(
-                          inputReader ->
-                              new AnnouncedInput(
-                                  inputReader.readVarint(), inputReader.readLong())))),
-          new MessageFormat<>(
               60,
               Request.OpenNamedProducer.class,
               (request, writer) ->
@@ -88,14 +70,15 @@ final class RequestFormats {
           new MessageFormat<>(
               17,
               Request.SubmitEvent.class,
-              (request, writer) ->
-                  TraceContext.writeNullable(
-                      request.traceContext(),
-                      writeKey(request, writer)
-                          .writeString(request.idempotencyKey())
-                          .writeString(request.previousIdempotencyKey())
-                          .writeBytes(request.payload())
-                          .writeVarint(request.maxWaitMillis())),
+              (request, writer) -> {
+                writeKey(request, writer)
+                    .writeString(request.idempotencyKey())
+                    .writeString(request.previousIdempotencyKey())
+                    .writeBytes(request.payload())
+                    .writeVarint(request.maxWaitMillis());
+                TraceContext.writeNullable(request.traceContext(), writer);
+                writer.writeVarint(request.submitNanos());
+              },
               reader ->
                   new Request.SubmitEvent(
                       reader.readVarintAsInt(),
@@ -105,7 +88,8 @@ final class RequestFormats {
                       reader.readString(),
                       reader.readBytes(),
                       reader.readVarint(),
-                      TraceContext.readNullable(reader))),
+                      TraceContext.readNullable(reader),
+                      reader.readVarint())),
           new MessageFormat<>(
               6,
               Request.ReadKey.class,

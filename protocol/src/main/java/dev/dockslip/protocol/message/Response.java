@@ -85,6 +85,17 @@ public sealed interface Response extends Message {
   record Produced(List<InputResult> results) implements Response {}
 
   /**
+   * A notification that asks a {@linkplain Request.RegisterClient registered} client for {@link
+   * Request.ReportInputs}.
+   *
+   * @param queryNanos the node's monotonic clock, which the answer repeats
+   * @param maxStallMillis a producer whose batches have been refused for this long is stalled
+   * @param keyHashes the {@linkplain BufferedKey#hashKey hashes} of keys whose timers are due
+   */
+  record InputQuery(int partition, long queryNanos, long maxStallMillis, List<Long> keyHashes)
+      implements Response {}
+
+  /**
    * A notification of the final outcome of inputs that were accepted earlier. It goes to the
    * connection of the producer's latest batch, and may arrive before the answer to that batch.
    */

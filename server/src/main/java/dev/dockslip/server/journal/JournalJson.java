@@ -84,7 +84,8 @@ public final class JournalJson {
       case JournalRecord.Timer timer ->
           json.put("type", "timer")
               .put("name", timer.name())
-              .put("due_time", formatTime(timer.dueTimeMillis()));
+              .put("due_time", formatTime(timer.dueTimeMillis()))
+              .put("input_watermark", formatTime(timer.inputWatermarkMillis()));
       case JournalRecord.CallResult result ->
           putRefusalStatus(
               json.put("type", "call_result")

@@ -22,6 +22,9 @@ public final class JournalText {
     if (record.failedRunCount() > 0) {
       details.add("earlier failed runs: " + record.failedRunCount());
     }
+    if (record.trigger() instanceof JournalRecord.Timer timer && timer.inputWatermarkMillis() < timer.dueTimeMillis()) {
+      details.add("the inputs were complete only until " + JournalJson.formatTime(timer.inputWatermarkMillis()));
+    }
     if (!record.previousStateKnown()) {
       details.add("the previous state is unknown, so unchanged values and timers are listed too");
     }

@@ -48,7 +48,14 @@ function describeSource(input) {
     case "message":
       return createNote(`from partition ${input.source_partition}`);
     case "timer":
-      return [createCode(input.name), createNote(`due ${formatTime(input.due_time)}`)];
+      return [
+        createCode(input.name),
+        createNote(
+          input.input_watermark === input.due_time
+            ? `due ${formatTime(input.due_time)}`
+            : `due ${formatTime(input.due_time)}, inputs complete until ${formatTime(input.input_watermark)}`,
+        ),
+      ];
     default:
       return [createCode(input.name), createNote(input.call_id)];
   }

@@ -98,7 +98,7 @@ class RemovedNodeTest {
             answer.completeExceptionally(new IOException("closed without an answer"));
           }
         };
-    byte[] ping = FrameCodec.encode(new Frame(1, new Request.Ping()));
+    byte[] ping = FrameCodec.encode(new Frame(1, new Request.Ping(0)));
     eventLoop.execute(() -> network.connect(address, listener).send(ping));
     return awaitResult(answer);
   }

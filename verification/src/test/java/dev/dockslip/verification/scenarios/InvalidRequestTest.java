@@ -60,7 +60,7 @@ class InvalidRequestTest extends SimulatedScenario {
         .isInstanceOfSatisfying(
             Response.Failure.class,
             failure -> assertThat(failure.message()).contains("malformed frame", expectedError));
-    otherConnection.exchangeRequest(new Request.Ping(), Response.Done.class);
+    otherConnection.exchangeRequest(new Request.Ping(0), Response.Done.class);
     assertThat(readCount("key")).isZero();
   }
 

@@ -1,0 +1,167 @@
+package dev.dockslip.client;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.protocol.message.BufferedKey;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Tells the partitions which input this client holds for them, so that timers fire in order with
+ * it. The client is registered with all partitions from its first producer or single event until it
+ * is closed.
+ */
+final class InputReporter {
+  /** The time after which a caller that was blocked or refused counts as having caught up. */
+  private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private final class PartitionState implements Route.Observer {
+    final Route route;
+
+    /** The unanswered single events, oldest first. Guarded by this object's monitor. */
+    final Map<Object, BufferedKey> singleEvents = new LinkedHashMap<>();
+
+    boolean needsRegistration = true;
+    boolean hasDelay;
+    long delayStartNanos;
+    long delayEndNanos;
+
+    PartitionState(Route route) {
+      this.route = route;
+    }
+
+    @Override
+    public void onRouteReset() {
+      needsRegistration = true;
+      sendRegistration();
+    }
+
+    void sendRegistration() {
+      if (needsRegistration && route.isConnected()) {
+        needsRegistration = false;
+        sendRequest(
+            new Request.RegisterClient(route.getPartition(), clientId, /* isRegistered= */ true));
+      }
+    }
+
+    void sendRequest(Request.ToPartition request) {
+      if (route.isConnected()) {
+        route.send(request, response -> needsRegistration |= response instanceof Response.Failure);
+      }
+    }
+
+    synchronized void reportSingleEvents(InputReport report) {
+      if (!singleEvents.isEmpty()) {
+        Map<Long, BufferedKey> keysByHash = new HashMap<>();
+        if (!report.query.keyHashes().isEmpty()) {
+          singleEvents.values().forEach(key -> keysByHash.putIfAbsent(key.keyHash(), key));
+        }
+        report.addBufferedInputs(
+            singleEvents.values().iterator().next().submitNanos(), keysByHash::get);
+      }
+    }
+  }
+
+  private final ClientLoop loop;
+  private final Map<Integer, PartitionState> statesByPartition = new LinkedHashMap<>();
+  private final Set<ProducerSession> producers = new LinkedHashSet<>();
+
+  /** 0 until the client registers. */
+  private long clientId;
+
+  InputReporter(ClientLoop loop, Iterable<Route> routes) {
+    this.loop = loop;
+    routes.forEach(route -> statesByPartition.put(route.getPartition(), new PartitionState(route)));
+  }
+
+  /** Registers the client, unless it has done so. */
+  void start() {
+    if (clientId == 0) {
+      clientId = loop.createCommandId();
+      for (PartitionState state : statesByPartition.values()) {
+        state.route.addObserver(state);
+        state.sendRegistration();
+      }
+    }
+  }
+
+  /** Repeats the registrations that were refused. */
+  void onTick() {
+    if (clientId != 0) {
+      statesByPartition.values().forEach(PartitionState::sendRegistration);
+    }
+  }
+
+  /** Makes one attempt to unregister. A partition that misses it forgets a silent client later. */
+  void close() {
+    if (clientId != 0) {
+      statesByPartition.forEach(
+          (partition, state) ->
+              state.sendRequest(
+                  new Request.RegisterClient(partition, clientId, /* isRegistered= */ false)));
+    }
+  }
+
+  void addProducer(ProducerSession producer) {
+    start();
+    producers.add(producer);
+  }
+
+  void removeProducer(ProducerSession producer) {
+    producers.remove(producer);
+  }
+
+  /** Returns the submit time of a single event that {@code id} identifies. Thread-safe. */
+  long addSingleEvent(int partition, Object id, Submission submission) {
+    long keyHash = BufferedKey.hashKey(submission.keyType(), submission.key());
+    PartitionState state = getState(partition);
+    synchronized (state) {
+      long submitNanos = loop.getNanoTime();
+      state.singleEvents.put(id, new BufferedKey(keyHash, submitNanos));
+      return submitNanos;
+    }
+  }
+
+  /** Thread-safe. */
+  void removeSingleEvent(int partition, Object id) {
+    PartitionState state = getState(partition);
+    synchronized (state) {
+      state.singleEvents.remove(id);
+    }
+  }
+
+  /**
+   * Records that input from {@code startNanos} on has been kept out of the client, or returned to
+   * its caller. That lowers the watermark until what the caller submits next has been accepted.
+   */
+  void recordDelay(int partition, long startNanos) {
+    PartitionState state = getState(partition);
+    state.delayStartNanos =
+        state.hasDelay ? Math.min(state.delayStartNanos, startNanos) : startNanos;
+    state.delayEndNanos = loop.getNanoTime() + RETRY_NANOS;
+    state.hasDelay = true;
+  }
+
+  void answerQuery(Response.InputQuery query) {
+    PartitionState state = getState(query.partition());
+    // Read first: an input that the report misses has a later submit time.
+    InputReport report = new InputReport(query, loop.getNanoTime());
+    producers.forEach(producer -> producer.reportInputs(report));
+    state.reportSingleEvents(report);
+    state.hasDelay &= report.getOldestNanos() < state.delayEndNanos;
+    if (state.hasDelay) {
+      report.addDelayedInputs(state.delayStartNanos);
+    }
+    state.sendRequest(report.createRequest(clientId));
+  }
+
+  private PartitionState getState(int partition) {
+    return requireNonNull(statesByPartition.get(partition), "unknown partition");
+  }
+}

@@ -1,0 +1,313 @@
+package dev.dockslip.engine.timer;
+
+import dev.dockslip.engine.input.ClientClock;
+import dev.dockslip.engine.input.Session;
+import dev.dockslip.engine.journal.PartitionHeader;
+import dev.dockslip.engine.journal.RowWriter;
+import dev.dockslip.engine.journal.Table;
+import dev.dockslip.engine.processor.Caller;
+import dev.dockslip.engine.processor.LeaderClock;
+import dev.dockslip.engine.processor.LeaderContext;
+import dev.dockslip.engine.processor.RequestException;
+import dev.dockslip.protocol.message.BufferedKey;
+import dev.dockslip.protocol.message.ErrorCode;
+import dev.dockslip.protocol.message.Frame;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The clients that may hold input for the partition, and up to which time their input has been
+ * accepted. The leader asks each for that time, regularly and whenever timers are due. It asks a
+ * lagging client about the keys of those timers too. {@link Table#KNOWN_CLIENT} lists the clients,
+ * so a new leader waits for the same ones. See journal/input-watermark.md.
+ *
+ * <p>Two times result. Timers up to the <em>release time</em> need no lookup by key; it ignores
+ * silent clients and stalled producers. The <em>watermark</em> ignores nothing, and only informs
+ * the handlers.
+ */
+public final class KnownClients {
+  /** Bounds the time that a round spends on the clients. */
+  private static final int MAX_CLIENT_COUNT = 4096;
+
+  private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** While timers are due, the partition sends one query per this time on average. */
+  private static final long QUERY_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** A client that is less behind passes a due time sooner than keys are worth sending. */
+  private static final long MIN_LAG_MILLIS = 100;
+
+  /** How long a silent client, or an outage, lowers the watermark at most. */
+  private static final long EXPIRY_MILLIS = TimeUnit.MINUTES.toMillis(1);
+
+  /** The time in which other partitions resend the messages that a former leader had queued. */
+  private static final long MIN_OUTAGE_MILLIS = 1000;
+
+  /** An unanswered query, which covers the inputs that were submitted before {@code time}. */
+  private record Query(long sendNanos, long time, List<KeyLookup> lookups) {}
+
+  private static final class Client {
+    final long id;
+    @Nullable Session session;
+    @Nullable Query query;
+    long queryNanos;
+
+    /** When the last answered query was sent, which excludes the leader's own outages. */
+    long answeredNanos;
+
+    /** The inputs that its advancing producers submitted earlier have been accepted. */
+    long acceptedTime;
+
+    /** A lower bound on the time of its inputs for which no timer waits. */
+    long delayedTime = Long.MAX_VALUE;
+
+    boolean isLagging;
+    boolean isSilent;
+
+    Client(long id, long acceptedTime, long nowNanos) {
+      this.id = id;
+      this.acceptedTime = acceptedTime;
+      answeredNanos = nowNanos;
+    }
+  }
+
+  private final LeaderContext context;
+  private final LeaderClock clock;
+  private final PartitionHeader header;
+  private final long graceMillis;
+  private final Map<Long, Client> clientsById = new LinkedHashMap<>();
+  private final Set<KeyLookup> openLookups = new LinkedHashSet<>();
+  private long handledTime;
+  private long releaseTime;
+
+  /** The watermark until {@link PartitionHeader#watermarkHoldEndTime}. */
+  private long heldWatermark;
+
+  /** Increases with each change that may end a lookup. */
+  private long version;
+
+  public KnownClients(LeaderContext context) {
+    this.context = context;
+    clock = context.clock();
+    header = context.journal().getHeader();
+    graceMillis = context.settings().timerGracePeriod().toMillis();
+    releaseTime = header.inputWatermark;
+    byte[] prefix = Table.KNOWN_CLIENT.getPrefix();
+    context
+        .journal()
+        .scan(
+            prefix,
+            prefix,
+            (rowKey, _) -> {
+              addClient(Table.readFields(rowKey).readLong());
+              return true;
+            });
+    heldWatermark = header.inputWatermark;
+    if (clock.hasPredecessor()) {
+      holdWatermark(Math.max(clock.getOutageMillis(), MIN_OUTAGE_MILLIS));
+    }
+  }
+
+  public long getReleaseTime() {
+    return releaseTime;
+  }
+
+  /** Returns the time before which no input is still to be admitted, as of this round. */
+  public long getWatermark() {
+    return header.inputWatermark;
+  }
+
+  public void registerClient(Caller caller, Request.RegisterClient request) {
+    if (request.isRegistered()) {
+      Client client = attachClient(request.clientId(), caller.session());
+      client.query = null;
+      client.queryNanos = clock.getNanoTime() - HEARTBEAT_NANOS;
+    } else if (clientsById.remove(request.clientId()) != null) {
+      context.journal().delete(createRowKey(request.clientId()));
+      version++;
+    }
+  }
+
+  /** Takes the answer to a query. It also registers a client that was silent for too long. */
+  public void handleReport(Caller caller, Request.ReportInputs report) {
+    Client client = attachClient(report.clientId(), caller.session());
+    Query query = client.query;
+    if (query == null || query.sendNanos() != report.queryNanos()) {
+      return;
+    }
+    ClientClock clientClock = caller.session().getClientClock();
+    client.query = null;
+    client.answeredNanos = Math.max(client.answeredNanos, query.sendNanos());
+    client.acceptedTime = convertTime(clientClock, report.bufferedNanos(), query);
+    client.isLagging = query.time() - client.acceptedTime >= MIN_LAG_MILLIS;
+    client.delayedTime =
+        Math.clamp(
+            report.sourceTimeMillis(), 0, convertTime(clientClock, report.delayedNanos(), query));
+    Map<Long, Long> timesByHash = new HashMap<>();
+    for (BufferedKey key : report.bufferedKeys()) {
+      timesByHash.put(key.keyHash(), convertTime(clientClock, key.submitNanos(), query));
+    }
+    for (KeyLookup lookup : query.lookups()) {
+      lookup.addAnswer(client.id, query.time(), client.delayedTime, timesByHash);
+    }
+    version++;
+  }
+
+  /** Keeps a pause of this node from counting as its clients' silence. */
+  public void recordPause(long pauseNanos) {
+    long nowNanos = clock.getNanoTime();
+    for (Client client : clientsById.values()) {
+      client.answeredNanos = Math.min(client.answeredNanos + pauseNanos, nowNanos);
+    }
+    holdWatermark(TimeUnit.NANOSECONDS.toMillis(pauseNanos));
+  }
+
+  /**
+   * Starts a round. Every request that arrived before {@code handledNanos}, or {@code
+   * newHandledTime}, has been handled, and no input from before {@code queuedTime} is queued.
+   */
+  public void update(long handledNanos, long newHandledTime, long queuedTime) {
+    handledTime = newHandledTime;
+    releaseTime = handledTime;
+    long watermark = Math.min(Math.min(handledTime, queuedTime), getHeldWatermark());
+    for (Iterator<Client> clients = clientsById.values().iterator(); clients.hasNext(); ) {
+      Client client = clients.next();
+      long silentMillis =
+          TimeUnit.NANOSECONDS.toMillis(handledNanos - client.answeredNanos - HEARTBEAT_NANOS);
+      boolean isExpired = silentMillis - graceMillis >= EXPIRY_MILLIS;
+      if (isExpired || client.isSilent != (silentMillis >= graceMillis)) {
+        client.isSilent = silentMillis >= graceMillis;
+        version++;
+      }
+      if (isExpired) {
+        clients.remove();
+        context.journal().delete(createRowKey(client.id));
+      }
+      releaseTime = client.isSilent ? releaseTime : Math.min(releaseTime, client.acceptedTime);
+      watermark = Math.min(watermark, Math.min(client.acceptedTime, client.delayedTime));
+    }
+    header.inputWatermark = watermark;
+  }
+
+  /** Ends a round. Each client has one query at a time. */
+  public void sendQueries() {
+    long spacingNanos = Math.min(clientsById.size() * QUERY_SPACING_NANOS, HEARTBEAT_NANOS);
+    for (Client client : clientsById.values()) {
+      Session session = client.session;
+      long idleNanos = clock.getNanoTime() - client.queryNanos;
+      if (session != null && client.query == null && idleNanos >= spacingNanos) {
+        List<KeyLookup> lookups =
+            openLookups.stream()
+                .filter(lookup -> getCoveredTime(client, lookup) < lookup.time)
+                .toList();
+        if (!lookups.isEmpty() || idleNanos >= HEARTBEAT_NANOS) {
+          sendQuery(client, session, client.isLagging ? lookups : List.of());
+        }
+      }
+    }
+  }
+
+  /** Returns whether {@code lookup} has its result, and keeps asking for it if not. */
+  boolean pollLookup(KeyLookup lookup) {
+    if (lookup.releaseTime < lookup.time && lookup.checkedVersion != version) {
+      lookup.checkedVersion = version;
+      long lookupReleaseTime = Long.MAX_VALUE;
+      long watermark = getHeldWatermark();
+      for (Client client : clientsById.values()) {
+        long coveredTime = getCoveredTime(client, lookup);
+        lookupReleaseTime =
+            client.isSilent ? lookupReleaseTime : Math.min(lookupReleaseTime, coveredTime);
+        watermark = Math.min(watermark, Math.min(coveredTime, client.delayedTime));
+      }
+      if (lookupReleaseTime < lookup.time) {
+        openLookups.add(lookup);
+      } else {
+        openLookups.remove(lookup);
+        // A client that registers later may hold input from before a later due time.
+        lookup.releaseTime = Math.min(lookupReleaseTime, Math.max(lookup.time, handledTime));
+        lookup.watermark = Math.min(lookup.watermark, watermark);
+      }
+    }
+    return lookup.releaseTime >= lookup.time;
+  }
+
+  void cancelLookups() {
+    openLookups.clear();
+  }
+
+  private void sendQuery(Client client, Session session, List<KeyLookup> lookups) {
+    List<Long> keyHashes = new ArrayList<>();
+    lookups.forEach(lookup -> keyHashes.addAll(lookup.getKeyHashes()));
+    client.queryNanos = clock.getNanoTime();
+    client.query = new Query(client.queryNanos, handledTime, lookups);
+    context
+        .host()
+        .respond(
+            new Caller(session, Frame.NOTIFICATION_ID),
+            new Response.InputQuery(
+                context.partition(), client.queryNanos, graceMillis, keyHashes));
+  }
+
+  /** Senders that the partition does not know retry for about as long as they were kept waiting. */
+  private void holdWatermark(long outageMillis) {
+    if (graceMillis > 0) {
+      heldWatermark = header.inputWatermark;
+      header.watermarkHoldEndTime =
+          Math.max(
+              header.watermarkHoldEndTime, clock.getTime() + Math.min(outageMillis, EXPIRY_MILLIS));
+      context.journal().markHeaderDirty();
+    }
+  }
+
+  private long getHeldWatermark() {
+    return clock.getTime() < header.watermarkHoldEndTime ? heldWatermark : Long.MAX_VALUE;
+  }
+
+  private Client attachClient(long clientId, Session session) {
+    Client client = clientsById.get(clientId);
+    if (client == null) {
+      if (clientsById.size() >= MAX_CLIENT_COUNT) {
+        holdWatermark(MIN_OUTAGE_MILLIS);
+        throw new RequestException(
+            ErrorCode.OVERLOADED,
+            "partition %d has reached its limit of %d submitting clients"
+                .formatted(context.partition(), MAX_CLIENT_COUNT));
+      }
+      client = addClient(clientId);
+      context.journal().insert(createRowKey(clientId), RowWriter.EMPTY_VALUE);
+    }
+    client.session = session;
+    return client;
+  }
+
+  private Client addClient(long clientId) {
+    Client client = new Client(clientId, header.inputWatermark, clock.getNanoTime());
+    client.queryNanos = clock.getNanoTime() - HEARTBEAT_NANOS;
+    clientsById.put(clientId, client);
+    return client;
+  }
+
+  /** Returns a lower bound on a time of a client, so that no watermark is too high. */
+  private long convertTime(ClientClock clientClock, long clientNanos, Query query) {
+    long ageNanos = Math.max(0, query.sendNanos() - clientClock.getEarliestNanos(clientNanos));
+    return Math.max(0, query.time() - Math.ceilDiv(ageNanos, TimeUnit.MILLISECONDS.toNanos(1)));
+  }
+
+  private static long getCoveredTime(Client client, KeyLookup lookup) {
+    return Math.max(client.acceptedTime, lookup.answerTimesByClientId.getOrDefault(client.id, 0L));
+  }
+
+  private static byte[] createRowKey(long clientId) {
+    return Table.KNOWN_CLIENT.startKey().writeLong(clientId).toByteArray();
+  }
+}
