@@ -37,7 +37,7 @@ class OverdueTimersTest {
 
   /** Each rate is 170,000 / (18 - startSeconds), over the rounds in which timers fire. */
   @ParameterizedTest
-  @CsvSource({"0, 4, 12143", "3, 8, 17000", "20, 8, 17000"})
+  @CsvSource({"0, 2, 10625", "3, 8, 17000", "20, 8, 17000"})
   void minDrainRateIsFixedByTheStartTime(int resendSeconds, double startSeconds, double drainRate) {
     long electionNanos = electLeaderAfterOutage();
 

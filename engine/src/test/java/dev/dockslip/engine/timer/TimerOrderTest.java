@@ -54,7 +54,7 @@ class TimerOrderTest {
   }
 
   @Test
-  void inputThatWasQueuedAtAHandoverPrecedesALaterTimer() {
+  void messageThatWasQueuedAtAHandoverLowersTheWatermark() {
     processEvent("driver", "arm");
     submitBacklog(1_000);
     submitEvent("driver", "cancel");
@@ -66,7 +66,7 @@ class TimerOrderTest {
     leader = fixture.createSuccessor(new Handler());
     processEvent("driver", "cancel");
 
-    assertThat(triggers).containsExactly("arm", "cancel");
+    assertThat(triggers).containsExactly("arm", "incomplete timer", "cancel");
   }
 
   @Test
@@ -116,12 +116,19 @@ class TimerOrderTest {
   }
 
   @Test
-  void queuedInputsOfOtherKeysDoNotDelayATimerBehindAnEarlierInput() {
+  void timerBehindAnEarlierInputWaitsForNoLaterOne() {
     processEvent("driver", "arm");
     submitBacklog(5_000);
     submitEvent("driver", "work");
+    submitBacklog(5_000);
+    while (!triggers.contains("work")) {
+      fixture.runRound(leader);
+    }
 
-    assertTimerIsTimely("arm", "work", "timer");
+    runFor(Duration.ofSeconds(1));
+
+    assertThat(triggers).containsExactly("arm", "work", "timer");
+    assertThat(leader.getQueuedInputBytes()).isPositive();
   }
 
   @Test
@@ -140,8 +147,11 @@ class TimerOrderTest {
     processEvent("driver", "arm");
     submitBacklog(5_000);
     fixture.submitEvent(leader, "driver", /* idempotencyKey= */ "", "cancel".getBytes(UTF_8));
+    fixture.runUntilIdle(leader);
 
-    assertTimerIsTimely("arm", "timer");
+    runFor(Duration.ofSeconds(2));
+
+    assertThat(triggers).containsExactly("arm", "timer");
   }
 
   @Test
@@ -220,11 +230,11 @@ class TimerOrderTest {
       fixture.runUntilIdle(leader);
     }
 
-    assertTimerIsTimely("arm", "timer");
+    assertTimerIsTimely("arm", "incomplete timer");
   }
 
   @Test
-  void inputThatArrivesDuringAShortPausePrecedesALaterTimer() {
+  void shortPauseLowersTheWatermark() {
     processEvent("driver", "arm");
     fixture.nowNanos += TIMER_DELAY.minusMillis(200).toNanos();
 
@@ -233,7 +243,7 @@ class TimerOrderTest {
     processEvent("driver", "cancel");
     runFor(TIMER_DELAY);
 
-    assertThat(triggers).containsExactly("arm", "cancel");
+    assertThat(triggers).containsExactly("arm", "incomplete timer", "cancel");
   }
 
   @Test
@@ -242,38 +252,11 @@ class TimerOrderTest {
       processEvent("fast" + index, "arm slow");
     }
     pauseLeader(Duration.ofMinutes(1));
-    runFor(NodeSettings.DEFAULT.timerGracePeriod());
 
     processEvent("driver", "arm");
     runFor(TIMER_DELAY);
 
-    assertTimerIsTimely("arm", "timer");
-  }
-
-  @ParameterizedTest
-  @ValueSource(longs = {0, 150_000})
-  void slowHandlersDoNotKeepAResendFromEndingInTheGracePeriod(long nanosPerClockReading) {
-    fixture.nanosPerClockReading = nanosPerClockReading;
-    processEvent("driver", "arm");
-    fixture.leaderlessNanos = Duration.ofSeconds(30).toNanos();
-    fixture.nowNanos += fixture.leaderlessNanos;
-    leader = fixture.createSuccessor(new Handler());
-
-    fixture.handleRequest(
-        leader, new Request.OpenProducer(0, "gateway", 0, 1, /* ephemeral= */ false));
-
-    // A producer sends its next batch once the previous one is answered.
-    for (int batchIndex = 0; batchIndex < 10; batchIndex++) {
-      submitBatch(batchIndex, 500);
-      while (fixture.responses.stream().filter(Response.Produced.class::isInstance).count()
-          <= batchIndex) {
-        fixture.runRound(leader);
-      }
-    }
-    processEvent("driver", "cancel");
-    runFor(TIMER_DELAY);
-
-    assertThat(triggers).containsExactly("arm", "cancel");
+    assertTimerIsTimely("arm", "incomplete timer");
   }
 
   @Test
@@ -355,18 +338,6 @@ class TimerOrderTest {
     }
   }
 
-  private void submitBatch(int batchIndex, int inputCount) {
-    long previousPosition = (long) batchIndex * inputCount;
-    List<Input> inputs =
-        LongStream.rangeClosed(previousPosition + 1, previousPosition + inputCount)
-            .mapToObj(
-                position ->
-                    new Input(position, "item", "other" + position, "work".getBytes(UTF_8), null))
-            .toList();
-    fixture.handleRequest(
-        leader, new Request.Produce(0, "gateway", 1, previousPosition, 0, inputs));
-  }
-
   private void submitEvent(String key, String event) {
     fixture.submitEvent(leader, key, "id" + eventCount++, event.getBytes(UTF_8));
   }
@@ -402,7 +373,7 @@ class TimerOrderTest {
 
     @Override
     public void onTimer(Context context, FiredTimer timer) {
-      recordRun(context, "timer");
+      recordRun(context, timer.hasCompleteInputs() ? "timer" : "incomplete timer");
       if (timer.name().equals("slow")) {
         fixture.nowNanos += RUN_DURATION.toNanos();
       }

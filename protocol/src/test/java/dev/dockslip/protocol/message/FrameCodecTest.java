@@ -89,11 +89,11 @@ class FrameCodecTest {
     byte[] bytes = FrameCodec.encode(new Frame(7, new Request.Produce(3, "p", 2, 5, 4, inputs)));
 
     assertThat(HexFormat.of().formatHex(bytes))
-        .isEqualTo("020507" + "030170020504050002" + "01000161016b010900" + "0200016c0000");
+        .isEqualTo("020507" + "030170020504050002" + "01000161016b01090000" + "0200016c000000");
   }
 
   @Test
-  void addsSixBytesToEachInput() {
+  void addsSevenBytesToEachInput() {
     List<Input> inputs =
         LongStream.rangeClosed(1, 1000)
             .mapToObj(
@@ -106,6 +106,6 @@ class FrameCodecTest {
             .toList();
 
     assertThat(FrameCodec.encode(new Frame(1, new Request.Produce(0, "p", 1, 0, 0, inputs))))
-        .hasSizeLessThan(1000 * (12 + 200 + 6) + 40);
+        .hasSizeLessThan(1000 * (12 + 200 + 7) + 40);
   }
 }

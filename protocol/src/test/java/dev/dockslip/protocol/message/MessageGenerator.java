@@ -63,7 +63,7 @@ final class MessageGenerator {
     return switch (rawType.getSimpleName()) {
       case "boolean" -> random.nextBoolean();
       case "int", "Integer" -> random.nextInt() >>> random.nextInt(1, Integer.SIZE);
-      case "long" -> createLong();
+      case "long", "Long" -> createLong();
       case "double" -> random.nextDouble();
       case "UUID" -> new UUID(random.nextLong(), random.nextLong());
       case "String" ->

@@ -22,7 +22,7 @@ final class HealthMonitor {
    */
   private static final Duration ELECTION_PERIOD = Duration.ofSeconds(10);
 
-  /** The time after an election in which the timer grace period may still apply. */
+  /** The time after an election in which clients may still be reconnecting. */
   private static final Duration SETTLING_DURATION = Duration.ofSeconds(2);
 
   /** A partition's highest term, and the node that leads in it, or 0. */

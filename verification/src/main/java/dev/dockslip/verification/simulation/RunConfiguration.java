@@ -102,7 +102,7 @@ record RunConfiguration(
             simulator.drawElement(List.of(1L << 10, 4L << 20, 4L << 20)),
             simulator.drawElement(List.of(16L << 10, 256L << 10, 1L << 30, 1L << 30)),
             simulator.drawElement(List.of(8L << 10, 128L << 10, 1L << 30, 1L << 30)),
-            Duration.ofMillis(simulator.drawElement(List.of(0, 1_000))),
+            Duration.ofMillis(simulator.drawElement(List.of(1_000, 3_000))),
             Duration.ofMillis(simulator.drawElement(List.of(50, 30_000, 30_000))),
             limits),
         new WriteAheadLog.Settings(

@@ -1,5 +1,12 @@
 package dev.dockslip.verification.scenarios;
 
+import java.util.stream.Stream;
+import dev.dockslip.verification.simulation.kernel.SimulatedNode;
+import dev.dockslip.verification.simulation.kernel.SimulatedClient;
+import java.time.temporal.ChronoUnit;
+import dev.dockslip.client.DockslipClient;
+import dev.dockslip.client.Submission;
+import dev.dockslip.api.FiredTimer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,9 +32,9 @@ import org.junit.jupiter.api.Test;
 class BufferedInputTest extends SimulatedScenario {
   private static final Duration MAX_LATENESS = Duration.ofSeconds(5);
   private static final int EMIT_BYTES = 256 << 10;
-  private static final int MAX_BACKLOG_BYTES = 32 << 20;
 
   private final Map<String, Duration> latenessByKey = new HashMap<>();
+  private final Map<String, FiredTimer> firingsByKey = new HashMap<>();
   private Instant dueTime = Instant.EPOCH;
   private int workCount;
 
@@ -54,12 +61,14 @@ class BufferedInputTest extends SimulatedScenario {
             case "call" -> context.call("text", TEXTS, event);
             case "call async" -> context.callAsync("text", TEXTS, event);
             case "emit" -> context.emit(LOG, createRandomText(EMIT_BYTES));
-            case "fail" -> throw new IllegalStateException("scripted failure");
             default -> workCount++;
           }
         };
     timerHandler =
-        (context, _) -> latenessByKey.put(context.key(), Duration.between(dueTime, getTrueTime()));
+        (context, timer) -> {
+          latenessByKey.put(context.key(), Duration.between(dueTime, getTrueTime()));
+          firingsByKey.put(context.key(), timer);
+        };
   }
 
   /** Every run is detached, so that about 1,000 end per second. */
@@ -83,39 +92,62 @@ class BufferedInputTest extends SimulatedScenario {
   @Test
   void bufferedInputCancelsATimerOnlyIfItWasSubmittedBeforeTheDueTime() {
     armTimersAndSubmitBacklog("timely", "late", "busy", "idle");
-    var _ = submitEvent("busy", "work");
+    CompletableFuture<Outcome> work = submitEvent("busy", "work");
     var _ = submitEvent("timely", "cancel");
-    runFor(Duration.between(getTrueTime(), dueTime).plusMillis(100));
+    runUntilDueTime(Duration.ofMillis(100));
+    submitBacklog();
+    CompletableFuture<Outcome> lateCancel = submitEvent("late", "cancel");
 
-    processEvent("late", "cancel");
-    runFor(MAX_LATENESS);
-
-    assertTimelyFirings("late", "busy", "idle");
+    runFor(Duration.ofSeconds(1));
+    assertCompleteFirings("late", "idle");
+    awaitProcessed(List.of(work));
+    runFor(Duration.ofSeconds(1));
+    assertCompleteFirings("late", "idle", "busy");
+    assertThat(lateCancel).isNotDone();
   }
 
   @Test
-  void inputThatIsOnlyAnnouncedAtTheDueTimeCancelsItsTimer() {
-    assertAnnouncedInputCancelsItsTimer("unrelated");
-  }
-
-  @Test
-  @ExpectedFailure(bugs = "K8", message = "timers that fired")
-  void laterInputOfAnotherProducerDoesNotLetATimerOvertakeAnAnnouncedInput() {
-    assertAnnouncedInputCancelsItsTimer("timely");
-  }
-
-  private void assertAnnouncedInputCancelsItsTimer(String keyOfLaterInput) {
+  void inputThatIsSubmittedJustBeforeTheDueTimeCancelsItsTimer() {
     armTimers("timely", "idle");
-    Producer otherProducer = openProducer(ProducerSettings.anonymous());
-    runFor(Duration.between(getTrueTime(), dueTime).minusMillis(450));
-    submitWork(50_000);
-    var _ = submitEvent("timely", "cancel");
-    runFor(Duration.between(getTrueTime(), dueTime).plusMillis(30));
+    runUntilDueTime(Duration.ofMillis(-20));
+    submitBacklog();
 
-    var _ = otherProducer.submit(ITEMS, keyOfLaterInput, "work");
-    runFor(MAX_LATENESS);
+    processEvent("timely", "cancel");
 
     assertTimelyFirings("idle");
+  }
+
+  @Test
+  void laterInputOfAnotherProducerFiresATimerWithIncompleteInputs() {
+    armTimers("timely");
+    Producer otherProducer = openProducer(ProducerSettings.anonymous());
+    submitWork(60_000);
+    CompletableFuture<Outcome> outcome = submitEvent("timely", "cancel");
+    runUntilDueTime(Duration.ofMillis(30));
+
+    awaitResult(otherProducer.submit(ITEMS, "timely", "work"));
+
+    assertThat(outcome).isNotDone();
+    assertThat(firingsByKey.get("timely").inputWatermark()).isBefore(dueTime.minusSeconds(1));
+  }
+
+  @Test
+  void firingAheadOfAnInboxItemReportsTheEarlierInputBehindIt() {
+    armTimers("timely");
+    Producer otherProducer = openProducer(ProducerSettings.anonymous());
+    awaitResult(client.getAdmin().pauseKey("item", "timely"));
+    submitBacklog();
+    Instant submitTime = getTrueTime();
+    CompletableFuture<Outcome> outcome = submitEvent("timely", "cancel");
+    runUntilDueTime(Duration.ofMillis(30));
+    var _ = otherProducer.submit(ITEMS, "timely", "work");
+    processEvent("last", "work");
+    runFor(MAX_LATENESS);
+
+    awaitResult(client.getAdmin().retryKey("item", "timely"));
+    awaitProcessed(List.of(outcome));
+
+    assertThat(firingsByKey.get("timely").inputWatermark()).isBeforeOrEqualTo(submitTime);
   }
 
   @Test
@@ -132,32 +164,38 @@ class BufferedInputTest extends SimulatedScenario {
   }
 
   @Test
-  void newLeaderKeepsATimerWaitingForAnAnnouncedInput() {
-    armTimers("timely");
-    submitWork(60_000);
+  void newLeaderKeepsATimerWaitingForBufferedInput() {
+    armTimersAndSubmitBacklog("timely", "busy");
+    var _ = submitEvent("busy", "work");
     CompletableFuture<Outcome> outcome = submitEvent("timely", "cancel");
-    // By then, every batch that was queued before the due time has been spilled.
-    while (readPartitionStatus().backlogBytes() < 1 << 20) {
-      assertThat(outcome).isNotDone();
-    }
+    runUntilDueTime(MAX_LATENESS);
 
     failOver();
-    awaitProcessed(List.of(outcome));
-
+    assertThat(outcome).isNotDone();
     assertThat(latenessByKey).as("timers that fired").isEmpty();
+    awaitProcessed(List.of(outcome));
+    runFor(Duration.ofSeconds(1));
+
+    assertCompleteFirings("busy");
   }
 
   @Test
   void newLeaderRunsTheKeysOfBlockedTimersAheadOfTheBacklog() {
     // A scan of the runnable keys reaches long names last.
     List<String> keys = createNames("with-blocked-timer", 300);
-    armTimers(keys.toArray(String[]::new));
-    submitBacklog();
-    for (int index = 0; index < 3; index++) {
-      for (String key : keys) {
+    List<String> otherKeys = createNames("other", 2_000);
+    List<String> allKeys = Stream.concat(otherKeys.stream(), keys.stream()).toList();
+    startCluster();
+    dueTime = getTrueTime().plusSeconds(10);
+    processEvents(keys, "arm");
+    allKeys.stream().map(key -> client.getAdmin().pauseKey("item", key)).toList().forEach(this::awaitResult);
+    for (int index = 0; index < 10; index++) {
+      for (String key : index < 3 ? allKeys : otherKeys) {
         var _ = submitEvent(key, "work");
       }
     }
+    runUntilDueTime(Duration.ofSeconds(1));
+    allKeys.stream().map(key -> client.getAdmin().retryKey("item", key)).toList().forEach(this::awaitResult);
     waitUntil("a timer fires", () -> !latenessByKey.isEmpty());
 
     failOver();
@@ -172,31 +210,25 @@ class BufferedInputTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "K8", message = "timers that fired")
-  void refusedPingCancelsItsTimerOnAPartitionWithAFullBacklog() {
-    limitBacklog(1 << 20);
-    startsConsumer = false;
-    startCluster();
-    dueTime = getTrueTime().plusSeconds(5);
-    processEvent("timely", "arm");
-    for (int index = 0; readPartitionStatus().backlogBytes() < 1 << 20; index++) {
-      processEvent("emitter" + index, "emit");
-    }
-    assertThat(getTrueTime()).isBefore(dueTime.minusSeconds(2));
+  void slowResendAfterAnOutageCancelsItsTimer() {
+    armTimers("timely", "idle");
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    submitBacklog();
+    CompletableFuture<Outcome> outcome = submitEvent("timely", "cancel");
 
-    var _ = submitEvent("timely", "cancel");
-    runFor(Duration.ofSeconds(10));
+    restartAllNodes(Duration.ofSeconds(30));
+    awaitProcessed(List.of(outcome));
 
-    assertThat(latenessByKey).as("timers that fired").isEmpty();
+    assertThat(latenessByKey).as("timers that fired").containsOnlyKeys("idle");
   }
 
   @Test
-  @ExpectedFailure(bugs = "CHAOS-F1", message = "timers that fired")
   void plannedHandoverDoesNotLetALateInputCancelItsTimer() {
-    armTimers("late");
+    armTimers("late", "timely");
     submitWork(60_000);
     var _ = submitEvent("late", "work");
-    runFor(Duration.between(getTrueTime(), dueTime).plusMillis(300));
+    var _ = submitEvent("timely", "cancel");
+    runUntilDueTime(Duration.ofMillis(300));
     CompletableFuture<Outcome> outcome = submitEvent("late", "cancel");
     runFor(Duration.ofMillis(100));
 
@@ -220,110 +252,156 @@ class BufferedInputTest extends SimulatedScenario {
   }
 
   @Test
-  void timerIsTimelyIfTheBufferDoesNotFitIntoTheBacklog() {
-    limitBacklog(1 << 20);
-    armTimersAndSubmitBacklog("busy");
-
-    var _ = submitEvent("busy", "work");
-    waitUntil("the timer fires", () -> !latenessByKey.isEmpty());
-
-    assertTimelyFirings("busy");
-  }
-
-  @Test
-  @ExpectedFailure(bugs = "K8", message = "timers that fired")
   void bufferedInputCancelsItsTimerIfTheBufferDoesNotFitIntoTheBacklog() {
+    limitBacklog(1 << 18);
+    armTimersAndSubmitBacklog("timely", "idle");
+
+    processEvent("timely", "cancel");
+
+    assertTimelyFirings("idle");
+  }
+
+  @Test
+  void stalledProducerLetsItsTimerFireWithIncompleteInputs() {
     limitBacklog(1 << 20);
-    armTimersAndSubmitBacklog("timely");
-
-    processEvent("timely", "cancel");
-
-    assertThat(latenessByKey).as("timers that fired").isEmpty();
-  }
-
-  @Test
-  @ExpectedFailure(bugs = "K1", message = "lateness of the timer")
-  void timerBehindAQueuedInputIsTimelyIfTheQueueDoesNotFitIntoTheBacklog() {
-    limitBacklog(1 << 18);
-    armTimersAndSubmitBacklog("busy");
-    runFor(Duration.ofMillis(100));
-
-    connectToLeader()
-        .sendRequest(new Request.SubmitEvent(0, "item", "busy", "id", "work".getBytes(UTF_8), 0));
-    waitUntil("the timer fires", () -> !latenessByKey.isEmpty());
-
-    assertThat(latenessByKey.get("busy")).as("lateness of the timer").isLessThan(MAX_LATENESS);
-  }
-
-  @Test
-  void bufferedInputCancelsItsTimerBesideUnacknowledgedEmits() {
-    startClusterWithUnacknowledgedEmits();
-    setTimers("timely", "busy");
-    submitBacklog();
-    var _ = submitEvent("busy", "work");
-
-    processEvent("timely", "cancel");
-    runFor(MAX_LATENESS);
-
-    assertTimelyFirings("busy");
-  }
-
-  @Test
-  void bufferedInputCancelsItsTimerBesideTheInboxOfAPausedKey() {
-    limitBacklog(MAX_BACKLOG_BYTES);
+    startsConsumer = false;
     startCluster();
-    var _ = submitEvent("paused", "fail");
-    waitUntilPaused("paused");
-    fillThirdOfBacklog(_ -> submitEvent("paused", createRandomText(EMIT_BYTES)));
-    setTimers("timely", "busy");
-    submitBacklog();
-    var _ = submitEvent("busy", "work");
+    dueTime = getTrueTime().plusSeconds(5);
+    processEvent("timely", "arm");
+    for (int index = 0; readPartitionStatus().backlogBytes() < 1 << 20; index++) {
+      processEvent("emitter" + index, "emit");
+    }
+    runUntilDueTime(Duration.ofSeconds(-1));
+    Instant submitTime = getTrueTime();
 
-    processEvent("timely", "cancel");
-    runFor(MAX_LATENESS);
+    var _ = submitEvent("timely", "cancel");
+    runFor(Duration.ofSeconds(10));
 
-    assertTimelyFirings("busy");
+    assertThat(latenessByKey.get("timely")).isBetween(Duration.ofSeconds(2), Duration.ofSeconds(3));
+    assertThat(firingsByKey.get("timely").inputWatermark()).isBeforeOrEqualTo(submitTime);
   }
 
   @Test
-  void timerBehindAQueuedInputIsTimelyBesideUnacknowledgedEmits() {
-    startClusterWithUnacknowledgedEmits();
-    setTimers("busy");
-    submitBacklog();
-    runFor(Duration.ofMillis(100));
-
-    connectToLeader()
-        .sendRequest(new Request.SubmitEvent(0, "item", "busy", "id", "work".getBytes(UTF_8), 0));
-    waitUntil("the timer fires", () -> !latenessByKey.isEmpty());
-
-    assertThat(latenessByKey.get("busy")).as("lateness of the timer").isLessThan(MAX_LATENESS);
-  }
-
-  @Test
-  void announcedInputThatIsQueuedAtTheDeadlineCancelsItsTimer() {
-    limitBacklog(1 << 18);
-    armTimers("timely");
-    submitWork(14_000);
-
-    processEvent("timely", "cancel");
-
-    assertThat(latenessByKey).as("timers that fired").isEmpty();
-  }
-
-  @Test
-  void timerIsTimelyIfTheProducerIsCutOffAfterItsAnnouncement() {
+  void timerIsTimelyAndIncompleteIfItsProducerIsCutOff() {
     armTimersAndSubmitBacklog("busy");
+    Instant submitTime = getTrueTime();
     var _ = submitEvent("busy", "work");
-    runFor(Duration.ofSeconds(1));
+    runUntilDueTime(Duration.ofMillis(500));
 
     cluster.getNodes().forEach(node -> cluster.getNetwork().blockLink(CLIENT_HOST, node.getHost()));
     waitUntil("the timer fires", () -> !latenessByKey.isEmpty());
 
     assertTimelyFirings("busy");
+    assertThat(firingsByKey.get("busy").inputWatermark()).isBeforeOrEqualTo(submitTime);
   }
 
   @Test
-  void callOfAnotherProducerDoesNotWaitForSpilledInputs() {
+  void producerThatHasClosedDelaysNoTimer() {
+    armTimers();
+    Producer closedProducer = openProducer(ProducerSettings.anonymous());
+    for (String key : createNames("other", 5_000)) {
+      var _ = closedProducer.submit(ITEMS, key, "work");
+    }
+    awaitResult(closedProducer.closeAsync());
+
+    setTimers("other4999");
+    runUntilDueTime(Duration.ofMillis(100));
+
+    assertCompleteFirings("other4999");
+  }
+
+  @Test
+  void clientThatHasClosedDelaysNoTimer() {
+    armTimers();
+    DockslipClient otherClient = connectClient(new SimulatedClient(cluster, "other"));
+    awaitResult(otherClient.submitEvent(Submission.of(ITEMS, "key", "work"), "id", Duration.ZERO));
+
+    otherClient.close();
+    setTimers("idle");
+    runUntilDueTime(Duration.ofMillis(100));
+
+    assertCompleteFirings("idle");
+  }
+
+  @Test
+  void clientThatHasCrashedDelaysTimersOnceAndIsThenForgotten() {
+    armTimers();
+    SimulatedClient process = new SimulatedClient(cluster, "other");
+    awaitResult(connectClient(process).openProducerAsync(ProducerSettings.named("other")));
+    process.kill();
+    runFor(nodeSettings.timerGracePeriod());
+
+    setTimers("first");
+    runUntilDueTime(Duration.ofMillis(100));
+    assertThat(firingsByKey.remove("first").hasCompleteInputs()).isFalse();
+
+    runFor(Duration.ofMinutes(1));
+    failOver();
+    runFor(MAX_LATENESS);
+    setTimers("second");
+    runUntilDueTime(Duration.ofMillis(100));
+    assertCompleteFirings("second");
+  }
+
+  @Test
+  void blockedCallerLowersTheWatermarkUntilItsLaterInputsAreAccepted() {
+    armTimers("first");
+    Producer small = openProducer(ProducerSettings.anonymous().withMaxBufferedBytes(1 << 20));
+    Instant blockTime = getTrueTime();
+    for (int index = 0; getTrueTime().isBefore(dueTime.plusSeconds(1)); index++) {
+      if (small.trySubmit(Submission.of(ITEMS, "other" + index, "work")).isEmpty()) {
+        runFor(Duration.ofMillis(100));
+      }
+    }
+    assertThat(firingsByKey.remove("first").inputWatermark()).isBeforeOrEqualTo(blockTime);
+
+    awaitResult(small.flushAsync());
+    runFor(MAX_LATENESS);
+    setTimers("second");
+    runUntilDueTime(Duration.ofMillis(100));
+    assertCompleteFirings("second");
+  }
+
+  @Test
+  void refusedSingleEventLowersTheWatermark() {
+    limitBacklog(1 << 20);
+    startsConsumer = false;
+    startCluster();
+    dueTime = getTrueTime().plusSeconds(5);
+    processEvent("timely", "arm");
+    for (int index = 0; readPartitionStatus().backlogBytes() < 1 << 20; index++) {
+      processEvent("emitter" + index, "emit");
+    }
+    runUntilDueTime(Duration.ofSeconds(-1));
+    Instant submitTime = getTrueTime();
+
+    var outcome = client.submitEvent(Submission.of(ITEMS, "timely", "cancel"), "id", Duration.ZERO);
+    runUntilDueTime(Duration.ofMillis(100));
+
+    assertThat(outcome).isCompletedExceptionally();
+    assertThat(firingsByKey.get("timely").inputWatermark()).isBeforeOrEqualTo(submitTime);
+  }
+
+  @Test
+  void sourceTimeLowersTheWatermarkUntilItsInputsAreAccepted() {
+    armTimers("first");
+    Instant sourceTime = dueTime.minusSeconds(3600).truncatedTo(ChronoUnit.MILLIS);
+    producer.setSourceTime(sourceTime);
+    submitBacklog();
+    producer.clearSourceTime();
+
+    runUntilDueTime(Duration.ofSeconds(1));
+    assertThat(firingsByKey.remove("first").inputWatermark()).isEqualTo(sourceTime);
+
+    setTimers("second");
+    runFor(MAX_LATENESS);
+    setTimers("third");
+    runUntilDueTime(Duration.ofMillis(100));
+    assertThat(firingsByKey.get("third").hasCompleteInputs()).isTrue();
+  }
+
+  @Test
+  void callOfAnotherProducerDoesNotWaitForBufferedInputs() {
     services.latency = Duration.ofSeconds(3);
     armTimers("timely");
     Producer otherProducer = openProducer(ProducerSettings.anonymous());
@@ -339,6 +417,15 @@ class BufferedInputTest extends SimulatedScenario {
     assertThat(workCount).isLessThan(5_000);
   }
 
+  private void runUntilDueTime(Duration offset) {
+    runFor(Duration.between(getTrueTime(), dueTime.plus(offset)));
+  }
+
+  private void assertCompleteFirings(String... expectedKeys) {
+    assertThat(firingsByKey).as("timers that fired").containsOnlyKeys(expectedKeys);
+    assertThat(firingsByKey.values()).allMatch(FiredTimer::hasCompleteInputs);
+  }
+
   private void armTimersAndSubmitBacklog(String... keys) {
     armTimers(keys);
     submitBacklog();
@@ -347,20 +434,6 @@ class BufferedInputTest extends SimulatedScenario {
   private void armTimers(String... keys) {
     startCluster();
     setTimers(keys);
-  }
-
-  private void startClusterWithUnacknowledgedEmits() {
-    limitBacklog(MAX_BACKLOG_BYTES);
-    startsConsumer = false;
-    startCluster();
-    fillThirdOfBacklog(index -> submitEvent("emitter" + index, "emit"));
-  }
-
-  private void fillThirdOfBacklog(IntFunction<CompletableFuture<Outcome>> inputSubmitter) {
-    for (int index = 0; readPartitionStatus().backlogBytes() < MAX_BACKLOG_BYTES / 3; index++) {
-      var _ = inputSubmitter.apply(index);
-      runFor(Duration.ofMillis(100));
-    }
   }
 
   private void setTimers(String... keys) {

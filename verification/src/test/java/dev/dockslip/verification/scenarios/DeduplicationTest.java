@@ -171,7 +171,7 @@ class DeduplicationTest extends SimulatedScenario {
   void eventFollowsAnAcceptedPredecessorOfItsKeyAcrossFailover() {
     startCluster();
     Request second =
-        new Request.SubmitEvent(0, "item", "key", "2", "1", "second".getBytes(UTF_8), 0, null);
+        new Request.SubmitEvent(0, "item", "key", "2", "1", "second".getBytes(UTF_8), 0, null, 0);
     connectToLeader()
         .exchangeRequest(
             new Request.SubmitEvent(0, "item", "other", "1", new byte[1], 0),

@@ -1,5 +1,8 @@
 package dev.dockslip.verification.scenarios;
 
+import dev.dockslip.client.Submission;
+import java.util.HashSet;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,6 +30,7 @@ class TimerTest extends SimulatedScenario {
   private static final Duration CHECK_IN_DELAY = Duration.ofSeconds(10);
 
   private final Map<String, Duration> latenessByKey = new HashMap<>();
+  private final Set<String> incompleteKeys = new HashSet<>();
 
   TimerTest() {
     eventHandler =
@@ -40,6 +44,9 @@ class TimerTest extends SimulatedScenario {
     timerHandler =
         (context, timer) -> {
           latenessByKey.put(context.key(), Duration.between(timer.dueTime(), getTrueTime()));
+          if (!timer.hasCompleteInputs()) {
+incompleteKeys.add(context.key());
+}
           context.emit(LOG, "fired");
         };
   }
@@ -196,7 +203,25 @@ class TimerTest extends SimulatedScenario {
   }
 
   @Test
-  void pauseWithoutAnElectionStartsAGracePeriod() {
+  void inputThatIsSubmittedInAnOutageAfterTheDueTimeFollowsItsTimer() {
+    startCluster();
+    processEvents(List.of("timely", "late", "timely single", "late single"), "ping");
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    runFor(CHECK_IN_DELAY.minusSeconds(1));
+    var _ = submitEvent("timely", "cancel");
+    var _ = submitSingleCancel("timely single");
+    runFor(Duration.ofSeconds(2));
+    var _ = submitEvent("late", "cancel");
+    var _ = submitSingleCancel("late single");
+
+    restartAllNodes(Duration.ofSeconds(5));
+
+    assertEmitsOfEach(List.of("late", "late single"), "fired");
+    assertEmitsOfEach(List.of("timely", "timely single"));
+  }
+
+  @Test
+  void inputThatIsSubmittedDuringAPauseOfAllNodesIsTimely() {
     startCluster();
     processEvents(List.of("resent", "silent"), "ping");
     runUntilDueTime("resent", Duration.ofSeconds(-1));
@@ -211,7 +236,7 @@ class TimerTest extends SimulatedScenario {
   }
 
   @Test
-  void pauseOfTheFollowersDoesNotShortenTheGracePeriod() {
+  void pauseOfTheFollowersDoesNotShortenTheWaitForAProducer() {
     startCluster();
     processEvents(List.of("resent", "silent"), "ping");
     runFor(Duration.ofSeconds(1));
@@ -219,20 +244,20 @@ class TimerTest extends SimulatedScenario {
     List<SimulatedNode> followers = findFollowers();
     followers.forEach(SimulatedNode::pause);
     leader.losePower();
+    CompletableFuture<Outcome> outcome = submitCancelWithoutLinks("resent");
     runFor(CHECK_IN_DELAY);
 
     followers.forEach(SimulatedNode::resume);
     waitUntil("a follower leads", () -> cluster.findLeader(0).isPresent());
-    runFor(Duration.ofMillis(2_500));
-    processEvent("resent", "cancel");
+    runFor(Duration.ofMillis(2_000));
+    restoreLinksAndAwait(outcome);
 
     assertEmits("silent", "fired");
     assertEmits("resent");
   }
 
   @Test
-  @ExpectedFailure(bugs = "K8", message = "timers that fired")
-  void inputOfAProducerThatReconnectsAfterTheGracePeriodCancelsItsTimer() {
+  void timerOfAProducerThatReconnectsAfterTheGracePeriodReportsIncompleteInputs() {
     startCluster();
     processEvent("resent", "ping");
     cluster.getNodes().forEach(SimulatedNode::losePower);
@@ -246,7 +271,7 @@ class TimerTest extends SimulatedScenario {
         .forEach(node -> cluster.getNetwork().unblockLink(CLIENT_HOST, node.getHost()));
     awaitProcessed(List.of(outcome));
 
-    assertThat(latenessByKey).as("timers that fired").isEmpty();
+    assertThat(incompleteKeys).containsExactly("resent");
   }
 
   @ParameterizedTest
@@ -307,24 +332,25 @@ class TimerTest extends SimulatedScenario {
   }
 
   @Test
-  void gracePeriodOutlastsASlowResendAndAChangeOfLeader() {
+  void secondLeaderAfterAnOutageWaitsForAProducerToo() {
     startCluster();
     processEvents(List.of("resent", "silent"), "ping");
+    CompletableFuture<Outcome> outcome = submitCancelWithoutLinks("resent");
     restartAllNodes(Duration.ofSeconds(30));
-    processEvent("other", "cancel");
 
     failOver();
     runFor(Duration.ofSeconds(2));
-    processEvent("resent", "cancel");
+    restoreLinksAndAwait(outcome);
 
     assertEmits("silent", "fired");
     assertEmits("resent");
   }
 
   @Test
-  void gracePeriodOutlastsALeaderThatHasServedNothing() {
+  void successorOfALeaderThatHasServedNothingWaitsForAProducer() {
     startCluster();
     processEvents(List.of("resent", "silent"), "ping");
+    CompletableFuture<Outcome> outcome = submitCancelWithoutLinks("resent");
     cluster.getNodes().forEach(SimulatedNode::losePower);
     runFor(Duration.ofSeconds(30));
     cluster.getNodes().forEach(SimulatedNode::start);
@@ -336,7 +362,7 @@ class TimerTest extends SimulatedScenario {
 
     failOver();
     runFor(Duration.ofSeconds(2));
-    processEvent("resent", "cancel");
+    restoreLinksAndAwait(outcome);
 
     assertEmits("silent", "fired");
     assertEmits("resent");
@@ -458,6 +484,21 @@ class TimerTest extends SimulatedScenario {
     restartAllNodes(Duration.ofSeconds(5));
 
     assertEmits("key", names);
+  }
+
+  private CompletableFuture<Outcome> submitSingleCancel(String key) {
+    return client.submitEvent(Submission.of(ITEMS, key, "cancel"), "id", Duration.ZERO);
+  }
+
+  /** Submits a timely cancellation from a client that reaches no node until the next call. */
+  private CompletableFuture<Outcome> submitCancelWithoutLinks(String key) {
+    cluster.getNodes().forEach(node -> cluster.getNetwork().blockLink(CLIENT_HOST, node.getHost()));
+    return submitEvent(key, "cancel");
+  }
+
+  private void restoreLinksAndAwait(CompletableFuture<Outcome> outcome) {
+    cluster.getNodes().forEach(node -> cluster.getNetwork().unblockLink(CLIENT_HOST, node.getHost()));
+    awaitProcessed(List.of(outcome));
   }
 
   private void runUntilDueTime(String key, Duration offset) {

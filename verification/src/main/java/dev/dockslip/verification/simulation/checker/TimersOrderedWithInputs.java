@@ -18,14 +18,16 @@ import java.util.function.Consumer;
  *   <li>An event that was submitted after a timer's due time runs after that timer, also during
  *       faults, unless a wrong clock makes the time uncertain.
  *   <li>An event that was accepted before the due time runs first.
- *   <li>So does one that a known producer submitted before it, if the cluster is healthy and no
- *       other sender's input has reached the key first.
+ *   <li>So does one that a known producer submitted before it, if the cluster is healthy, the producer is advancing, and no other sender's input has reached the key first.
  *   <li>No event of a known producer runs after a firing whose watermark exceeds its submit time.
  * </ul>
  */
 final class TimersOrderedWithInputs implements Checker {
   /** Covers the uncertainty between the replicas' clocks, which grows with network latency. */
   private static final long CLOCK_TOLERANCE_NANOS = Duration.ofMillis(200).toNanos();
+
+  /** The shortest {@code timerGracePeriod} of a run. */
+  private static final long MIN_STALL_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** An instance of a producer, or the sender of one event with an idempotency key. */
   private record Sender(String producer, long instance) {
@@ -40,7 +42,7 @@ final class TimersOrderedWithInputs implements Checker {
   @Override
   public void check(CompletedRun run, Consumer<String> violations) {
     Map<Command, SubmittedEvent> submissions = new HashMap<>();
-    run.getHistory().submissions.forEach(event -> submissions.put(event.getCommand(), event));
+    run.getHistory().submissions.forEach(event -> submissions.putIfAbsent(event.getCommand(), event));
     for (List<CommittedInvocation> keyHistory : run.getKeyHistories().values()) {
       checkKey(run, keyHistory, submissions, violations);
     }
@@ -108,7 +110,19 @@ final class TimersOrderedWithInputs implements Checker {
         || (isKnown
             && !followsOtherInput
             && submitNanos > run.getHealthySinceNanos()
-            && submitNanos + CLOCK_TOLERANCE_NANOS < dueNanos);
+            && submitNanos + CLOCK_TOLERANCE_NANOS < dueNanos
+            && !mayHaveStalled(run, event, dueNanos));
+  }
+
+  /** Returns whether {@code event} or an earlier one of its sender was long unaccepted. */
+  private static boolean mayHaveStalled(CompletedRun run, SubmittedEvent event, long dueNanos) {
+    return run.getHistory().submissions.stream()
+        .anyMatch(
+            other ->
+                Sender.fromEvent(other).equals(Sender.fromEvent(event))
+                    && other.getPosition() <= event.getPosition()
+                    && other.getAcceptedNanos() > dueNanos
+                    && event.getAcceptedNanos() - other.getSubmitNanos() >= MIN_STALL_NANOS);
   }
 
   private static boolean isFromOtherSender(

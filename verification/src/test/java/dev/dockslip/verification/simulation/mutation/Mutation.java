@@ -90,10 +90,10 @@ enum Mutation {
       Rewrite.skip("engine.invocation.StateViews$TimerView.cancel", "removeTimer"),
       "TimersExactlyOnce"),
   TIMERS_LATE(
-      Rewrite.addToResult("engine.leader.Leader.beginRound", "getTimerTime", -6_000),
+      Rewrite.addToResult("engine.leader.Leader.beginRound", "getTimeAt", -6_000),
       "TimersTimely"),
   LATER_INPUT_OVERTAKES_TIMER(
-      Rewrite.replaceResult("engine.leader.InvocationStarter.startWaitingInput", "arrivalTime", 0L),
+      Rewrite.replaceResult("engine.leader.InvocationStarter.startWaitingInput", "submitTime", 0L),
       "TimersOrderedWithInputs"),
   RECOVERY_IDS_COUNTED(
       Rewrite.replaceResult("engine.replication.RecoveryIds.createFirstTerm", "toSeconds", 0L),
