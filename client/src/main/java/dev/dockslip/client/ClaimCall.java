@@ -3,7 +3,6 @@ package dev.dockslip.client;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +16,6 @@ final class ClaimCall {
   private final Consumer<Response.Claimed> onSuccess;
   private final Consumer<DockslipException> onFailure;
   private @Nullable PartitionCall<?> call;
-  private @Nullable CompletableFuture<?> formatCheck;
 
   ClaimCall(
       Router router,
@@ -31,36 +29,12 @@ final class ClaimCall {
   }
 
   void start(Duration timeout) {
-    long startTimeNanos = router.getLoop().getNanoTime();
-    var check = router.getFormatSupport().checkFormat3(timeout);
-    formatCheck = check;
-    var unused =
-        check.whenComplete(
-            (isSupported, failure) -> {
-              if (failure == null) {
-                sendClaim(
-                    isSupported,
-                    timeout.minusNanos(router.getLoop().getNanoTime() - startTimeNanos));
-              } else if (!check.isCancelled()) {
-                onFailure.accept((DockslipException) failure);
-              }
-            });
-  }
-
-  private void sendClaim(boolean isConditional, Duration timeout) {
-    if (isConditional) {
-      claimConditionally(Request.UNKNOWN_VERSION, timeout);
-    } else {
-      call = new PartitionCall<>(router, claim, Response.Claimed.class, onSuccess, onFailure);
-      call.start(timeout);
-    }
+    claimConditionally(Request.UNKNOWN_VERSION, timeout);
   }
 
   /** Stops retrying. No callback runs afterwards. */
   void cancel() {
-    if (formatCheck != null) {
-      formatCheck.cancel(/* mayInterruptIfRunning= */ false);
-    }
+
     if (call != null) {
       call.cancel();
     }

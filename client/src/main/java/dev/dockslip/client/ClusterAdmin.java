@@ -96,8 +96,7 @@ public final class ClusterAdmin {
                   () -> result.completeExceptionally(createTimeoutException()));
               Consumer<Response> callback =
                   response -> {
-                    if (response instanceof Response.Done
-                        || response.equals(Response.CommandResult.APPLIED)) {
+                    if (response.equals(Response.CommandResult.APPLIED)) {
                       result.complete(response);
                     } else if (response instanceof Response.CommandResult refusal) {
                       knownVersion.set(refusal.version());
@@ -113,9 +112,7 @@ public final class ClusterAdmin {
                   () -> {
                     Placement placement = router.getPlacement();
                     Request request =
-                        placement.formatVersion() >= Request.ChangeMemberState.MIN_FORMAT_VERSION
-                            ? new Request.ChangeMemberState(nodeId, state, knownVersion.get())
-                            : new Request.SetMemberState(nodeId, state);
+                        new Request.ChangeMemberState(nodeId, state, knownVersion.get());
                     placement
                         .controlGroup()
                         .replicas()

@@ -30,18 +30,10 @@ final class DeletionCheck {
 
   /** Completes once every member has reported that none of its jars has {@code keyType}. */
   CompletableFuture<Void> checkKeyType(String keyType) {
-    return new ClusterAdmin(router)
-        .queryNodes(
-            new Request.GetMetadata(),
-            Response.Metadata.class,
-            router.getRequestTimeout(),
-            nodes -> checkMembers(keyType, nodes))
-        .thenCompose(
-            nodes ->
-                checkNodes(
-                    new Request.PurgeKeyType(NO_PARTITION, keyType, new byte[0]),
-                    router.getRequestTimeout(),
-                    failures -> checkAllAnswered(keyType, failures)));
+    return checkNodes(
+        new Request.PurgeKeyType(NO_PARTITION, keyType, new byte[0]),
+        router.getRequestTimeout(),
+        failures -> checkAllAnswered(keyType, failures));
   }
 
   /**
@@ -63,22 +55,6 @@ final class DeletionCheck {
                             new Request.DeleteSubscription(
                                 partition, output, subscription, UNUSED_EPOCH),
                             Response.CommandResult.class)));
-  }
-
-  /** Also covers the nodes of earlier releases, which check a request only as leaders. */
-  private Map<Integer, Response.Metadata> checkMembers(
-      String keyType, Map<Integer, Response.Metadata> nodes) {
-    checkAllAnswered(keyType, nodes)
-        .forEach(
-            (nodeId, node) -> {
-              if (node.keyTypes().contains(keyType)) {
-                throw new DockslipException(
-                    DockslipException.Reason.CONFLICT,
-                    "the application of node %d has key type '%s'; only a type that no configured jar has can be purged"
-                        .formatted(nodeId, keyType));
-              }
-            });
-    return nodes;
   }
 
   private <R> Map<Integer, R> checkAllAnswered(String keyType, Map<Integer, R> responses) {

@@ -36,24 +36,6 @@ final class FailedInputScan {
   }
 
   void start(String producer, long firstPosition, IntToLongFunction lastPositions) {
-    var unused =
-        router
-            .getFormatSupport()
-            .checkFormat3(router.getRequestTimeout())
-            .whenComplete(
-                (isSupported, failure) -> {
-                  if (failure != null) {
-                    result.completeExceptionally(failure);
-                  } else if (isSupported) {
-                    requestFirstPages(producer, firstPosition, lastPositions);
-                  } else {
-                    result.complete(null);
-                  }
-                });
-  }
-
-  private void requestFirstPages(
-      String producer, long firstPosition, IntToLongFunction lastPositions) {
     remainingPartitionCount = router.getRoutes().size();
     for (Route route : router.getRoutes()) {
       int partition = route.getPartition();

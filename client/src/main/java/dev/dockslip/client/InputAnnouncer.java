@@ -49,8 +49,7 @@ final class InputAnnouncer {
     if (nowNanos - oldestInput.getSubmitTimeNanos() >= MIN_LAG_NANOS
         && nowNanos - retryTimeNanos >= 0
         && inFlightCount == 0
-        && route.isConnected()
-        && router.getPlacement().formatVersion() >= Request.AnnounceInputs.MIN_FORMAT_VERSION) {
+        && route.isConnected()) {
       List<PendingInput> inputs = inputLister.apply(announcedPosition);
       if (!inputs.isEmpty()) {
         sendPages(inputs, 0);

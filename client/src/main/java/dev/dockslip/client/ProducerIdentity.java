@@ -9,7 +9,6 @@ import java.util.OptionalLong;
 /**
  * What a producer instance knows once it is open.
  *
- * @param sendsInstanceId whether the nodes can check the instance of each batch
  * @param resumePosition every partition has consumed its inputs up to here
  * @param partitionStates by partition, what earlier instances left; empty for an anonymous producer
  */
@@ -18,7 +17,6 @@ record ProducerIdentity(
     boolean anonymous,
     long epoch,
     long instanceId,
-    boolean sendsInstanceId,
     long resumePosition,
     Map<Integer, ProducerState> partitionStates) {
   /**
@@ -37,20 +35,9 @@ record ProducerIdentity(
     return position;
   }
 
-  ProducerIdentity withInstanceIdInBatches() {
-    return new ProducerIdentity(
-        name,
-        anonymous,
-        epoch,
-        instanceId,
-        /* sendsInstanceId= */ true,
-        resumePosition,
-        partitionStates);
-  }
-
   /** Returns {@link Request.Produce#instanceId}. */
   long getBatchInstanceId() {
-    return sendsInstanceId ? instanceId : 0;
+    return anonymous ? 0 : instanceId;
   }
 
   Request.OpenProducer createOpenRequest(int partition) {
@@ -74,10 +61,6 @@ record ProducerIdentity(
   long getSettledPosition(int partition) {
     ProducerState state = partitionStates.get(partition);
     return Math.max(resumePosition, state == null ? 0 : state.settledPosition());
-  }
-
-  boolean hasRecoveredPartition() {
-    return partitionStates.values().stream().anyMatch(state -> state.firstEpoch() != 0);
   }
 
   boolean isFirstSinceRecovery() {

@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 
 /** Establishes a producer's epoch and positions, and creates the {@link Producer}. */
 final class ProducerOpening {
@@ -23,7 +22,6 @@ final class ProducerOpening {
   private final long instanceId;
   private final Map<Integer, Response.ProducerState> partitionStates = new HashMap<>();
   private final List<PartitionCall<?>> calls = new ArrayList<>();
-  private boolean opensConditionally;
 
   ProducerOpening(Router router, ProducerSettings settings, CompletableFuture<Producer> result) {
     this.router = router;
@@ -38,53 +36,10 @@ final class ProducerOpening {
       createProducer("anonymous-" + router.getLoop().createUniqueName(), ANONYMOUS_EPOCH);
       return;
     }
-    int firstPartition = router.findPartition(name);
-    var unused =
-        router
-            .getFormatSupport()
-            .checkFormat3(router.getRequestTimeout())
-            .whenComplete(
-                (isSupported, failure) -> {
-                  if (failure != null) {
-                    result.completeExceptionally(failure);
-                  } else {
-                    opensConditionally = isSupported;
-                    openPartition(firstPartition, name, ALLOCATE_EPOCH);
-                  }
-                });
+    openPartition(router.findPartition(name), name, ALLOCATE_EPOCH);
   }
 
   private void openPartition(int partition, String name, long epoch) {
-    if (opensConditionally) {
-      openConditionally(partition, name, epoch);
-      return;
-    }
-    startCall(
-        new Request.OpenProducer(partition, name, epoch, instanceId, /* ephemeral= */ false),
-        Response.ProducerOpened.class,
-        router.getRequestTimeout(),
-        opened ->
-            handleOpened(
-                partition,
-                name,
-                new Response.ProducerState(
-                    /* isOpen= */ true,
-                    opened.epoch(),
-                    opened.lastPosition(),
-                    opened.settledPosition(),
-                    /* settledEpoch= */ 0,
-                    /* firstEpoch= */ 0,
-                    /* lastRefusedPosition= */ 0)),
-        cause -> {
-          if (cause.getReason() == DockslipException.Reason.CONFLICT) {
-            openConditionally(partition, name, epoch);
-          } else {
-            fail(cause);
-          }
-        });
-  }
-
-  private void openConditionally(int partition, String name, long epoch) {
     openConditionally(
         new Request.OpenNamedProducer(
             partition, name, epoch, /* previousEpoch= */ 0, instanceId, settings.retainsReplies()),
@@ -96,35 +51,27 @@ final class ProducerOpening {
    */
   private void openConditionally(Request.OpenNamedProducer request, Duration timeout) {
     long startTimeNanos = router.getLoop().getNanoTime();
-    startCall(
-        request,
-        Response.ProducerState.class,
-        timeout,
-        state -> {
-          if (state.isOpen()) {
-            handleOpened(request.partition(), request.producer(), state);
-          } else {
-            openConditionally(
-                new Request.OpenNamedProducer(
-                    request.partition(),
-                    request.producer(),
-                    request.epoch(),
-                    /* previousEpoch= */ state.epoch(),
-                    instanceId,
-                    settings.retainsReplies()),
-                timeout.minusNanos(router.getLoop().getNanoTime() - startTimeNanos));
-          }
-        },
-        this::fail);
-  }
-
-  private <R extends Response> void startCall(
-      Request.ToPartition request,
-      Class<R> responseType,
-      Duration timeout,
-      Consumer<R> onSuccess,
-      Consumer<DockslipException> onFailure) {
-    var call = new PartitionCall<>(router, request, responseType, onSuccess, onFailure);
+    var call =
+        new PartitionCall<>(
+            router,
+            request,
+            Response.ProducerState.class,
+            state -> {
+              if (state.isOpen()) {
+                handleOpened(request.partition(), request.producer(), state);
+              } else {
+                openConditionally(
+                    new Request.OpenNamedProducer(
+                        request.partition(),
+                        request.producer(),
+                        request.epoch(),
+                        /* previousEpoch= */ state.epoch(),
+                        instanceId,
+                        settings.retainsReplies()),
+                    timeout.minusNanos(router.getLoop().getNanoTime() - startTimeNanos));
+              }
+            },
+            this::fail);
     calls.add(call);
     call.start(timeout);
   }
@@ -149,7 +96,6 @@ final class ProducerOpening {
             settings.name() == null,
             epoch,
             instanceId,
-            /* sendsInstanceId= */ opensConditionally,
             ProducerIdentity.computeResumePosition(partitionStates),
             partitionStates);
     var buffer =

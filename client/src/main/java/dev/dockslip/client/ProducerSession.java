@@ -28,7 +28,7 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
 
   private final Router router;
   private final ProducerSettings settings;
-  private volatile ProducerIdentity identity;
+  private final ProducerIdentity identity;
   private final ProducerBuffer buffer;
   private final Map<Integer, PartitionSender> senders = new LinkedHashMap<>();
   private final ArrayDeque<Flush> flushes = new ArrayDeque<>();
@@ -210,9 +210,7 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
 
   @Override
   public void onTick(long nowNanos) {
-    if (!identity.anonymous() && !identity.sendsInstanceId() && hasEpochsOfPositions()) {
-      identity = identity.withInstanceIdInBatches();
-    }
+
     for (PartitionSender sender : senders.values()) {
       sender.checkDeadlines(nowNanos);
       if (failure != null) {
@@ -342,13 +340,7 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
   /** Returns whether storing the settled position on the name's partition alone is not enough. */
   private boolean needsAllPartitions() {
     // A partition ignores a position below its own, which may predate another one's recovery.
-    return settledPosition < identity.getHighestSettledPosition()
-        // At format 2, the next instance cannot tell that another partition's position is recent.
-        || (!hasEpochsOfPositions() && identity.hasRecoveredPartition());
-  }
-
-  private boolean hasEpochsOfPositions() {
-    return router.getPlacement().formatVersion() >= Request.OpenNamedProducer.MIN_FORMAT_VERSION;
+    return settledPosition < identity.getHighestSettledPosition();
   }
 
   /**
@@ -356,7 +348,7 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
    * resume position is at most what each recovered partition has stored.
    */
   private void broadcastSettledPosition() {
-    if (!identity.anonymous() && (hasEpochsOfPositions() || identity.hasRecoveredPartition())) {
+    if (!identity.anonymous()) {
       senders.values().forEach(PartitionSender::sendSettledPosition);
     }
   }

@@ -55,7 +55,7 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
   private final Set<String> keyTypes = ConcurrentHashMap.newKeySet();
 
   private final PlacementReports placementReports = new PlacementReports();
-  private final FormatSupport formatSupport = new FormatSupport(this);
+
   private volatile Placement placement;
   private long tickCount;
 
@@ -83,10 +83,6 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
 
   ClientLoop getLoop() {
     return loop;
-  }
-
-  FormatSupport getFormatSupport() {
-    return formatSupport;
   }
 
   Duration getRequestTimeout() {

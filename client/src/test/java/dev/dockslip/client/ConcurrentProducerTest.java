@@ -141,6 +141,9 @@ class ConcurrentProducerTest {
       if (request instanceof Request.GetNodeStatus) {
         return ScriptedCluster.createNodeStatus(placement, 1);
       }
+      if (request instanceof Request.OpenNamedProducer) {
+        return ProducerFixture.createOpenState(1, 0, 0);
+      }
       if (request instanceof Request.OpenProducer) {
         return new Response.ProducerOpened(1, 0, 0);
       }

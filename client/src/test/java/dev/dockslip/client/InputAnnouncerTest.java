@@ -18,7 +18,7 @@ class InputAnnouncerTest extends ProducerFixture {
   @Test
   @Timeout(60)
   void partitionThatIsBehindBlocksNoThreadWhileTheBufferHasRoom() throws Exception {
-    cluster.raiseFormatVersion(Request.AnnounceInputs.MIN_FORMAT_VERSION);
+
     cluster.advanceMillis(1000);
     submitLargeInputs(producer, /* count= */ 40);
     cluster.advanceMillis(250);
@@ -38,7 +38,7 @@ class InputAnnouncerTest extends ProducerFixture {
 
   @Test
   void pagesOfAnnouncementsDoNotWaitForEachOther() {
-    cluster.raiseFormatVersion(Request.AnnounceInputs.MIN_FORMAT_VERSION);
+
     cluster.advanceMillis(1000);
     Submission input = createSubmission(0, 1);
     for (int index = 0; index < 100_000; index++) {

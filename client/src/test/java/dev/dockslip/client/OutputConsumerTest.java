@@ -175,11 +175,11 @@ class OutputConsumerTest {
     grantPartition(0);
     takeFetch(0).refuse(ErrorCode.FENCED);
     cluster.advanceMillis(5000);
-    assertThat(cluster.takeRequests(Request.Claim.class)).isEmpty();
+    assertThat(cluster.takeRequests(Request.ConditionalClaim.class)).isEmpty();
 
     answerHeartbeat(/* complete= */ true, LATER_MEMBER);
     cluster.advanceMillis(800);
-    assertThat(cluster.takeRequest(Request.Claim.class).request().partition()).isZero();
+    assertThat(cluster.takeRequest(Request.ConditionalClaim.class).request().partition()).isZero();
   }
 
   @Test
@@ -188,10 +188,11 @@ class OutputConsumerTest {
     grantPartition(0);
     answerHeartbeat(/* complete= */ false);
     cluster.advanceMillis(1000);
-    assertThat(cluster.takeRequests(Request.Claim.class)).isEmpty();
+    assertThat(cluster.takeRequests(Request.ConditionalClaim.class)).isEmpty();
 
     answerHeartbeat(/* complete= */ true);
-    assertThat(cluster.takeRequest(Request.Claim.class).request().partition()).isEqualTo(1);
+    assertThat(cluster.takeRequest(Request.ConditionalClaim.class).request().partition())
+        .isEqualTo(1);
   }
 
   @Test
@@ -262,8 +263,11 @@ class OutputConsumerTest {
     answerHeartbeat(/* complete= */ true, LATER_MEMBER);
     cluster.advanceMillis(800);
     cluster
-        .takeRequest(Request.Claim.class)
-        .respond(new Response.Claimed(EPOCH, acknowledgedSequence, HISTORY_ID));
+        .takeRequest(Request.ConditionalClaim.class)
+        .respond(
+            new Response.ClaimResult(
+                /* isClaimed= */ true,
+                new Response.Claimed(EPOCH, acknowledgedSequence, HISTORY_ID)));
     runHandlerTasks();
   }
 

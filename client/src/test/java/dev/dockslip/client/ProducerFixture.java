@@ -25,17 +25,23 @@ abstract class ProducerFixture {
   final DockslipClient client = cluster.connectClient();
 
   Producer openProducer(ProducerSettings settings) {
-    return openProducer(settings, partition -> new Response.ProducerOpened(EPOCH, 0, 0));
+    return openProducer(settings, partition -> createOpenState(EPOCH, 0, 0));
   }
 
   Producer openProducer(ProducerSettings settings, IntFunction<Response> answers) {
     var opening = client.openProducerAsync(settings);
     for (long expectedEpoch : new long[] {0, EPOCH}) {
-      var open = cluster.takeRequest(Request.OpenProducer.class);
+      var open = cluster.takeRequest(Request.OpenNamedProducer.class);
       assertThat(open.request().epoch()).isEqualTo(expectedEpoch);
       open.respond(answers.apply(open.request().partition()));
     }
     return cluster.getResult(opening);
+  }
+
+  static Response.ProducerState createOpenState(
+      long epoch, long lastPosition, long settledPosition) {
+    return new Response.ProducerState(
+        /* isOpen= */ true, epoch, lastPosition, settledPosition, 0, 0, 0);
   }
 
   Submission createSubmission(int partition, int payloadBytes) {

@@ -61,7 +61,6 @@ class ProducerIdentityTest {
         /* anonymous= */ false,
         EPOCH,
         /* instanceId= */ 1,
-        /* sendsInstanceId= */ true,
         ProducerIdentity.computeResumePosition(states),
         states);
   }

@@ -161,8 +161,7 @@ class ProducerOutcomeTest extends ProducerFixture {
 
   @Test
   void neverReportsNotAppliedForAnInputOfAnEarlierInstance() {
-    Producer producer =
-        openProducer(SETTINGS, partition -> new Response.ProducerOpened(EPOCH, 30, 0));
+    Producer producer = openProducer(SETTINGS, partition -> createOpenState(EPOCH, 30, 0));
     cluster.getNode(1).kill();
     var earlier = submitInput(producer, createSubmission(0, 1).withPosition(30));
     var later = submitInput(producer, createSubmission(0, 1).withPosition(31));
@@ -174,8 +173,7 @@ class ProducerOutcomeTest extends ProducerFixture {
 
   @Test
   void failsWhenAPartitionHasLostAnAcceptedPosition() {
-    Producer producer =
-        openProducer(SETTINGS, partition -> new Response.ProducerOpened(EPOCH, 30, 30));
+    Producer producer = openProducer(SETTINGS, partition -> createOpenState(EPOCH, 30, 30));
     var outcome = submitInput(producer, 0);
     takeBatch(31L).refuse(ErrorCode.POSITION_GAP);
 

@@ -101,9 +101,7 @@ class ProducerSendingTest extends ProducerFixture {
     Producer producer =
         openProducer(
             SETTINGS,
-            partition ->
-                new Response.ProducerOpened(
-                    EPOCH, partition == 0 ? 30 : 12, partition == 0 ? 8 : 10));
+            partition -> createOpenState(EPOCH, partition == 0 ? 30 : 12, partition == 0 ? 8 : 10));
     assertThat(producer.getResumePosition()).isEqualTo(10);
 
     assertThat(getStatus(submitInput(producer, createSubmission(0, 1).withPosition(10))))
@@ -121,9 +119,7 @@ class ProducerSendingTest extends ProducerFixture {
   @Test
   void continuesItsOwnSequenceAboveEveryEarlierPosition() {
     Producer producer =
-        openProducer(
-            SETTINGS,
-            partition -> new Response.ProducerOpened(EPOCH, partition == 0 ? 30 : 12, 10));
+        openProducer(SETTINGS, partition -> createOpenState(EPOCH, partition == 0 ? 30 : 12, 10));
     var unused = submitInput(producer, 1);
 
     takeBatch(31L);

@@ -116,19 +116,6 @@ final class ScriptedCluster implements Network {
             placement.controlGroup());
   }
 
-  /** Changes the format in every node's metadata, and has the client reconnect to read it. */
-  void raiseFormatVersion(int formatVersion) {
-    placement =
-        new Placement(
-            placement.clusterId(),
-            placement.version() + 1,
-            formatVersion,
-            placement.members(),
-            placement.partitions(),
-            placement.controlGroup());
-    nodes.forEach(Node::closeConnections);
-  }
-
   /** Removes and returns the received requests of {@code type}, in arrival order. */
   <Q extends Request> List<Exchange<Q>> takeRequests(Class<Q> type) {
     loop.runDueTasks();

@@ -78,13 +78,8 @@ final class ClientConnections implements ConnectionListener {
         }
         case Request.Ping _ -> caller.respond(new Response.Done());
         case Request.GetNodeStatus _ -> caller.respond(controlPlane.getStatus());
-        case Request.SetMemberState command ->
-            controlPlane.setMemberState(command, /* knownVersion= */ null, caller::respond);
         case Request.ChangeMemberState command ->
-            controlPlane.setMemberState(
-                new Request.SetMemberState(command.nodeId(), command.state()),
-                command.placementVersion(),
-                caller::respond);
+            controlPlane.setMemberState(command, caller::respond);
         case Request.GetMetadata _ -> caller.respond(getMetadata());
         case Request.WatchPreviews watch ->
             caller.respond(

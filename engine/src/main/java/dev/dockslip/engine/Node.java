@@ -17,7 +17,6 @@ import dev.dockslip.engine.replication.Replica;
 import dev.dockslip.engine.replication.ReplicaListener;
 import dev.dockslip.engine.replication.ReplicationHost;
 import dev.dockslip.engine.replication.SerialExecutor;
-import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.transport.ConnectionListener;
@@ -62,8 +61,6 @@ public final class Node {
   private final Semaphore scanPermits = new Semaphore(MAX_SCAN_COUNT);
 
   /** Whether this process has taken part in founding the cluster. */
-  private final boolean isFounder;
-
   private boolean isClosed;
 
   /**
@@ -102,7 +99,7 @@ public final class Node {
                 environment.backgroundExecutor(),
                 environment.fatalErrorHandler()),
             new ReplicationListener());
-    isFounder = replication.getPlacement().version() == 0 && !replication.isRecovering();
+
     partitions = new LocalPartitions(nodeId, replication.getPlacement());
     controlPlane =
         new ControlPlane(
@@ -217,24 +214,11 @@ public final class Node {
         checkpointExecutor,
         leaderCount,
         scanPermits,
-        new InvocationEnvironment(
-            placement.clusterId(),
-            /* firstInvocationTime= */ 0,
-            application,
-            previews,
-            this::usesFormat2Requests),
+        new InvocationEnvironment(placement.clusterId(), application, previews),
         callScheduler,
         metrics,
         replication::sendToNode,
         clients::notifyClients);
-  }
-
-  /** A new cluster has format 2 for its first moments, but no node of that format. Thread-safe. */
-  private boolean usesFormat2Requests() {
-    Placement placement = partitions.getPlacement();
-    return placement.formatVersion() < FormatVersions.REQUEST_SUBTYPES
-        && placement.members().size() > 1
-        && !(isFounder && placement.version() == 1);
   }
 
   private final class ReplicationListener implements HostListener {

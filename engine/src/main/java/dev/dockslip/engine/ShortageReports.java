@@ -53,9 +53,7 @@ final class ShortageReports {
     localShortages = environment.shortages().get();
     if (!localShortages.isEmpty() && nowNanos - nextReportNanos >= 0) {
       nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
-      localShortages.stream()
-          .filter(shortage -> shortage.getMinFormatVersion() <= placement.formatVersion())
-          .forEach(shortage -> sendReports(placement, shortage));
+      localShortages.forEach(shortage -> sendReports(placement, shortage));
     }
   }
 

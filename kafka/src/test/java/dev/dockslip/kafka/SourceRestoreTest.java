@@ -7,7 +7,6 @@ import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
-import dev.dockslip.protocol.message.Request;
 import dev.dockslip.server.cluster.LocalCluster;
 import dev.dockslip.server.cluster.LocalNode;
 import java.io.IOException;
@@ -40,14 +39,14 @@ class SourceRestoreTest {
       throws Exception {
     try (LocalCluster cluster = KafkaFixture.configureCluster(directory).nodeCount(1).start()) {
       String otherKey;
-      try (var client = connectClient(cluster)) {
+      try (var client = DockslipClient.connect(cluster.getClientAddresses())) {
         storeFingerprint(client);
         otherKey = storePositionsOnOtherPartition(client);
       }
       restoreNode(cluster.getNodes().getFirst(), directory.resolve("original"));
       cluster.awaitReady(LocalCluster.START_TIMEOUT);
 
-      try (var client = connectClient(cluster)) {
+      try (var client = DockslipClient.connect(cluster.getClientAddresses())) {
         sendPingsWithKey(otherKey, 2);
         sendPings(fixture.broker, topic, 0, 1);
         expectOneEvent(client);
@@ -58,7 +57,7 @@ class SourceRestoreTest {
   @Test
   void idleSourceNoticesRestore(@TempDir Path directory) throws Exception {
     try (LocalCluster cluster = KafkaFixture.configureCluster(directory).nodeCount(1).start();
-        var client = connectClient(cluster);
+        var client = DockslipClient.connect(cluster.getClientAddresses());
         var source = RunningConnector.startSource(topic, client, fixture.broker.getClients())) {
       source.expectWhileRunning(
           "the events", () -> KafkaFixture.readEventCount(client, topic) == OLD_RECORD_COUNT);
@@ -83,18 +82,6 @@ class SourceRestoreTest {
     sendPings(fixture.broker, topic, 0, 1);
 
     expectOneEvent(fixture.client);
-  }
-
-  /** Waits for the cluster format with which a recovery lowers resume positions. */
-  private static DockslipClient connectClient(LocalCluster cluster) throws InterruptedException {
-    while (true) {
-      var client = DockslipClient.connect(cluster.getClientAddresses());
-      if (client.getPlacement().formatVersion() >= Request.OpenNamedProducer.MIN_FORMAT_VERSION) {
-        return client;
-      }
-      client.close();
-      Thread.sleep(100);
-    }
   }
 
   private void storeFingerprint(DockslipClient client) throws InterruptedException {

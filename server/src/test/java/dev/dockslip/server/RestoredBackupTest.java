@@ -15,10 +15,7 @@ import dev.dockslip.server.config.ServerConfiguration;
 import dev.dockslip.server.journal.JournalJson;
 import dev.dockslip.server.status.ClusterReport;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -105,18 +102,6 @@ class RestoredBackupTest {
 
       runShell("! ls -d node-?/state.corrupt-*");
       assertThat(cluster.readHistory("key")).containsExactly("kept");
-    }
-  }
-
-  @Test
-  void logOfAnUpgradedClusterHasFormat2() throws Exception {
-    try (ScriptedCluster cluster = new ScriptedCluster(directory, Map.of())) {
-      Path manifest = cluster.nodes.getNode(1).getDataDirectory().resolve("log/manifest-0");
-      Instant deadline = Instant.now().plusSeconds(120);
-      while (ByteBuffer.wrap(Files.readAllBytes(manifest)).getInt(Integer.BYTES) != 2) {
-        assertThat(Instant.now()).as("time until the log has format 2").isBefore(deadline);
-        Thread.sleep(100);
-      }
     }
   }
 

@@ -5,7 +5,6 @@ import dev.dockslip.engine.replication.GroupProgress;
 import dev.dockslip.engine.replication.Replica;
 import dev.dockslip.engine.replication.ReplicaListener;
 import dev.dockslip.engine.replication.ReplicationHost;
-import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.MalformedDataException;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.ErrorCode;
@@ -150,14 +149,9 @@ public final class ControlPlane {
     controllerId = hint.leaderId();
   }
 
-  /**
-   * Runs an operator's command, or refuses it so that the client tries again. See {@link
-   * Request.ChangeMemberState} for {@code knownVersion}, which is null for an unconditional
-   * command.
-   */
-  public void setMemberState(
-      Request.SetMemberState request, @Nullable Long knownVersion, Consumer<Response> responder) {
-    if (stateMachine == null || !stateMachine.setMemberState(request, knownVersion, responder)) {
+  /** Runs an operator's command, or refuses it so that the client tries again. */
+  public void setMemberState(Request.ChangeMemberState request, Consumer<Response> responder) {
+    if (stateMachine == null || !stateMachine.setMemberState(request, responder)) {
       responder.accept(
           new Response.Failure(
               ErrorCode.NOT_LEADER,
@@ -180,12 +174,10 @@ public final class ControlPlane {
     byte[] report = encodeMessage(getStatus());
     if (receiverId != 0) {
       unansweredReportCount = 0;
-      if (placement.formatVersion() >= FormatVersions.DISK_USAGE_REPORTS) {
-        environment
-            .diskUsage()
-            .get()
-            .ifPresent(usage -> replication.sendToNode(receiverId, encodeMessage(usage)));
-      }
+      environment
+          .diskUsage()
+          .get()
+          .ifPresent(usage -> replication.sendToNode(receiverId, encodeMessage(usage)));
       replication.sendToNode(receiverId, report);
       return;
     }

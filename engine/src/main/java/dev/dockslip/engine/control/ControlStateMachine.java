@@ -95,15 +95,13 @@ final class ControlStateMachine implements ReplicaListener {
   }
 
   /** Starts an operator's command. Returns false if this replica cannot propose now. */
-  boolean setMemberState(
-      Request.SetMemberState request, @Nullable Long knownVersion, Consumer<Response> responder) {
+  boolean setMemberState(Request.ChangeMemberState request, Consumer<Response> responder) {
     if (controller == null || commitAction != null) {
       return false;
     }
     long version = getPlacement().version();
-    if (knownVersion != null
-        && (knownVersion < controller.getCommandVersion(request.nodeId())
-            || knownVersion > version)) {
+    if (request.placementVersion() < controller.getCommandVersion(request.nodeId())
+        || request.placementVersion() > version) {
       responder.accept(new Response.CommandResult(/* applied= */ false, version));
       return true;
     }
@@ -116,8 +114,7 @@ final class ControlStateMachine implements ReplicaListener {
       return true;
     }
     controller.recordCommand(request.nodeId(), next.version());
-    Response success = knownVersion == null ? new Response.Done() : Response.CommandResult.APPLIED;
-    proposePlacement(next, () -> responder.accept(success));
+    proposePlacement(next, () -> responder.accept(Response.CommandResult.APPLIED));
     return true;
   }
 

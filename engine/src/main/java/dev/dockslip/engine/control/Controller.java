@@ -1,6 +1,5 @@
 package dev.dockslip.engine.control;
 
-import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.Placement.MemberState;
 import dev.dockslip.protocol.message.Response;
@@ -166,7 +165,7 @@ final class Controller {
     if (!draft.hasChanges()) {
       raiseFormatVersion(placement, draft, minTimeNanos);
     }
-    if (!draft.hasChanges() && placement.formatVersion() >= FormatVersions.RECOVERY_LISTS) {
+    if (!draft.hasChanges()) {
       recordRecoveries(placement, draft, minTimeNanos);
     }
     if (!draft.hasChanges()) {

@@ -35,7 +35,7 @@ final class ReceiverCapacity {
   private boolean isRepairBlocked;
   private boolean hasFoundShortage;
 
-  /** {@code diskUsages} lacks the nodes that have reported none, as at format version 2. */
+  /** {@code diskUsages} lacks the nodes that have reported none. */
   ReceiverCapacity(
       Placement placement, Set<Integer> lowDiskIds, Map<Integer, DiskUsage> diskUsages) {
     this.lowDiskIds = lowDiskIds;

@@ -9,7 +9,6 @@ import dev.dockslip.engine.limit.PartitionShortage.Restriction;
 import dev.dockslip.engine.output.Streams;
 import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.engine.processor.RequestException;
-import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.message.ErrorCode;
 import java.util.Collection;
 import java.util.Collections;
@@ -48,11 +47,7 @@ public final class PartitionQuota {
             MIN_SAMPLE_INTERVAL_BYTES, context.settings().maxBacklogBytes() / SAMPLES_PER_QUOTA);
     minFullKeyBytes =
         Math.max(2 * intervalBytes, context.settings().maxBacklogBytes() / MIN_FULL_KEY_DIVISOR);
-    samples.startSampling(
-        () ->
-            context.host().getPlacement().formatVersion() >= FormatVersions.BACKLOG_SAMPLES
-                ? intervalBytes
-                : 0);
+    samples.startSampling(intervalBytes);
   }
 
   /** Throws the refusal that new input for some key would get. */

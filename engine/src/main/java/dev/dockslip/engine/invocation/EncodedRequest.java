@@ -8,16 +8,11 @@ import java.util.Arrays;
 
 /** The request that a run passes to a call, and its bytes. */
 record EncodedRequest<Q>(Codec<Q> codec, Q value, byte[] body) {
-  /**
-   * An HTTP service reads the JSON itself, so its request need not decode to {@code value}.
-   *
-   * @param usesFormat2 whether a node of data format 2 may have to replay the request
-   */
-  static <Q> EncodedRequest<Q> encode(
-      Codec<Q> codec, Q value, ServiceEndpoint endpoint, boolean usesFormat2) {
+  /** An HTTP service reads the JSON itself, so its request need not decode to {@code value}. */
+  static <Q> EncodedRequest<Q> encode(Codec<Q> codec, Q value, ServiceEndpoint endpoint) {
     byte[] body;
     if (endpoint instanceof ServiceEndpoint.Http && codec instanceof JsonCodec<Q> json) {
-      body = usesFormat2 ? json.encodeFormat2Request(value) : json.encodeOneWay(value);
+      body = json.encodeOneWay(value);
     } else {
       body = codec.encode(value);
     }

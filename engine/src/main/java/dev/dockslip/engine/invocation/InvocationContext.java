@@ -86,10 +86,9 @@ public final class InvocationContext implements Context {
             environment.clusterId(), environment.firstInvocationTime(), keyId, invocation.id());
     // A journaled request can contain the id of an asynchronous call, so the form must not change.
     usesFormat2CallIds =
-        invocation.calls().isEmpty()
-            ? environment.usesFormat2Requests().getAsBoolean()
-            : ids.isFormat2CallId(invocation.calls().getFirst().request());
-    calls = new CallReplay(invocation, application.version(), ids, usesFormat2CallIds, guard);
+        !invocation.calls().isEmpty()
+            && ids.isFormat2CallId(invocation.calls().getFirst().request());
+    calls = new CallReplay(invocation, application.version(), ids, guard);
   }
 
   public void setStateListener(StateListener listener) {
@@ -405,8 +404,7 @@ public final class InvocationContext implements Context {
     return EncodedRequest.encode(
         service.requestCodec(),
         request,
-        requireNonNull(application.services().get(service.name())).endpoint(),
-        environment.usesFormat2Requests().getAsBoolean());
+        requireNonNull(application.services().get(service.name())).endpoint());
   }
 
   private void checkDeclared(String kind, String name, Map<String, ?> declared) {

@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -27,7 +26,7 @@ public final class BacklogSamples {
   /** Varies the intervals, which could otherwise match a periodic order of keys. */
   private final SplittableRandom random;
 
-  private LongSupplier intervalBytes = () -> 0;
+  private long intervalBytes;
   private long bytesUntilSample;
 
   BacklogSamples(Journal journal, long seed) {
@@ -35,10 +34,12 @@ public final class BacklogSamples {
     random = new SplittableRandom(seed);
   }
 
-  /** Loads the stored samples. New ones are taken while {@code intervalBytes} is positive. */
-  public void startSampling(LongSupplier intervalBytes) {
+  /**
+   * Loads the stored samples. From now on, a new one is taken about every {@code intervalBytes}.
+   */
+  public void startSampling(long intervalBytes) {
     this.intervalBytes = intervalBytes;
-    bytesUntilSample = random.nextLong(intervalBytes.getAsLong() + 1);
+    bytesUntilSample = random.nextLong(intervalBytes + 1);
     byte[] prefix = Table.BACKLOG_SAMPLE.getPrefix();
     journal.scan(
         prefix,
@@ -58,14 +59,13 @@ public final class BacklogSamples {
     if (bytesUntilSample >= 0) {
       return;
     }
-    long interval = intervalBytes.getAsLong();
-    if (interval == 0) {
+    if (intervalBytes == 0) {
       bytesUntilSample = 0;
       return;
     }
     long sampledBytes = 0;
-    for (; bytesUntilSample < 0; sampledBytes += interval) {
-      bytesUntilSample += interval / 2 + random.nextLong(interval + 1);
+    for (; bytesUntilSample < 0; sampledBytes += intervalBytes) {
+      bytesUntilSample += intervalBytes / 2 + random.nextLong(intervalBytes + 1);
     }
     byte[] rowKey = rowKeySupplier.get();
     int index = samplesByRowKey.getOrDefault(ByteBuffer.wrap(rowKey), List.of()).size();

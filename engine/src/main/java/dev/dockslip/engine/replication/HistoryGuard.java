@@ -1,6 +1,5 @@
 package dev.dockslip.engine.replication;
 
-import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.raft.HardState;
 import dev.dockslip.raft.Terms;
@@ -31,7 +30,7 @@ final class HistoryGuard {
   Placement reconcilePlacement(Placement current, Placement offered) {
     Placement next =
         PlacementMerger.mergePlacements(
-            current, offered, group -> addLoggedRecovery(group, current, offered));
+            current, offered, group -> addLoggedRecovery(group, offered));
     for (Placement.Partition group : current.listGroups(nodeId)) {
       // The merge has kept the control group's state.
       Placement.Partition assignment = next.findPartitionById(group.id());
@@ -39,8 +38,7 @@ final class HistoryGuard {
           && logStore.getLog(group.id()).getLastIndex() > 0
           && (hasMissedRecovery(group, assignment)
               || (!assignment.replicas().contains(nodeId)
-                  && !PlacementMerger.isSuccessor(
-                      addLoggedRecovery(group, current, next), assignment)))) {
+                  && !PlacementMerger.isSuccessor(addLoggedRecovery(group, next), assignment)))) {
         throw new IllegalStateException(
             "partition %d was recovered without node %d and continues on nodes %s, which may lack events that node %d holds; its data is unchanged. Give it an empty data directory to discard them, or see 'Two histories' in docs/cluster.md"
                 .formatted(group.id(), nodeId, assignment.replicas(), nodeId));
@@ -50,10 +48,8 @@ final class HistoryGuard {
   }
 
   /** Returns {@code group} with a recovery that its local log has, and that no placement lists. */
-  private Placement.Partition addLoggedRecovery(
-      Placement.Partition group, Placement current, Placement other) {
-    if (current.formatVersion() < FormatVersions.RECOVERY_LISTS
-        || !group.replicas().contains(nodeId)) {
+  private Placement.Partition addLoggedRecovery(Placement.Partition group, Placement other) {
+    if (!group.replicas().contains(nodeId)) {
       return group;
     }
     int recoveryId = getLoggedRecoveryId(group.id());

@@ -10,7 +10,6 @@ import dev.dockslip.engine.replication.PeerMessage.PlacementUpdate;
 import dev.dockslip.engine.replication.PeerMessage.Pong;
 import dev.dockslip.engine.replication.PeerMessage.Progress;
 import dev.dockslip.engine.replication.PeerMessage.Raft;
-import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.transport.Connection;
 import dev.dockslip.raft.Message;
 import java.util.LinkedHashMap;
@@ -232,10 +231,7 @@ final class InboundLink implements PeerConnections.Handler {
   }
 
   private void handleProgress(DiskPosition position) {
-    if (!host.isReplicationPeer(peerId)
-        && host.placement.formatVersion() < FormatVersions.RECOVERY_LISTS) {
-      return;
-    }
+
     peerPosition = position;
     // A new boot is saved before any response to its recovery requests, which wait for the fsync.
     // Otherwise a crash here could restore evidence of a rollback that the peer has recovered from.

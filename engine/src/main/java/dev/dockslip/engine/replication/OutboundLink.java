@@ -331,8 +331,7 @@ final class OutboundLink implements PeerConnections.Handler {
     ticksSincePing = 0;
     isResponseDue = true;
     long roundTripNanos = host.getPeerDelay(peerId).getMeasuredRoundTripNanos();
-    if (roundTripNanos > Timeouts.BASE_ROUND_TRIP
-        && host.placement.formatVersion() >= PeerMessage.RoundTrip.MIN_FORMAT_VERSION) {
+    if (roundTripNanos > Timeouts.BASE_ROUND_TRIP) {
       sendWithNextFrame(new PeerMessage.RoundTrip(roundTripNanos));
     }
     send(new Ping(host.loop.getNanoTime(), host.placement.version()));

@@ -89,16 +89,10 @@ sealed interface PeerMessage {
   record Application(byte[] payload) implements PeerMessage {}
 
   /** An {@link Application} message that a third node forwards, because the direct link is down. */
-  record Relayed(int senderId, int receiverId, byte[] payload) implements PeerMessage {
-    /** The first cluster format whose nodes decode this message. */
-    static final int MIN_FORMAT_VERSION = 3;
-  }
+  record Relayed(int senderId, int receiverId, byte[] payload) implements PeerMessage {}
 
   /** Precedes a ping if the sender's pings take long, so that the receiver extends its leases. */
-  record RoundTrip(long nanos) implements PeerMessage {
-    /** The first cluster format whose nodes decode this message. */
-    static final int MIN_FORMAT_VERSION = 3;
-  }
+  record RoundTrip(long nanos) implements PeerMessage {}
 
   /** Carries the sender's monotonic time. */
   record Ping(long timestamp, long placementVersion) implements PeerMessage {}

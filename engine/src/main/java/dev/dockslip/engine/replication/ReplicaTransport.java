@@ -58,9 +58,7 @@ final class ReplicaTransport implements RaftTransport {
 
   @Override
   public boolean requestLeaseExtension() {
-    // A leader that gets no RoundTrip could take this replica for a near one, and hand over to it.
-    return host.placement.formatVersion() >= PeerMessage.RoundTrip.MIN_FORMAT_VERSION
-        && host.extendedLeaseMarker.requestExtension();
+    return host.extendedLeaseMarker.requestExtension();
   }
 
   /** Returns whether {@code acceptance} only answers a heartbeat, and repeats the previous one. */

@@ -1,7 +1,6 @@
 package dev.dockslip.engine.replication;
 
 import dev.dockslip.engine.limit.MemoryBudgets;
-import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.transport.Connection;
 import dev.dockslip.protocol.transport.ConnectionListener;
@@ -309,9 +308,7 @@ public final class ReplicationHost {
 
   /** Takes the connected members in turn, since some may not reach the receiver either. */
   private @Nullable OutboundLink selectRelay() {
-    if (host.placement.formatVersion() < PeerMessage.Relayed.MIN_FORMAT_VERSION) {
-      return null;
-    }
+
     List<OutboundLink> links =
         host.outboundLinks.entrySet().stream()
             .filter(entry -> entry.getValue().isEstablished() && !host.isRemoved(entry.getKey()))
@@ -320,15 +317,8 @@ public final class ReplicationHost {
     return links.isEmpty() ? null : links.get((int) (tickCount / RELAY_TURN_TICKS % links.size()));
   }
 
-  /** The earlier releases cannot join the cluster any more, so they need not open the log. */
-  private void raiseLogFormatIfPossible() {
-    if (host.placement.formatVersion() >= FormatVersions.LOG_FORMAT_2) {
-      host.logStore.raiseFormatVersion();
-    }
-  }
-
   private void openReplicas() {
-    raiseLogFormatIfPossible();
+
     if (host.placement.version() > 0) {
       listener.onPlacementChanged(host.placement);
     }
@@ -339,7 +329,7 @@ public final class ReplicationHost {
 
   private void applyPlacement(Placement previous) {
     if (host.placement.formatVersion() > previous.formatVersion()) {
-      raiseLogFormatIfPossible();
+
       // On every link, the new version precedes the first message in its format.
       host.outboundLinks.values().forEach(OutboundLink::sendPlacement);
     }

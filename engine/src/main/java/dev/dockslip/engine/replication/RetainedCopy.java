@@ -1,6 +1,5 @@
 package dev.dockslip.engine.replication;
 
-import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.raft.EntryId;
 import dev.dockslip.raft.HardState;
@@ -24,8 +23,6 @@ import org.slf4j.LoggerFactory;
  *
  * <p>If all replicas have lost their data, a trusted copy adds its former members to the group as
  * leaving replicas. The first election of the restore, and an ordinary move, do the rest.
- *
- * <p>A node of format 2 answers queries only once a move has added this node to the group again.
  */
 final class RetainedCopy {
   private static final Logger LOGGER = LoggerFactory.getLogger(RetainedCopy.class);
@@ -141,12 +138,8 @@ final class RetainedCopy {
       return "a copy from before a move is kept, because nodes %s were recovered without it and may lack its events; to choose one history, see 'Two histories' in docs/cluster.md"
           .formatted(replicaIds);
     }
-    return "a copy from before a move is kept until one of nodes %s is intact%s; if all have lost their data, start them with empty directories"
-            .formatted(
-                replicaIds,
-                host.placement.formatVersion() < FormatVersions.RECOVERY_LISTS
-                    ? " and upgraded"
-                    : "")
+    return "a copy from before a move is kept until one of nodes %s is intact; if all have lost their data, start them with empty directories"
+            .formatted(replicaIds)
         + (host.metadata.getHardState(groupId).recovering()
             ? ", and run 'dockslip trust-data-directory' on this node"
             : "");

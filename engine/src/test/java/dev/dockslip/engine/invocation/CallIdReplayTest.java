@@ -28,7 +28,7 @@ class CallIdReplayTest {
   private static final byte[] BODY = {1};
   private static final Service<byte[], byte[]> SERVICE =
       new Service<>("service", Codec.bytes(), Codec.bytes());
-  private static final InvocationEnvironment.PreviewSink NO_WATCHERS =
+  static final InvocationEnvironment.PreviewSink NO_WATCHERS =
       new InvocationEnvironment.PreviewSink() {
         @Override
         public boolean isWatched(String output) {
@@ -85,22 +85,6 @@ class CallIdReplayTest {
         new InvocationContext(environment, KEY, invocation, createKeyData()).runHandler(null);
 
     assertThat(result).isInstanceOf(RunResult.Succeeded.class);
-  }
-
-  @Test
-  void newCallHasAnIdOfFormat2WhileSuchANodeMayReplayIt() {
-    Application application =
-        createApplication((context, event) -> context.call("call", SERVICE, event));
-    InvocationEnvironment environment =
-        new InvocationEnvironment(CLUSTER_ID, 1, application, NO_WATCHERS, () -> true);
-
-    RunResult result =
-        new InvocationContext(environment, KEY, createInvocation(), createKeyData())
-            .runHandler(null);
-
-    UUID expectedId =
-        new StableIds(CLUSTER_ID, 1, KEY, 1).deriveId(StableIds.Purpose.CALL, "call", 0);
-    assertThat(result).asString().contains(expectedId.toString());
   }
 
   private static Application createApplication(KeyedHandler<byte[]> handler) {

@@ -27,7 +27,6 @@ abstract class ClusterScenario {
   final List<TestNode> nodes = new ArrayList<>();
   final SplittableRandom random = new SplittableRandom(1);
   Placement placement;
-  int formatVersion = FormatVersions.MIN;
 
   /** Creates stopped nodes with empty disks. Every node replicates every partition. */
   void createCluster(int nodeCount, int partitionCount) {
@@ -40,7 +39,7 @@ abstract class ClusterScenario {
         new Placement(
             uniform.clusterId(),
             uniform.version(),
-            formatVersion,
+            FormatVersions.MIN,
             members,
             uniform.partitions(),
             uniform.controlGroup());

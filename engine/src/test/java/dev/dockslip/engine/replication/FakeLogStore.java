@@ -88,9 +88,6 @@ final class FakeLogStore implements LogStore {
   }
 
   @Override
-  public void raiseFormatVersion() {}
-
-  @Override
   public void markIntact() {
     write(contents -> contents.condition = Condition.INTACT);
   }

@@ -2,7 +2,6 @@ package dev.dockslip.engine.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.testsupport.ExpectedFailure;
 import java.util.HashSet;
 import java.util.List;
@@ -14,9 +13,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Peer links that lose nothing, but have a low bandwidth or a high latency. */
 final class SlowLinkTest extends ClusterScenario {
-  SlowLinkTest() {
-    formatVersion = FormatVersions.MAX;
-  }
 
   @Test
   void largeEntryCommitsWithoutElectionAtLowBandwidth() {
@@ -34,10 +30,8 @@ final class SlowLinkTest extends ClusterScenario {
     assertThat(leader.getCommandIds()).containsExactly(1, 0);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {FormatVersions.MIN, FormatVersions.MAX})
-  void someLeaderHoldsLeaseDespiteHighLatencyOfPreferredLeader(int clusterFormatVersion) {
-    formatVersion = clusterFormatVersion;
+  @Test
+  void someLeaderHoldsLeaseDespiteHighLatencyOfPreferredLeader() {
     startCluster(3, 1);
     commitCommand(1, 10);
     for (int step = 0; step < 30; step++) {

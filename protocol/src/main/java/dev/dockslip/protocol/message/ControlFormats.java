@@ -15,13 +15,6 @@ final class ControlFormats {
               (request, writer) -> {},
               reader -> new Request.GetNodeStatus()),
           new MessageFormat<>(
-              65,
-              Request.SetMemberState.class,
-              (request, writer) -> writer.writeVarint(request.nodeId()).writeEnum(request.state()),
-              reader ->
-                  new Request.SetMemberState(
-                      reader.readVarintAsInt(), reader.readEnum(Placement.MemberState.values()))),
-          new MessageFormat<>(
               66,
               Request.EnableCalls.class,
               (request, writer) -> writer.writeVarint(request.partition()),

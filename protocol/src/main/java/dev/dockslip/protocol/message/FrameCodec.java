@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Changing the fields of a released message requires a new tag or version.
  */
 public final class FrameCodec {
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
   private static final int TAG_COUNT = 256;
   private static final int DEFAULT_CAPACITY = 64;
 

@@ -2,6 +2,7 @@ package dev.dockslip.protocol.message;
 
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.MalformedDataException;
 import dev.dockslip.protocol.Placement;
 import java.util.List;
@@ -109,10 +110,8 @@ public final class PlacementFormat {
     return reader.readList(ByteReader::readVarintAsInt);
   }
 
-  /** Format 1 becomes 2 when it is opened, because that upgrade restarts all nodes together. */
   private static int readFormatVersion(ByteReader reader) {
-    int formatVersion = reader.readVarintAsInt();
-    return formatVersion == 1 ? 2 : formatVersion;
+    return Math.max(reader.readVarintAsInt(), FormatVersions.MIN);
   }
 
   private static void writeRecovery(Placement.Recovery recovery, ByteWriter writer) {

@@ -27,7 +27,6 @@ final class ProduceFormat {
   /** Bounds the objects that one frame decodes into. Clients and outboxes send far fewer. */
   private static final int MAX_INPUT_COUNT = 1 << 17;
 
-  /** Format 2 has only this flag, as a boolean. */
   private static final int ALLOWS_REFUSED_INPUTS = 1;
 
   private static final int HAS_INSTANCE_ID = 2;

@@ -29,31 +29,18 @@ public sealed interface Request extends Message {
   record WatchPreviews(String output, String key, boolean enabled) implements Request {}
 
   /** Answered at once by {@link Response.NodeStatus}. */
-  record GetNodeStatus() implements Request {
-    /**
-     * Ends the message of {@code FORBIDDEN}, since a client of any role needs to know the format.
-     */
-    public static final String FORMAT_3_SUFFIX = "; the node supports format 3";
-  }
+  record GetNodeStatus() implements Request {}
 
   /**
    * Drains, reactivates or removes a node. The leader of the control group answers with {@link
-   * Response.Done}, and any other node with {@code NOT_LEADER}.
-   */
-  record SetMemberState(int nodeId, Placement.MemberState state) implements Request {}
-
-  /**
-   * Replaces {@link SetMemberState} from cluster format 3 on, so that a delayed attempt cannot undo
-   * a later command. Answered by {@link Response.CommandResult}, with the placement's version.
+   * Response.CommandResult}, which has the placement's version, and any other node with {@code
+   * NOT_LEADER}.
    *
    * @param placementVersion the request is refused if another command may have set the node's state
    *     after this version
    */
   record ChangeMemberState(int nodeId, Placement.MemberState state, long placementVersion)
-      implements Request {
-    /** The first cluster format whose nodes decode this request. */
-    public static final int MIN_FORMAT_VERSION = 3;
-  }
+      implements Request {}
 
   /** A request that the leader of one partition answers. */
   sealed interface ToPartition extends Request {
@@ -104,10 +91,7 @@ public sealed interface Request extends Message {
       long previousEpoch,
       long instanceId,
       boolean retainsReplies)
-      implements ToPartition {
-    /** The first cluster format whose nodes decode this request. */
-    public static final int MIN_FORMAT_VERSION = 3;
-  }
+      implements ToPartition {}
 
   /**
    * Names inputs that wait in a producer's buffer, in position order. For the order with timers,
@@ -116,8 +100,6 @@ public sealed interface Request extends Message {
    */
   record AnnounceInputs(int partition, String producer, long epoch, List<AnnouncedInput> inputs)
       implements ToPartition {
-    /** The first cluster format whose nodes decode this request. */
-    public static final int MIN_FORMAT_VERSION = 3;
 
     public static final int MAX_INPUT_COUNT = 4096;
   }

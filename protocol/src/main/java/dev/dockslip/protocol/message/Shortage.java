@@ -6,13 +6,8 @@ public enum Shortage {
   DISK_SPACE,
   /** The index of the stored rows has reached {@code limits.row-index}. */
   ROW_INDEX_MEMORY,
-  /** Most of the space below {@code limits.min-free-disk} is used too. Since format 3. */
+  /** Most of the space below {@code limits.min-free-disk} is used too. */
   DISK_RESERVE,
-  /** The index has reached twice {@code limits.row-index}. Since format 3. */
-  ROW_INDEX_RESERVE;
-
-  /** Returns the first {@code Placement.formatVersion} at which all nodes can decode this value. */
-  public int getMinFormatVersion() {
-    return this == DISK_SPACE || this == ROW_INDEX_MEMORY ? 2 : 3;
-  }
+  /** The index has reached twice {@code limits.row-index}. */
+  ROW_INDEX_RESERVE
 }

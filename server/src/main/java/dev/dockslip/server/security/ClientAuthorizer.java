@@ -60,8 +60,7 @@ final class ClientAuthorizer implements ConnectionListener {
           entry(Request.StopCall.class, Role.ADMIN),
           entry(Request.ResolveCall.class, Role.ADMIN),
           entry(Request.EnableCalls.class, Role.ADMIN),
-          entry(Request.ChangeMemberState.class, Role.ADMIN),
-          entry(Request.SetMemberState.class, Role.ADMIN));
+          entry(Request.ChangeMemberState.class, Role.ADMIN));
 
   private final TokenTable tokens;
   private final ConnectionListener node;
@@ -127,9 +126,7 @@ final class ClientAuthorizer implements ConnectionListener {
       node.onFrame(connection, frame);
     } else if (connection.isWritable()) {
       String message = token.describeMissingRole(header.type().getSimpleName(), role);
-      if (header.type() == Request.GetNodeStatus.class) {
-        message += Request.GetNodeStatus.FORMAT_3_SUFFIX;
-      }
+
       sendFailure(connection, header.requestId(), ErrorCode.FORBIDDEN, message);
     } else {
       connection.close();

@@ -70,11 +70,6 @@ final class DirectoryIdentity {
         || manifest.fingerprint() == computeChangeTimeFingerprint();
   }
 
-  /** Returns whether a release without links has last opened the log of {@code manifest}. */
-  boolean isFromFirstRelease(Manifest manifest) throws IOException {
-    return manifest.generation() > 0 && listLinks().isEmpty();
-  }
-
   /** Records, without a sync, that the manifest of {@code generation} is durable. */
   void recordProgress(long openedGeneration, long generation) {
     disk.setLinkTime(LINK_PREFIX + openedGeneration, encodeGeneration(generation));

@@ -72,14 +72,7 @@ final class LogRecovery {
     identity.createFile();
     Manifest manifest =
         new Manifest(
-            Manifest.FIRST_VERSION,
-            0,
-            identity.computeFingerprint(),
-            disk.createNonce(),
-            0,
-            0,
-            condition,
-            List.of());
+            0, identity.computeFingerprint(), disk.createNonce(), 0, 0, condition, List.of());
     manifestStore.write(manifest);
     return manifest;
   }
@@ -106,11 +99,7 @@ final class LogRecovery {
     head.file.handle().sync();
     identity.createFile();
     boolean isCopy = !identity.matchesManifest(manifest);
-    // The upgrade from the first release cannot be rolled back.
-    int version =
-        !isCopy && identity.isFromFirstRelease(manifest)
-            ? Manifest.FORMAT_VERSION
-            : manifest.version();
+
     identity.prepareLink(isCopy);
     if (condition == Condition.INTACT && isCopy) {
       LOGGER.warn("The write-ahead log in {} is a copy", disk);
@@ -118,7 +107,6 @@ final class LogRecovery {
     }
     Manifest newManifest =
         new Manifest(
-            version,
             manifest.generation() + 1,
             identity.computeFingerprint(),
             disk.createNonce(),

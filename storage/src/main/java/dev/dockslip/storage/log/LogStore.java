@@ -43,9 +43,6 @@ public interface LogStore extends AutoCloseable {
   /** Records that the caller has written whatever the condition required. */
   void markIntact();
 
-  /** Makes earlier releases refuse the store, from its next durable write on. */
-  void raiseFormatVersion();
-
   /** Sets the listener, before the first write. */
   void setListener(Listener listener);
 

@@ -117,10 +117,6 @@ final class LogWriter {
     addedCount++;
   }
 
-  void raiseFormatVersion() {
-    manifest = manifest.withNewestVersion();
-  }
-
   void flush() {
     flushedCount = addedCount;
     startNextWrite();

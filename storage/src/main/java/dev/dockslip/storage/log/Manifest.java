@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * The first three fields are the same in every format version. Their own checksum tells an unknown
  * version from a damaged one.
  *
- * @param version {@link #FIRST_VERSION} or {@link #FORMAT_VERSION}
  * @param generation grows with each manifest
  * @param fingerprint the identity of the directory's files, which a copy does not share
  * @param nonce the nonce of every batch from {@code sealedAddress} on
@@ -29,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  * @param segments in address order; each ends where the next starts
  */
 record Manifest(
-    int version,
     long generation,
     long fingerprint,
     long nonce,
@@ -37,14 +35,13 @@ record Manifest(
     long position,
     Condition condition,
     List<SegmentReference> segments) {
-  /** The version that all releases open. */
-  static final int FIRST_VERSION = 1;
+  private static final int FIRST_VERSION = 1;
 
   /**
-   * The newest version of the manifest, batch and record layouts. They equal those of version 1. It
-   * locks out the first release, which would mark today's fingerprint as that of a copy.
+   * The version that is written. The manifest, batch and record layouts equal those of version 1.
+   * It locks out the releases before format 4, which cannot read the entries.
    */
-  static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   private static final int MAGIC = 0x44_57_41_4c; // "DWAL"
   private static final int VERSION_OFFSET = 4;
@@ -63,19 +60,7 @@ record Manifest(
   Manifest createSuccessor(
       long sealedAddress, long position, Condition condition, List<SegmentReference> segments) {
     return new Manifest(
-        version, generation + 1, fingerprint, nonce, sealedAddress, position, condition, segments);
-  }
-
-  Manifest withNewestVersion() {
-    return new Manifest(
-        FORMAT_VERSION,
-        generation,
-        fingerprint,
-        nonce,
-        sealedAddress,
-        position,
-        condition,
-        segments);
+        generation + 1, fingerprint, nonce, sealedAddress, position, condition, segments);
   }
 
   int getEncodedBytes() {
@@ -84,7 +69,7 @@ record Manifest(
 
   /** Writes this manifest at the start of {@code buffer}. */
   void encode(ByteBuffer buffer) {
-    buffer.putInt(MAGIC).putInt(version);
+    buffer.putInt(MAGIC).putInt(FORMAT_VERSION);
     buffer.putInt(Blocks.computeChecksum(buffer, 0, PREAMBLE_CHECKSUM_OFFSET));
     buffer.putInt(getEncodedBytes()).putLong(generation).putLong(fingerprint).putLong(nonce);
     buffer.putLong(sealedAddress).putLong(position).put((byte) CONDITIONS.indexOf(condition));
@@ -119,7 +104,6 @@ record Manifest(
       return null;
     }
     return new Manifest(
-        version,
         buffer.getLong(),
         buffer.getLong(),
         buffer.getLong(),

@@ -155,11 +155,6 @@ public final class WriteAheadLog implements LogStore {
   }
 
   @Override
-  public void raiseFormatVersion() {
-    writer.raiseFormatVersion();
-  }
-
-  @Override
   public void setListener(Listener listener) {
     scheduler.setFailureHandler(listener::onFailure);
     reclaimer.setListener(listener);

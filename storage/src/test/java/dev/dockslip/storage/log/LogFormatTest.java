@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 final class LogFormatTest {
   private static final Manifest MANIFEST =
       new Manifest(
-          Manifest.FORMAT_VERSION,
           9,
           -1,
           77,

@@ -80,18 +80,10 @@ final class WriteAheadLogFileTest implements LogStore.Listener {
     throw new AssertionError(cause);
   }
 
-  /** The first release opens version 1, and marks a log with today's fingerprint as a copy. */
+  /** The releases before format 4 open the versions up to 2. */
   @Test
-  void raisedVersionLocksOutTheFirstReleaseAndSurvivesAReopening() throws Exception {
-    assertThat(readManifestVersion()).isOne();
-
-    store.raiseFormatVersion();
-    store.getLog(0).append(createEntry(2, 100));
-    flushAndWait();
-    store.close();
-
-    assertThat(openLog()).isEqualTo(Condition.INTACT);
-    assertThat(readManifestVersion()).isEqualTo(2);
+  void openingLocksOutEarlierReleases() throws Exception {
+    assertThat(readManifestVersion()).isEqualTo(3);
   }
 
   @ParameterizedTest
@@ -264,7 +256,6 @@ final class WriteAheadLogFileTest implements LogStore.Listener {
       Manifest manifest = requireNonNull(manifestStore.load());
       manifestStore.write(
           new Manifest(
-              Manifest.FIRST_VERSION,
               manifest.generation(),
               new DirectoryIdentity(wrapper).computeFingerprint(),
               manifest.nonce(),
@@ -466,12 +457,12 @@ final class WriteAheadLogFileTest implements LogStore.Listener {
     store.close();
     Path manifest = directory.resolve("manifest-0");
     byte[] original = Files.readAllBytes(manifest);
-    ByteBuffer newer = ByteBuffer.wrap(original.clone()).putInt(4, 3);
+    ByteBuffer newer = ByteBuffer.wrap(original.clone()).putInt(4, 4);
     Files.write(manifest, newer.putInt(8, Blocks.computeChecksum(newer, 0, 8)).array());
 
     assertThatThrownBy(this::openLog)
         .isInstanceOf(IOException.class)
-        .hasMessageContainingAll("manifest-0", "format version 3", "versions up to 2");
+        .hasMessageContainingAll("manifest-0", "format version 4", "versions up to 3");
 
     assertThat(manifest).hasBinaryContent(newer.array());
     Files.write(manifest, original);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.api.TerminalException;
 import dev.dockslip.engine.replay.KeyReplay;
 import dev.dockslip.engine.replay.ReplayResult;
-import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
@@ -83,23 +82,6 @@ class AsyncCallIdTest extends RecoveryScenario {
   void idThatARequestContainsIsNotReusedAfterARestore() {
     redriveBeforeAndAfterRestore();
 
-    assertThat(services.getCallIds()).as("distinct call ids").hasSize(3);
-  }
-
-  @Test
-  @ExpectedFailure(bugs = "UPGRADE-F18", message = "distinct call ids")
-  void idOfADeadLetterOfFormat2IsNotReusedAfterARestore() {
-    passesCallId = false;
-    startCluster(() -> restartWithFormat(FormatVersions.MIN, cluster.getNodes()));
-    restartAllNodes(Duration.ofSeconds(1));
-    processEvent("key", "book");
-    restartWithFormat(FormatVersions.MAX, cluster.getNodes());
-    runFor(Duration.ofSeconds(30));
-    assertThat(cluster.findNewestPlacement().formatVersion()).isEqualTo(FormatVersions.MAX);
-
-    runRedrivesAroundRestore(/* changesState= */ true);
-
-    assertThat(services.getRequests()).hasSize(3).endsWith("count 2", "count 1");
     assertThat(services.getCallIds()).as("distinct call ids").hasSize(3);
   }
 

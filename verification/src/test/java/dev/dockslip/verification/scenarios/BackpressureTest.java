@@ -20,8 +20,6 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** At a quota, external input is refused, and everything that frees space continues. */
 class BackpressureTest extends SimulatedScenario {
@@ -29,15 +27,12 @@ class BackpressureTest extends SimulatedScenario {
   private static final Request SINGLE_EVENT =
       new Request.SubmitEvent(0, "item", "refused", "id", new byte[1], 0);
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void laggingSubscriptionRefusesInputByNameAndLosesNoEmit(boolean hasNewestFormat) {
+  @Test
+  void laggingSubscriptionRefusesInputByNameAndLosesNoEmit() {
     limitBacklog(QUOTA_BYTES);
     startsConsumer = false;
     startCluster();
-    if (hasNewestFormat) {
-      waitUntilNewestFormat();
-    }
+
     List<String> events = createNames("x".repeat(1_000), 70);
     awaitProcessed(events.stream().map(event -> submitEvent("key", event)).toList());
 

@@ -9,7 +9,6 @@ import dev.dockslip.api.KeyType;
 import dev.dockslip.client.ClusterAdmin;
 import dev.dockslip.client.Submission;
 import dev.dockslip.protocol.ByteWriter;
-import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.Placement.MemberState;
 import dev.dockslip.protocol.message.ErrorCode;
@@ -438,13 +437,7 @@ class ClusterOperationsTest extends SimulatedScenario {
     application.addKeyType(PARCELS, SimulatedScenario::countAndEmit);
     eventHandler = (context, key) -> context.send(PARCELS, key, "message");
     startCluster();
-    waitUntil(
-        "all nodes use the newest format",
-        () ->
-            cluster.getNodes().stream()
-                .allMatch(
-                    node ->
-                        node.findPlacement().orElseThrow().formatVersion() == FormatVersions.MAX));
+
     waitUntil(
         "nodes 1 and 2 lead",
         () ->

@@ -7,7 +7,6 @@ import dev.dockslip.client.Cursor;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.ManualConsumer;
 import dev.dockslip.client.OutputConsumer;
-import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
@@ -42,36 +41,7 @@ class ConsumerClaimTest extends SimulatedScenario {
   void delayedClaimDoesNotFenceALaterOne() {
     startsConsumer = false;
     startCluster();
-    waitUntil(
-        "the format is raised", () -> client.getPlacement().formatVersion() == FormatVersions.MAX);
 
-    assertDelayedClaimFencesNobody();
-  }
-
-  @Test
-  void delayedClaimDoesNotFenceALaterOneBeforeTheFormatIsRaised() {
-    startsConsumer = false;
-    startClusterWithUnfinishedUpgrade();
-
-    assertDelayedClaimFencesNobody();
-  }
-
-  @Test
-  void claimWaitsUntilANodeHasReportedItsFormat() {
-    startsConsumer = false;
-    startClusterWithUnfinishedUpgrade();
-    cluster.getNodes().forEach(node -> cluster.getNetwork().blockLink(node.getHost(), CLIENT_HOST));
-
-    var _ = client.getManualConsumer(LOG, "reports").claimPartition(0);
-    runFor(Duration.ofSeconds(10));
-
-    var firstClaim = new Request.ConditionalClaim(0, LOG.name(), "reports", /* expectedEpoch= */ 0);
-    assertThat(
-            connectToLeader().exchangeRequest(firstClaim, Response.ClaimResult.class).isClaimed())
-        .isTrue();
-  }
-
-  private void assertDelayedClaimFencesNobody() {
     DockslipClient delayedClient = connectClient(new SimulatedClient(cluster, "delayed"));
     runFor(Duration.ofSeconds(1));
     cluster.getNetwork().blockLink("delayed", findLeader().getHost());

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.protocol.ByteWriter;
-import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.raft.Terms;
 import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
@@ -30,7 +29,7 @@ class LateCopyTest extends RecoveryScenario {
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, true"})
   void newerCopyStaysIntact(boolean isTrusted, boolean exceedsRetention) {
-    startClusterAndCopy(FormatVersions.MAX);
+    startClusterAndCopy();
     recoverFromNode3(olderCopies);
     if (exceedsRetention) {
       exceedLogRetention();
@@ -40,17 +39,8 @@ class LateCopyTest extends RecoveryScenario {
   }
 
   @Test
-  void newerCopyStaysIntactAtThePreviousFormat() {
-    startClusterAndCopy(FormatVersions.MIN);
-    recoverFromNode3(olderCopies);
-    exceedLogRetention();
-
-    assertNewerCopyStaysIntact(/* isTrusted= */ false);
-  }
-
-  @Test
   void newerCopyStaysIntactIfTheLeaderJoinedAfterTwoRecoveries() {
-    startClusterAndCopy(FormatVersions.MAX);
+    startClusterAndCopy();
     recoverTwiceAndElectNode2(olderCopies);
 
     assertNewerCopyStaysIntact(/* isTrusted= */ false);
@@ -58,7 +48,7 @@ class LateCopyTest extends RecoveryScenario {
 
   @Test
   void newerCopyStaysIntactIfTheLeaderLostItsLogAfterTwoRecoveries() {
-    startClusterAndCopy(FormatVersions.MAX);
+    startClusterAndCopy();
     recoverTwiceAndElectNode2(olderCopies);
     deleteLogAndElectNode2();
 
@@ -69,7 +59,7 @@ class LateCopyTest extends RecoveryScenario {
   @Test
   @ExpectedFailure(bugs = "MIRROR-F2", message = "events in the copy")
   void newerCopyStaysIntactIfTheLeaderLacksTheRecoveryPoint() {
-    startClusterAndCopy(FormatVersions.MIN);
+    startClusterAndCopy();
     recoverFromNode3(olderCopies);
     exceedLogRetention();
     long term = getNode(3).getLeadingTerm(0);
@@ -115,7 +105,7 @@ class LateCopyTest extends RecoveryScenario {
     "true, false, false", "true, false, true", "true, true, false", "true, true, true"
   })
   void olderOrEqualCopyRejoins(boolean isEqual, boolean isTrusted, boolean exceedsRetention) {
-    startClusterAndCopy(FormatVersions.MAX);
+    startClusterAndCopy();
     recoverFromNode3(newerCopies);
     if (exceedsRetention) {
       exceedLogRetention();
@@ -126,7 +116,7 @@ class LateCopyTest extends RecoveryScenario {
 
   @Test
   void equalCopyRejoinsIfTheLeaderJoinedAfterTwoRecoveries() {
-    startClusterAndCopy(FormatVersions.MAX);
+    startClusterAndCopy();
     recoverTwiceAndElectNode2(newerCopies);
 
     assertCopyRejoins(newerCopies, /* isTrusted= */ false);
@@ -134,7 +124,7 @@ class LateCopyTest extends RecoveryScenario {
 
   @Test
   void equalCopyRejoinsIfTheLeaderLostItsLogAfterTwoRecoveries() {
-    startClusterAndCopy(FormatVersions.MAX);
+    startClusterAndCopy();
     recoverTwiceAndElectNode2(newerCopies);
     deleteLogAndElectNode2();
 
@@ -144,7 +134,7 @@ class LateCopyTest extends RecoveryScenario {
   @Test
   @ExpectedFailure(bugs = "ELECT-F3", message = "node 1 has joined")
   void copyRejoinsIfItsNewerEntriesHoldNoEvent() {
-    startClusterAndCopy(FormatVersions.MAX);
+    startClusterAndCopy();
     assertThat(readCountWithNewClient()).isEqualTo(2);
     transferLeadershipTo(findLeader().getId() % 3 + 1);
     List<NodeStorage> copiesAfterTransfer = copyStorages(NodeStorage::copyFiles);
@@ -158,9 +148,9 @@ class LateCopyTest extends RecoveryScenario {
     assertThat(getNode(1).isRunning()).as("node 1 has joined").isTrue();
   }
 
-  private void startClusterAndCopy(int formatVersion) {
+  private void startClusterAndCopy() {
     startsConsumer = false;
-    startCluster(() -> restartWithFormat(formatVersion, cluster.getNodes()));
+    startCluster();
     processAndWait("first");
     olderCopies = copyStorages(NodeStorage::copyFiles);
     processAndWait("second");

@@ -16,8 +16,6 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A repeated input is answered with its current outcome. */
 class RepeatedInputTest extends SimulatedScenario {
@@ -151,7 +149,7 @@ class RepeatedInputTest extends SimulatedScenario {
   void expiryOfOldRepliesKeepsRecentOnes() {
     eventHandler = (context, event) -> context.reply(Codec.utf8(), event);
     startCluster();
-    waitUntilNewestFormat();
+
     ProducerSettings settings = ProducerSettings.named("source").withRetainedReplies();
     Producer source = openProducer(settings);
 
@@ -195,15 +193,12 @@ class RepeatedInputTest extends SimulatedScenario {
     assertThat(positions).as("positions after the retention").isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void repeatsAreAnsweredAtTheBacklogQuota(boolean hasNewestFormat) {
+  @Test
+  void repeatsAreAnsweredAtTheBacklogQuota() {
     startsConsumer = false;
     limitBacklog(100_000);
     startCluster();
-    if (hasNewestFormat) {
-      waitUntilNewestFormat();
-    }
+
     submitSingleEvent();
     submitFirstPosition();
     processEvent("large", createRandomText(200_000));

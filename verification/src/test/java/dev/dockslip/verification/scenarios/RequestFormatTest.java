@@ -10,25 +10,19 @@ import dev.dockslip.api.Service;
 import dev.dockslip.api.ValueState;
 import dev.dockslip.engine.replay.KeyReplay;
 import dev.dockslip.engine.replay.ReplayResult;
-import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.testsupport.ExpectedFailure;
-import dev.dockslip.verification.simulation.kernel.NodeStorage;
-import dev.dockslip.verification.simulation.kernel.SimulatedNode;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Format 3 writes more of a sealed type's value than the nodes of format 2 can replay. */
+/** A request has the subtype of a sealed type's value, which the journals of format 2 lack. */
 class RequestFormatTest extends SimulatedScenario {
   sealed interface Payment {}
 
@@ -48,80 +42,14 @@ class RequestFormatTest extends SimulatedScenario {
   private static final String OLD_FORM = "{\"payload\":{\"token\":\"a\"}}";
   private static final String NEW_FORM = "{\"payload\":{\"@type\":\"Card\",\"token\":\"a\"}}";
 
-  private boolean keepsFormat2;
-  private int upgradedNodeId;
-
-  RequestFormatTest() {
-    eventHandler = (context, event) -> context.emit(LOG, context.call("hold", HOLDS, wrap(event)));
-  }
-
-  @Override
-  void configureNodes() {
-    if (keepsFormat2) {
-      for (SimulatedNode node : cluster.getNodes()) {
-        node.kill();
-        node.setMaxFormatVersion(
-            node.getId() == upgradedNodeId ? FormatVersions.MAX : FormatVersions.MIN);
-        node.start();
-      }
-    }
-  }
-
   @Test
-  void requestKeepsItsOldFormUntilTheFormatIsRaised() {
-    services.responder = _ -> RecordingServices.UNAVAILABLE;
-    startAtFormat2();
-    var _ = submitEvent("old", "a");
-    waitUntil("the call is sent", () -> !services.getAttempts().isEmpty());
+  void requestHasTheSubtypeOfASealedValue() {
+    eventHandler = (context, event) -> context.call("hold", HOLDS, wrap(event));
+    startCluster();
 
-    raiseFormat();
-    services.responder = _ -> RecordingServices.answerWithIndex(services.getAttempts().getFirst());
-    processEvent("new", "a");
+    processEvent("key", "a");
 
-    assertEmits("old", "answer 0");
-    assertThat(services.getRequests()).as("requests").containsExactly(OLD_FORM, NEW_FORM);
-  }
-
-  @Test
-  void foundersUseTheNewFormAtOnceAndReplayItAtFormat2() {
-    services.responder = _ -> RecordingServices.UNAVAILABLE;
-    startWithoutRaisingTheFormat();
-    var _ = submitEvent("key", "a");
-    waitUntil("the call is sent", () -> !services.getAttempts().isEmpty());
-
-    restartAllNodes(Duration.ofSeconds(1));
-    services.responder = _ -> RecordingServices.answerWithIndex(services.getAttempts().getFirst());
-
-    assertEmits("key", "answer 0");
     assertThat(services.getRequests()).containsExactly(NEW_FORM);
-  }
-
-  @Test
-  @ExpectedFailure(bugs = "DELTA-F4", message = "[requests]")
-  void founderBesideFoundersOfFormat2UsesTheOldForm() {
-    upgradedNodeId = 1;
-    startWithoutRaisingTheFormat();
-    runFor(Duration.ofSeconds(10));
-    assertThat(findLeader().getId()).isEqualTo(upgradedNodeId);
-
-    processEvent("key", "a");
-
-    assertThat(services.getRequests()).as("requests").containsExactly(OLD_FORM);
-  }
-
-  @Test
-  void nodeWithAnEmptyDiskIsNoFounder() {
-    startAtFormat2();
-    runFor(Duration.ofSeconds(10));
-    SimulatedNode node = cluster.findLeader(0).orElseThrow();
-    node.replaceStorage(NodeStorage.createEmpty(simulator));
-    node.start();
-    runFor(Duration.ofSeconds(30));
-    assertThat(cluster.findLeader(0)).contains(node);
-
-    processEvent("key", "a");
-
-    assertThat(services.getRequests()).as("requests").containsExactly(OLD_FORM);
   }
 
   @Test
@@ -235,89 +163,6 @@ class RequestFormatTest extends SimulatedScenario {
     context.state(new MapState<>("entries", Codec.utf8())).put("entry", json);
   }
 
-  /** Format 1 read a HashSet, in which "p" precedes "a", and "q" has the bucket of "a". */
-  @ParameterizedTest
-  @CsvSource({"true, p, p q a", "true, q, q a p", "false, p, p q a"})
-  void setStoredWithinAnInvocationKeepsTheOrderOfItsJournal(
-      boolean isLinked, String firstRequest, String expected) {
-    replaySetCalls(firstRequest, isLinked ? LinkedHashSet::new : HashSet::new);
-
-    assertThat(readKey("key").error()).isEmpty();
-    assertThat(services.getRequests()).containsExactly(expected.split(" "));
-    assertEmits("key", "1 write, 1 entry, no earlier timer");
-  }
-
-  @Test
-  void callThatMatchesNeitherOrderOfASetPausesTheKey() {
-    replaySetCalls("a", LinkedHashSet::new);
-
-    assertThat(readKey("key").error()).contains("its request differs");
-    assertThat(readKey("key").values()).isEmpty();
-    assertThat(services.getRequests()).containsExactly("a");
-  }
-
-  private void replaySetCalls(
-      String journaledRequest, Function<List<String>, Set<String>> setFactory) {
-    openCallAndRaiseFormat(journaledRequest, "event");
-    eventHandler =
-        (context, _) -> {
-          var count = context.state(ValueState.of("count", Integer.class));
-          var entries = context.state(MapState.of("entries", Integer.class));
-          var names = context.state(ValueState.of("names", Names.class));
-          count.set(count.orElse(0) + 1);
-          entries.put("count", entries.get("count").orElse(0) + 1);
-          context.emit(
-              LOG,
-              "%d write, %d entry, %s earlier timer"
-                  .formatted(
-                      count.orElse(0),
-                      entries.get("count").orElse(0),
-                      context.timers().getDueTime("timer").isPresent() ? "an" : "no"));
-          context.timers().set("timer", Duration.ofDays(1));
-          names.set(new Names(setFactory.apply(List.of("q", "a", "p"))));
-          names.get().orElseThrow().all().forEach(name -> context.call("hold", PAYMENTS, name));
-        };
-    services.responder = RecordingServices::answerWithIndex;
-
-    waitUntil(
-        "the invocation ends", () -> readKey("key").paused() || !readKey("key").values().isEmpty());
-  }
-
-  @Test
-  void invocationOfFormat2KeepsTheLastValueOfARepeatedProperty() {
-    String event = "{\"token\":\"a\",\"token\":\"b\"}";
-    openCallAndRaiseFormat("b", event);
-    eventHandler =
-        (context, json) -> {
-          String token = Codec.json(Card.class).decode(Codec.utf8().encode(json)).token();
-          context.call("hold", PAYMENTS, token);
-          context.emit(LOG, token);
-        };
-    services.responder = RecordingServices::answerWithIndex;
-
-    assertEmits("key", "b");
-    var _ = submitEvent("new", event);
-    assertThat(waitUntilPaused("new").toString()).contains("repeats a property", "token");
-  }
-
-  private void openCallAndRaiseFormat(String request, String event) {
-    eventHandler = (context, _) -> context.call("hold", PAYMENTS, request);
-    services.responder = _ -> RecordingServices.UNAVAILABLE;
-    startAtFormat2();
-    var _ = submitEvent("key", event);
-    waitUntil("the call is sent", () -> !services.getAttempts().isEmpty());
-    raiseFormat();
-  }
-
-  private void raiseFormat() {
-    cluster.getNodes().forEach(node -> node.setMaxFormatVersion(FormatVersions.MAX));
-    restartAllNodes(Duration.ofSeconds(1));
-    pollUntil(
-        "the format is raised",
-        () -> cluster.findNewestPlacement().formatVersion() > FormatVersions.MIN);
-    runFor(Duration.ofSeconds(1));
-  }
-
   private ReplayResult replayEffect(String effect, Object value) {
     eventHandler =
         (context, _) -> {
@@ -343,16 +188,5 @@ class RequestFormatTest extends SimulatedScenario {
 
   private static Object wrap(String token) {
     return new Envelope<>(new Card(token));
-  }
-
-  private void startWithoutRaisingTheFormat() {
-    keepsFormat2 = true;
-    startCluster();
-    assertThat(cluster.findNewestPlacement().formatVersion()).isEqualTo(FormatVersions.MIN);
-  }
-
-  private void startAtFormat2() {
-    startWithoutRaisingTheFormat();
-    restartAllNodes(Duration.ofSeconds(1));
   }
 }

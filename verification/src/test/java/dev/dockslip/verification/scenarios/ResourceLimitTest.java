@@ -94,7 +94,7 @@ class ResourceLimitTest extends SimulatedScenario {
           }
         };
     startCluster();
-    pollUntil("the format is raised", () -> cluster.findNewestPlacement().formatVersion() >= 3);
+
     processEvent("sender", "start");
     runFor(Duration.ofSeconds(2));
 
@@ -307,7 +307,7 @@ class ResourceLimitTest extends SimulatedScenario {
           }
         };
     startCluster();
-    waitUntilNewestFormat();
+
     Producer noisyProducer = submitLargeEvents("noisy");
     assertThat(readPartitionStatus().backlogBytes()).isBetween(48L << 10, 56L << 10);
     return noisyProducer;

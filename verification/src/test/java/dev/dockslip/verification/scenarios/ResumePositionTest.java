@@ -8,7 +8,6 @@ import dev.dockslip.client.Outcome;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
-import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Input;
 import dev.dockslip.protocol.message.Request;
@@ -30,7 +29,7 @@ class ResumePositionTest extends SimulatedScenario {
   private static final int EVENT_COUNT = 100;
 
   private int replicaCount = 3;
-  private int maxFormatVersion = FormatVersions.MAX;
+
   private Producer source;
 
   @Test
@@ -104,16 +103,6 @@ class ResumePositionTest extends SimulatedScenario {
   @Test
   void instanceOfAnEarlierClusterCannotStoreItsPosition() {
     startSource();
-
-    assertSourceIsFencedByANewFounding();
-  }
-
-  @Test
-  void instanceFromBeforeTheUpgradeCannotStoreItsPositionInALaterCluster() {
-    maxFormatVersion = FormatVersions.MIN;
-    startSource();
-    cluster.getNodes().forEach(node -> node.setMaxFormatVersion(FormatVersions.MAX));
-    restartAllNodes(Duration.ofSeconds(1));
 
     assertSourceIsFencedByANewFounding();
   }
@@ -248,8 +237,7 @@ class ResumePositionTest extends SimulatedScenario {
   }
 
   @Test
-  void restoreAtFormat2RewindsTheResumePosition() {
-    maxFormatVersion = FormatVersions.MIN;
+  void positionAdvancesAfterARestoreHasRewoundIt() {
     startSourceOnSeparateNodes();
     List<NodeStorage> copies = submitAroundBackup();
     awaitResult(source.closeAsync());
@@ -277,18 +265,8 @@ class ResumePositionTest extends SimulatedScenario {
   void refusedPositionIsNotAcceptedWhenItIsResubmitted() {
     limitBacklog(400_000);
     startCluster();
-    waitUntilFormatIsRaised();
 
     assertRefusedPositionIsNotAccepted();
-  }
-
-  @Test
-  void refusedPositionIsNotAcceptedBeforeTheFormatIsRaised() {
-    limitBacklog(400_000);
-    startClusterWithUnfinishedUpgrade();
-
-    assertRefusedPositionIsNotAccepted();
-    assertThat(cluster.findNewestPlacement().formatVersion()).isEqualTo(2);
   }
 
   private void assertRefusedPositionIsNotAccepted() {
@@ -311,7 +289,7 @@ class ResumePositionTest extends SimulatedScenario {
   @Test
   void delayedOpeningDoesNotFenceALaterInstance() {
     startCluster();
-    waitUntilFormatIsRaised();
+
     SimulatedClient process = new SimulatedClient(cluster, "failed");
     DockslipClient failedClient = connectClient(process);
     runFor(Duration.ofSeconds(1));
@@ -331,7 +309,7 @@ class ResumePositionTest extends SimulatedScenario {
     partitionCount = 4;
     startsConsumer = false;
     startCluster();
-    waitUntilFormatIsRaised();
+
     source = openProducer(SOURCE);
   }
 
@@ -356,19 +334,6 @@ class ResumePositionTest extends SimulatedScenario {
         defaults.workerSettings(),
         defaults.maxDiskLatencyMillis(),
         defaults.snapshotChunkBytes());
-  }
-
-  @Override
-  void configureNodes() {
-    if (maxFormatVersion != FormatVersions.MAX) {
-      restartWithFormat(maxFormatVersion, cluster.getNodes());
-    }
-  }
-
-  private void waitUntilFormatIsRaised() {
-    waitUntil(
-        "the client has the newest format",
-        () -> client.getPlacement().formatVersion() == maxFormatVersion);
   }
 
   private List<NodeStorage> submitAroundBackup() {

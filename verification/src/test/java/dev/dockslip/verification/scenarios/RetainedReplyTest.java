@@ -36,7 +36,7 @@ class RetainedReplyTest extends SimulatedScenario {
     String reply = "x".repeat(replyLength);
     eventHandler = (context, event) -> context.reply(event.equals("large") ? reply : event);
     startCluster();
-    waitUntilNewestFormat();
+
     client =
         connectClient(
             new SimulatedClient(cluster, "http"),

@@ -22,7 +22,6 @@ import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
 import dev.dockslip.engine.NodeSettings;
-import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
@@ -113,20 +112,6 @@ abstract class SimulatedScenario {
 
   /** Runs before the nodes have exchanged a message. */
   void configureNodes() {}
-
-  /** Starts two upgraded nodes, whose cluster keeps format 2 because the third is down. */
-  void startClusterWithUnfinishedUpgrade() {
-    startCluster(() -> restartWithFormat(FormatVersions.MIN, cluster.getNodes()));
-    restartWithFormat(FormatVersions.MAX, cluster.getNodes().subList(0, 2));
-    runFor(Duration.ofSeconds(10));
-    assertThat(cluster.findNewestPlacement().formatVersion()).isEqualTo(FormatVersions.MIN);
-  }
-
-  void restartWithFormat(int maxFormatVersion, List<SimulatedNode> startedNodes) {
-    cluster.getNodes().forEach(SimulatedNode::kill);
-    startedNodes.forEach(node -> node.setMaxFormatVersion(maxFormatVersion));
-    startedNodes.forEach(SimulatedNode::start);
-  }
 
   void startCluster() {
     startCluster(this::configureNodes);
@@ -273,11 +258,6 @@ abstract class SimulatedScenario {
   void waitUntilReady() {
     waitUntil(
         "all nodes are ready", () -> cluster.getNodes().stream().allMatch(SimulatedNode::isReady));
-  }
-
-  void waitUntilNewestFormat() {
-    waitUntil(
-        "the format is raised", () -> client.getPlacement().formatVersion() == FormatVersions.MAX);
   }
 
   <T> T awaitResult(CompletableFuture<T> future) {

@@ -3,7 +3,6 @@ package dev.dockslip.verification.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.client.ProducerSettings;
-import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.Placement.MemberState;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.testsupport.ExpectedFailure;
@@ -396,14 +395,6 @@ class StaleCopyTest extends RecoveryScenario {
   void equalCopiesOfACurrentAndAFormerReplicaServe() {
     joiningNodeCount = 2;
     startCluster();
-
-    assertEqualCopiesServe();
-  }
-
-  @Test
-  void formerReplicaKeepsItsCopyAtFormat2() {
-    joiningNodeCount = 2;
-    startCluster(() -> restartWithFormat(FormatVersions.MIN, cluster.getNodes()));
 
     assertEqualCopiesServe();
   }

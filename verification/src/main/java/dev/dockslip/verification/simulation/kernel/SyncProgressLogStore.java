@@ -26,11 +26,6 @@ record SyncProgressLogStore(LogStore delegate, LongSupplier extraSyncCount) impl
   }
 
   @Override
-  public void raiseFormatVersion() {
-    delegate.raiseFormatVersion();
-  }
-
-  @Override
   public void setListener(Listener listener) {
     delegate.setListener(listener);
   }
