@@ -65,9 +65,9 @@ class FrameCodecTest {
 
   @Test
   void namesAnUnknownVersionOrTag() {
-    assertThatThrownBy(() -> FrameCodec.decode(new byte[] {3, 1, 1}))
-        .hasMessage("frame has protocol version 3; expected 2");
-    assertThatThrownBy(() -> FrameCodec.decode(new byte[] {2, 0, 1}))
+    assertThatThrownBy(() -> FrameCodec.decode(new byte[] {4, 1, 1}))
+        .hasMessage("frame has protocol version 4; expected 3");
+    assertThatThrownBy(() -> FrameCodec.decode(new byte[] {3, 0, 1}))
         .hasMessage("unknown message tag 0");
   }
 
@@ -77,7 +77,7 @@ class FrameCodecTest {
     MalformedDataException cause =
         (MalformedDataException) catchThrowable(() -> FrameCodec.decode(request));
     String message =
-        "the client has protocol version 1, but the node requires 2; upgrade the client";
+        "the client has protocol version 1, but the node requires 3; upgrade the client";
     assertThat(HexFormat.of().formatHex(FrameCodec.encodeRefusal(request, cause)))
         .isEqualTo("018100" + "054e" + HexFormat.of().formatHex(message.getBytes(UTF_8)) + "0000");
   }
@@ -89,7 +89,7 @@ class FrameCodecTest {
     byte[] bytes = FrameCodec.encode(new Frame(7, new Request.Produce(3, "p", 2, 5, 4, inputs)));
 
     assertThat(HexFormat.of().formatHex(bytes))
-        .isEqualTo("020507" + "030170020504050002" + "01000161016b010900" + "0200016c0000");
+        .isEqualTo("030507" + "030170020504050002" + "01000161016b010900" + "0200016c0000");
   }
 
   @Test
