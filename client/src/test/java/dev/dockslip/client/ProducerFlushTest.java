@@ -44,9 +44,12 @@ class ProducerFlushTest extends ProducerFixture {
 
     cluster.getResult(advance);
     var close = producer.closeAsync();
-    var lossCheck = takeBatch();
-    assertThat(lossCheck.request().previousPosition()).isEqualTo(Long.MAX_VALUE);
-    lossCheck.respond(ALL_PROCESSED);
+    var closingBatches = takeBatches();
+    assertThat(closingBatches)
+        .as("the loss check, and each partition's settled position")
+        .extracting(update -> update.request().previousPosition())
+        .containsExactly(Long.MAX_VALUE, 0L, 0L);
+    closingBatches.get(0).respond(ALL_PROCESSED);
     cluster.getResult(close);
   }
 }

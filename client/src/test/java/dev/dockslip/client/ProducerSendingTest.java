@@ -184,11 +184,11 @@ class ProducerSendingTest extends ProducerFixture {
     var updates = takeBatches();
     assertThat(updates)
         .extracting(update -> update.request().previousPosition())
-        .containsExactly(1L, 0L);
+        .containsExactly(1L, 0L, 0L, 0L);
     var lossCheck = updates.get(0);
     lossCheck.respond(ALL_PROCESSED);
     assertThat(close).isNotDone();
-    var report = updates.get(1);
+    var report = updates.get(3);
     assertThat(report.request().settledPosition()).isEqualTo(1);
     report.respond(ALL_PROCESSED);
     assertThat(close).isCompleted();
