@@ -11,8 +11,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * An operator's commands and reports. Thread-safe.
@@ -32,9 +34,36 @@ public final class Admin {
   static final Duration STOP_POLL_INTERVAL = Duration.ofMillis(200);
 
   private final Router router;
+  private final Supplier<CommandCondition> conditions;
 
   Admin(Router router) {
+    this(router, () -> new CommandCondition(CommandCondition.Mode.READ_AND_APPLY));
+  }
+
+  private Admin(Router router, Supplier<CommandCondition> conditions) {
     this.router = router;
+    this.conditions = conditions;
+  }
+
+  /**
+   * Returns the state of the targets of {@code command}, for {@link #withCondition}, and changes
+   * nothing. A gateway so passes the protection against delayed attempts on to its own callers.
+   *
+   * @param command starts one pause, retry, skip, redrive, discard, purge or deletion
+   */
+  public CompletableFuture<byte[]> readCondition(Function<Admin, CompletableFuture<?>> command) {
+    CommandCondition condition = new CommandCondition(CommandCondition.Mode.READ_ONLY);
+    return command.apply(new Admin(router, () -> condition)).thenApply(read -> condition.encode());
+  }
+
+  /**
+   * Returns an instance for the command of {@link #readCondition}. A bulk deletion then spares what
+   * has arrived since. Any other command fails with {@code OUTDATED_CONDITION} if a further command
+   * has changed its target. Repeating it has no further effect.
+   */
+  public Admin withCondition(byte[] condition) {
+    CommandCondition decoded = CommandCondition.decode(condition);
+    return new Admin(router, () -> decoded);
   }
 
   /** Stops {@code key} from starting invocations. Its inputs are still accepted. */
@@ -201,10 +230,12 @@ public final class Admin {
    */
   public CompletableFuture<Void> deleteSubscription(String output, String subscription) {
     Limits.checkKey("subscription name", subscription);
+    CommandCondition condition = conditions.get();
     IntFunction<CompletableFuture<Void>> deletion =
         partition ->
             ConditionalCommand.start(
                 router,
+                condition,
                 (commandId, version) ->
                     new Request.DeleteSubscription(partition, output, subscription, version));
     return findPartitionsWithOutput(output)
@@ -227,13 +258,16 @@ public final class Admin {
    */
   public CompletableFuture<Long> purgeInbox(String keyType, String key) {
     List<Integer> partitions = List.of(router.findPartition(key));
+    CommandCondition condition = conditions.get();
     return router
         .getLoop()
-        .<Long>startOperation(commandId -> commandId.complete(router.getLoop().createCommandId()))
+        .<Long>startOperation(
+            commandId -> commandId.complete(condition.getCommandId(router.getLoop())))
         .thenCompose(
             commandId ->
                 PagedPurge.start(
                     router,
+                    condition,
                     partitions,
                     (partition, pageToken) ->
                         new Request.PurgeInbox(partition, keyType, key, commandId, pageToken)));
@@ -248,6 +282,7 @@ public final class Admin {
   public CompletableFuture<Long> discardDeadLetters(String keyType, String errorText) {
     return PagedPurge.start(
         router,
+        conditions.get(),
         listPartitions(),
         (partition, pageToken) ->
             new Request.DiscardDeadLetters(partition, keyType, errorText, pageToken));
@@ -263,6 +298,7 @@ public final class Admin {
             partitions ->
                 PagedPurge.start(
                     router,
+                    conditions.get(),
                     partitions,
                     (partition, pageToken) ->
                         new Request.DiscardEmits(partition, output, pageToken)));
@@ -282,6 +318,7 @@ public final class Admin {
             accepted ->
                 PagedPurge.start(
                     router,
+                    conditions.get(),
                     listPartitions(),
                     (partition, pageToken) ->
                         new Request.PurgeKeyType(partition, keyType, pageToken)));
@@ -310,6 +347,7 @@ public final class Admin {
     int partition = router.findPartition(key);
     return ConditionalCommand.start(
         router,
+        conditions.get(),
         (commandId, version) ->
             new Request.ControlKey(
                 partition, keyType, key, action, invocationId, commandId, version));

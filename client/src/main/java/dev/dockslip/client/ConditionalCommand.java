@@ -1,5 +1,7 @@
 package dev.dockslip.client;
 
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response.CommandResult;
 import java.time.Duration;
@@ -19,28 +21,47 @@ final class ConditionalCommand {
 
   private final Router router;
   private final RequestFactory factory;
+  private final CommandCondition condition;
   private final CompletableFuture<Void> result;
   private final long commandId;
   private final long startTimeNanos;
 
   private ConditionalCommand(
-      Router router, RequestFactory factory, CompletableFuture<Void> result) {
+      Router router,
+      CommandCondition condition,
+      RequestFactory factory,
+      CompletableFuture<Void> result) {
     this.router = router;
+    this.condition = condition;
     this.factory = factory;
     this.result = result;
-    commandId = router.getLoop().createCommandId();
+    commandId = condition.getCommandId(router.getLoop());
     startTimeNanos = router.getLoop().getNanoTime();
   }
 
   /** Runs a command within one request timeout. Thread-safe. */
-  static CompletableFuture<Void> start(Router router, RequestFactory factory) {
-    Requests.checkEncodable(factory.createRequest(/* commandId= */ 1, Request.UNKNOWN_VERSION));
+  static CompletableFuture<Void> start(
+      Router router, CommandCondition condition, RequestFactory factory) {
+    Request.ToPartition request =
+        factory.createRequest(/* commandId= */ 1, Request.UNKNOWN_VERSION);
+    Requests.checkEncodable(request);
+    if (condition.getMode() != CommandCondition.Mode.APPLY_ONLY) {
+      return start(router, condition, factory, Request.UNKNOWN_VERSION);
+    }
+    byte[] state = condition.getState(request.partition());
+    return state.length == 0
+        ? CompletableFuture.completedFuture(null)
+        : start(router, condition, factory, new ByteReader(state).readLong());
+  }
+
+  private static CompletableFuture<Void> start(
+      Router router, CommandCondition condition, RequestFactory factory, long expectedVersion) {
     return router
         .getLoop()
         .startOperation(
             result ->
-                new ConditionalCommand(router, factory, result)
-                    .sendRequest(Request.UNKNOWN_VERSION, router.getRequestTimeout()));
+                new ConditionalCommand(router, condition, factory, result)
+                    .sendRequest(expectedVersion, router.getRequestTimeout()));
   }
 
   private void sendRequest(long expectedVersion, Duration timeout) {
@@ -67,7 +88,14 @@ final class ConditionalCommand {
     }
 
     private void handleResponse(CommandResult response) {
-      if (response.applied()) {
+      if (condition.getMode() == CommandCondition.Mode.READ_ONLY) {
+        condition.putState(
+            request.partition(),
+            response.applied()
+                ? CommandCondition.NO_TARGET
+                : new ByteWriter().writeLong(response.version()).toByteArray());
+        result.complete(null);
+      } else if (response.applied()) {
         result.complete(null);
       } else if (expectedVersion != Request.UNKNOWN_VERSION && call.hasUnansweredAttempt()) {
         result.completeExceptionally(
@@ -79,6 +107,8 @@ final class ConditionalCommand {
                         request.partition(),
                         PartitionCall.UNANSWERED_ATTEMPT_SUFFIX),
                 /* hasUnansweredAttempt= */ true));
+      } else if (condition.getMode() == CommandCondition.Mode.APPLY_ONLY) {
+        result.completeExceptionally(CommandCondition.createOutdatedException(request.partition()));
       } else if (!result.isDone()) {
         long elapsedNanos = router.getLoop().getNanoTime() - startTimeNanos;
         sendRequest(response.version(), router.getRequestTimeout().minusNanos(elapsedNanos));

@@ -25,6 +25,8 @@ public final class DockslipException extends RuntimeException {
     INVALID_REQUEST,
     /** The key, call, position or cursor is not in the state that the request requires. */
     CONFLICT,
+    /** A command's target has changed since {@link Admin#readCondition}. */
+    OUTDATED_CONDITION,
     /** The event that a single event must follow has not been accepted. */
     PREDECESSOR_MISSING,
     /** The token is unknown, or lacks the role that the request requires. */

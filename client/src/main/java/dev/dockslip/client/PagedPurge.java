@@ -1,16 +1,11 @@
 package dev.dockslip.client;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 
 /** Runs a {@link Request.Purge} to its end, with one request per partition in flight. */
 final class PagedPurge {
@@ -34,25 +29,39 @@ final class PagedPurge {
    * partitions} has accepted the first request.
    */
   static CompletableFuture<Long> start(
-      Router router, List<Integer> partitions, RequestFactory factory) {
+      Router router, CommandCondition condition, List<Integer> partitions, RequestFactory factory) {
     PagedPurge purge = new PagedPurge(router, factory);
-    Map<Integer, CompletableFuture<Response.Purged>> firstPages = new LinkedHashMap<>();
-    partitions.forEach(
-        partition -> firstPages.put(partition, purge.sendRequest(partition, FIRST_PAGE_TOKEN)));
+    return switch (condition.getMode()) {
+      case READ_ONLY -> purge.readBounds(partitions, condition).thenApply(read -> 0L);
+      case APPLY_ONLY -> purge.deletePages(partitions, condition);
+      case READ_AND_APPLY ->
+          purge
+              .readBounds(partitions, condition)
+              .thenCompose(read -> purge.deletePages(partitions, condition));
+    };
+  }
 
-    return awaitAll(firstPages.values().stream())
-        .thenCompose(
-            accepted ->
-                awaitAll(
-                    partitions.stream()
-                        .map(
-                            partition -> {
-                              CompletableFuture<Void> completion = new CompletableFuture<>();
-                              purge.handlePage(
-                                  partition, requireNonNull(firstPages.get(partition)), completion);
-                              return completion;
-                            })))
-        .thenApply(finished -> purge.deletedCount.get());
+  private CompletableFuture<Void> readBounds(List<Integer> partitions, CommandCondition condition) {
+    return Admin.callPartitions(
+        partitions,
+        partition ->
+            sendRequest(partition, FIRST_PAGE_TOKEN)
+                .thenAccept(page -> condition.putState(partition, page.nextPageToken())));
+  }
+
+  private CompletableFuture<Long> deletePages(
+      List<Integer> partitions, CommandCondition condition) {
+    List<Integer> targets =
+        partitions.stream().filter(partition -> condition.getState(partition).length > 0).toList();
+    return Admin.callPartitions(
+            targets,
+            partition -> {
+              CompletableFuture<Void> completion = new CompletableFuture<>();
+              handlePage(
+                  partition, sendRequest(partition, condition.getState(partition)), completion);
+              return completion;
+            })
+        .thenApply(finished -> deletedCount.get());
   }
 
   /** Completes one future, because a chain of futures would grow with the number of pages. */
@@ -94,9 +103,5 @@ final class PagedPurge {
 
   private CompletableFuture<Response.Purged> sendRequest(int partition, byte[] pageToken) {
     return router.call(factory.createRequest(partition, pageToken), Response.Purged.class);
-  }
-
-  private static CompletableFuture<Void> awaitAll(Stream<? extends CompletableFuture<?>> futures) {
-    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
   }
 }

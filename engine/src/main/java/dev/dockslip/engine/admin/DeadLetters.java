@@ -92,16 +92,31 @@ public final class DeadLetters {
     return Invocation.readRowFrom(reader);
   }
 
+  /** Returns the cursor of a deletion of the letters that exist now. */
+  PurgeCursor createPurgeCursor() {
+    return PurgeCursor.create(getLastSequence(), /* state= */ 0);
+  }
+
+  private long getLastSequence() {
+    return streams.getOutput(Output.DEAD_LETTERS.name()).getLastSequence();
+  }
+
+  /** A letter's version is the low 31 bits of the sequence that preceded its emit. */
+  private boolean hasFailedAfter(long sequence, byte[] row) {
+    return ((decodeInvocation(row).failureCount() - sequence) & Integer.MAX_VALUE)
+        < getLastSequence() - sequence;
+  }
+
   /**
-   * Deletes a page of the letters up to the cursor's invocation id, and returns the next page's
-   * cursor or null. An empty {@code keyType} or {@code errorText} matches every letter.
+   * Deletes a page of the letters that existed when the cursor was created, and returns the next
+   * page's cursor or null. An empty {@code keyType} or {@code errorText} matches every letter.
    */
   @Nullable PurgeCursor discardLetters(
       String keyType, String errorText, PurgeCursor cursor, PurgePage page) {
     PurgePage.Slice slice = page.readRows(Table.DEAD_LETTER, cursor.position());
     for (PurgePage.Row row : slice.rows()) {
       Response.FailedInvocation letter = describeRow(row.key(), row.value());
-      if (letter.invocationId() <= cursor.bound()
+      if (!hasFailedAfter(cursor.bound(), row.value())
           && (keyType.isEmpty() || letter.keyType().equals(keyType))
           && letter.error().contains(errorText)) {
         journal.removeBacklog(row.key());

@@ -54,8 +54,7 @@ public final class Purges {
           }
           case Request.DiscardDeadLetters discard ->
               cursor == null
-                  ? PurgeCursor.create(
-                      context.journal().getHeader().lastInvocationId, /* state= */ 0)
+                  ? deadLetters.createPurgeCursor()
                   : deadLetters.discardLetters(
                       discard.keyType(), discard.errorText(), cursor, page);
           case Request.DiscardEmits discard -> discardEmits(discard.output(), cursor, page);

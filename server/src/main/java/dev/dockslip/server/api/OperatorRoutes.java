@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /**
  * Lists paused keys, blocked timers, open calls and dead letters, and runs the commands that settle
@@ -111,7 +112,7 @@ final class OperatorRoutes {
   }
 
   private Route createKeyRoute(String action, KeyCommand command) {
-    return startCommandRoute(action).handleRequest(request -> runCommand(request, command));
+    return startCommandRoute(action).handleRequest(request -> runCommand(request, action, command));
   }
 
   private Route createInvocationRoute(String action, InvocationCommand command) {
@@ -120,41 +121,39 @@ final class OperatorRoutes {
             request -> {
               long invocationId = request.getNumber("invocation_id", 1, Long.MAX_VALUE);
               return runCommand(
-                  request, (admin, keyType, key) -> command.run(admin, keyType, key, invocationId));
+                  request,
+                  action,
+                  (admin, keyType, key) -> command.run(admin, keyType, key, invocationId));
             });
   }
 
   private CompletableFuture<ApiResponse> purgeInbox(ApiRequest request) {
-    return ApiContext.confirmDeletion(
-        context
-            .getClient()
-            .getAdmin()
-            .purgeInbox(context.getKeyType(request), request.getParameter("key")));
+    String keyType = context.getKeyType(request);
+    return runDeletion(
+        request, "inbox/purge", admin -> admin.purgeInbox(keyType, request.getParameter("key")));
   }
 
   private CompletableFuture<ApiResponse> discardDeadLetters(ApiRequest request) {
     String keyType = request.parameters().containsKey("type") ? context.getKeyType(request) : "";
-    return ApiContext.confirmDeletion(
-        context
-            .getClient()
-            .getAdmin()
-            .discardDeadLetters(keyType, request.getParameter("error_contains", "")));
+    String errorText = request.getParameter("error_contains", "");
+    return runDeletion(
+        request, "dead-letters/discard", admin -> admin.discardDeadLetters(keyType, errorText));
   }
 
   private CompletableFuture<ApiResponse> purgeKeyType(ApiRequest request) {
-    return ApiContext.confirmDeletion(
-        context.getClient().getAdmin().purgeKeyType(request.getParameter("type")));
+    return runDeletion(
+        request, "key-types/purge", admin -> admin.purgeKeyType(request.getParameter("type")));
   }
 
   private CompletableFuture<ApiResponse> stopCall(ApiRequest request) {
     String callId = request.getParameter("call_id");
-    return runCommand(request, (admin, keyType, key) -> admin.stopCall(keyType, key, callId));
+    return runCallCommand(request, (admin, keyType, key) -> admin.stopCall(keyType, key, callId));
   }
 
   private CompletableFuture<ApiResponse> resolveCall(ApiRequest request, byte[] body) {
     String callId = request.getParameter("call_id");
     int refusalStatus = (int) request.getNumber("refusal_status", 100, 599, 0);
-    return runCommand(
+    return runCallCommand(
         request,
         (admin, keyType, key) ->
             refusalStatus == 0
@@ -162,12 +161,30 @@ final class OperatorRoutes {
                 : admin.resolveCallAsRefused(keyType, key, callId, refusalStatus, body));
   }
 
-  private CompletableFuture<ApiResponse> runCommand(ApiRequest request, KeyCommand command) {
+  /** A call is stopped and resolved only once, so these commands need no precondition. */
+  private CompletableFuture<ApiResponse> runCallCommand(ApiRequest request, KeyCommand command) {
     return ApiContext.confirmCommand(
         command.run(
             context.getClient().getAdmin(),
             context.getKeyType(request),
             request.getParameter("key")));
+  }
+
+  private CompletableFuture<ApiResponse> runCommand(
+      ApiRequest request, String action, KeyCommand command) {
+    String keyType = context.getKeyType(request);
+    return ApiContext.confirmCommand(
+        CommandPreconditions.runCommand(
+            context.getClient(),
+            request,
+            action,
+            admin -> command.run(admin, keyType, request.getParameter("key"))));
+  }
+
+  private CompletableFuture<ApiResponse> runDeletion(
+      ApiRequest request, String action, Function<Admin, CompletableFuture<Long>> deletion) {
+    return ApiContext.confirmDeletion(
+        CommandPreconditions.runCommand(context.getClient(), request, action, deletion));
   }
 
   private static Route.Builder startCommandRoute(String action) {

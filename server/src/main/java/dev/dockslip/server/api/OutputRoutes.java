@@ -67,8 +67,11 @@ final class OutputRoutes {
   /** Only the partitions know whether an output that the application lacks still exists. */
   private <T> CompletableFuture<T> runCommand(
       ApiRequest request, BiFunction<Admin, String, CompletableFuture<T>> command) {
-    return command
-        .apply(context.getClient().getAdmin(), request.getParameter("output"))
+    return CommandPreconditions.runCommand(
+            context.getClient(),
+            request,
+            "outputs",
+            admin -> command.apply(admin, request.getParameter("output")))
         .exceptionally(
             failure -> {
               Problem problem = Problem.fromFailure(failure);

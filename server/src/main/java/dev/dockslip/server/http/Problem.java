@@ -82,6 +82,7 @@ public final class Problem extends RuntimeException {
     return switch (reason) {
       case INVALID_REQUEST -> ProblemType.INVALID_REQUEST;
       case CONFLICT -> ProblemType.CONFLICT;
+      case OUTDATED_CONDITION -> ProblemType.PRECONDITION_FAILED;
       case PREDECESSOR_MISSING -> ProblemType.PREDECESSOR_MISSING;
       case FENCED -> ProblemType.FENCED;
       case OVERLOADED -> ProblemType.OVERLOADED;

@@ -11,8 +11,9 @@ export const storeToken = (token) => sessionStorage.setItem(TOKEN_ITEM, token);
 export const removeToken = () => sessionStorage.removeItem(TOKEN_ITEM);
 
 /** Returns the response's body, or throws an error with the problem's detail and status. */
-export async function sendRequest(method, path, bodyText) {
-  const headers = hasToken() ? { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_ITEM)}` } : {};
+export async function sendRequest(method, path, bodyText, condition = {}) {
+  const authorization = hasToken() ? { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_ITEM)}` } : {};
+  const headers = { ...authorization, ...condition };
   const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS);
   const body = bodyText === undefined ? undefined : new Blob([bodyText], { type: "application/octet-stream" });
   const response = await fetch(path, { method, headers, body, signal }).catch((cause) => {
@@ -21,7 +22,10 @@ export async function sendRequest(method, path, bodyText) {
   if (response.ok) {
     return response.text();
   }
-  const { detail } = await response.json();
+  const { detail, etag } = await response.json();
+  if (response.status === 428) {
+    return sendRequest(method, path, bodyText, { "If-Match": etag });
+  }
   if (response.status === 401) {
     session.dispatchEvent(new CustomEvent("unauthenticated", { detail }));
   }

@@ -11,6 +11,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -84,7 +85,22 @@ public final class ApiClient {
         Map.of("position", position, "key_type", "script", "key", key, "event", steps));
   }
 
+  /** Repeats a command that needs a precondition with the entity tag of its first response. */
   public Answer send(String method, String path, String body, String... headers) {
+    Answer answer = sendOnce(method, path, body, headers);
+    return answer.status() != 428
+        ? answer
+        : sendOnce(
+            method,
+            path,
+            body,
+            Stream.concat(
+                    Stream.of(headers),
+                    Stream.of("If-Match", answer.headers().firstValue("ETag").orElseThrow()))
+                .toArray(String[]::new));
+  }
+
+  public Answer sendOnce(String method, String path, String body, String... headers) {
     HttpRequest.Builder request =
         startRequest(path).method(method, HttpRequest.BodyPublishers.ofString(body));
     if (headers.length > 0) {

@@ -277,6 +277,78 @@ class HttpApiTest {
   }
 
   @Test
+  void commandAppliesOnlyToTheStateOfItsEntityTag() {
+    String pause = "/v1/keys/script/conditional/pause";
+    String tag = readEntityTag("POST", pause);
+    assertThat(cluster.readKey("conditional").paused()).isFalse();
+
+    for (String spelling : List.of(tag, "W/" + tag, tag.replace("\"", ""))) {
+      sendWithTag("POST", pause, spelling).expectStatus(200);
+    }
+    assertThat(cluster.readKey("conditional").paused()).isTrue();
+    sendWithTag("POST", "/v1/keys/script/conditional/retry", "*").expectStatus(200);
+
+    sendWithTag("POST", pause, tag).expectProblem(412, "precondition-failed", "not_applied");
+    sendWithTag("POST", "/v1/keys/script/unrelated/pause", tag)
+        .expectProblem(412, "precondition-failed", "not_applied");
+    sendWithTag("POST", pause, tag.substring(0, 12))
+        .expectProblem(400, "invalid-request", "not_applied");
+    assertThat(cluster.readKey("conditional").paused()).isFalse();
+  }
+
+  @Test
+  void delayedBulkDeletionSparesLaterInputsAndDeadLetters() {
+    selectNode().post("/v1/keys/script/spared/pause", "").expectStatus(200);
+    String purge = "/v1/keys/script/spared/inbox/purge";
+    String discard = "/v1/dead-letters/discard";
+    String purgeTag = readEntityTag("POST", purge);
+    String discardTag = readEntityTag("POST", discard + "?error_contains=terminal");
+    Step failure = FAIL_TERMINALLY_UNTIL_FILE_EXISTS.with(cluster.getSignalFile("spared"));
+    selectNode().submitScript("spared?wait_ms=0", "1", failure).expectStatus(202);
+
+    sendWithTag("POST", purge, purgeTag).expectStatus(200);
+    selectNode().post("/v1/keys/script/spared/retry", "").expectStatus(200);
+    waitUntil("the input is a dead letter", () -> !cluster.listDeadLetters("spared").isEmpty());
+    sendWithTag("POST", discard + "?error_contains=terminal", discardTag).expectStatus(200);
+
+    assertThat(cluster.listDeadLetters("spared")).hasSize(1);
+
+    String laterTag = readEntityTag("POST", discard + "?error_contains=terminal");
+    long invocationId = cluster.listDeadLetters("spared").getFirst().invocationId();
+    selectNode()
+        .post("/v1/keys/script/spared/dead-letters/" + invocationId + "/redrive", "")
+        .expectStatus(200);
+    waitUntil("the letter has failed again", () -> !cluster.listDeadLetters("spared").isEmpty());
+    sendWithTag("POST", discard + "?error_contains=terminal", laterTag).expectStatus(200);
+
+    assertThat(cluster.listDeadLetters("spared")).hasSize(1);
+  }
+
+  @Test
+  void delayedDeletionSparesASubscriptionThatWasClaimedSince() {
+    String path = "/v1/outputs/notes/subscriptions/recreated";
+    selectNode().post(path + "/claim", "").expectStatus(200);
+    String tag = readEntityTag("DELETE", path);
+    sendWithTag("DELETE", path, tag).expectStatus(200);
+    String cursor = selectNode().post(path + "/claim", "").expectStatus(200).toString();
+
+    sendWithTag("DELETE", path, tag).expectStatus(412);
+
+    selectNode().post(path + "/fetch", cursor).expectStatus(200);
+    selectNode().send("DELETE", path, "").expectStatus(200);
+  }
+
+  private static String readEntityTag(String method, String path) {
+    ApiClient.Answer answer = selectNode().sendOnce(method, path, "");
+    answer.expectProblem(428, "precondition-required", "not_applied");
+    return answer.headers().firstValue("ETag").orElseThrow();
+  }
+
+  private static ApiClient.Answer sendWithTag(String method, String path, String tag) {
+    return selectNode().sendOnce(method, path, "", "If-Match", tag);
+  }
+
+  @Test
   void operatorSkipsInvocationAndDiscardsItsDeadLetter() {
     selectNode()
         .submitScript(

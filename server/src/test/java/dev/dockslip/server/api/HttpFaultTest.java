@@ -12,7 +12,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.server.ScriptedCluster;
 import dev.dockslip.server.cluster.LocalNode;
 import dev.dockslip.server.cluster.LoopbackPorts;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -91,19 +90,24 @@ class HttpFaultTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "K14", message = "the delayed command has paused the key")
   void commandThatAProxyHasDelayedDoesNotUndoALaterOne() throws IOException {
     LocalNode node = cluster.nodes.getNode(1);
     ApiClient api = new ApiClient(node.getHttpUrl());
     sendUntilDefinite(() -> api.submitScript("proxied", "1", RECORD.with("x")));
 
+    String pause = "/v1/keys/script/proxied/pause";
     String response;
     do {
+      String tag =
+          sendUntilDefinite(() -> api.sendOnce("POST", pause, ""))
+              .expectStatus(428)
+              .get("etag")
+              .asString();
       try (Socket proxy =
           new Socket(InetAddress.ofLiteral(LoopbackPorts.HOST), node.getHttpUrl().getPort())) {
         proxy
             .getOutputStream()
-            .write("POST /v1/keys/script/proxied/pause HTTP/1.1\r\n".getBytes(UTF_8));
+            .write(("POST " + pause + " HTTP/1.1\r\nIf-Match: " + tag + "\r\n").getBytes(UTF_8));
         sendUntilDefinite(() -> api.post("/v1/keys/script/proxied/retry", "")).expectStatus(200);
         proxy
             .getOutputStream()
@@ -114,6 +118,7 @@ class HttpFaultTest {
 
     boolean isPaused = cluster.readKey("proxied").paused();
     sendUntilDefinite(() -> api.post("/v1/keys/script/proxied/retry", "")).expectStatus(200);
+    assertThat(response).startsWith("HTTP/1.1 412");
     assertThat(isPaused).as("the delayed command has paused the key").isFalse();
   }
 
@@ -145,7 +150,9 @@ class HttpFaultTest {
         new Socket(InetAddress.ofLiteral(LoopbackPorts.HOST), node.getHttpUrl().getPort())) {
       socket
           .getOutputStream()
-          .write(("POST " + path + " HTTP/1.1\r\nHost: localhost\r\n\r\n").getBytes(UTF_8));
+          .write(
+              ("POST " + path + " HTTP/1.1\r\nHost: localhost\r\nIf-Match: *\r\n\r\n")
+                  .getBytes(UTF_8));
       socket.shutdownOutput();
       node.resume();
       assertThat(socket.getInputStream().readAllBytes()).isEmpty();
