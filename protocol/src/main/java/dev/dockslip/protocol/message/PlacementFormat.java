@@ -11,6 +11,9 @@ import java.util.stream.Stream;
 
 /** The encoding of a {@link Placement}. In every release, it starts with the format version. */
 public final class PlacementFormat {
+  /** The first format version that stores a timeline id. */
+  private static final int TIMELINE_FORMAT_VERSION = 4;
+
   private PlacementFormat() {}
 
   /**
@@ -32,7 +35,7 @@ public final class PlacementFormat {
    * @throws IllegalStateException if the cluster's format is newer
    */
   public static Placement decodePlacement(byte[] bytes, int maxFormatVersion) {
-    int formatVersion = readFormatVersion(new ByteReader(bytes));
+    int formatVersion = new ByteReader(bytes).readVarintAsInt();
     if (formatVersion > maxFormatVersion) {
       throw new IllegalStateException(
           "the cluster has format version %d, but this release supports at most %d; start this node with a newer release"
@@ -41,13 +44,7 @@ public final class PlacementFormat {
     ByteReader reader = new ByteReader(bytes);
     Placement placement = readPlacement(reader);
     return reader.hasRemaining()
-        ? new Placement(
-            placement.clusterId(),
-            placement.version(),
-            placement.formatVersion(),
-            placement.members(),
-            placement.partitions().stream().map(group -> readRecoveries(group, reader)).toList(),
-            readRecoveries(placement.controlGroup(), reader))
+        ? placement.mapGroups(group -> readRecoveries(group, reader))
         : placement;
   }
 
@@ -60,18 +57,25 @@ public final class PlacementFormat {
         .writeList(placement.members(), PlacementFormat::writeMember)
         .writeList(placement.partitions(), PlacementFormat::writePartition);
     writePartition(placement.controlGroup(), writer);
+    if (placement.formatVersion() >= TIMELINE_FORMAT_VERSION) {
+      writer.writeVarint(placement.timelineId());
+    }
   }
 
   static Placement readPlacement(ByteReader reader) {
-    int formatVersion = readFormatVersion(reader);
+    int storedVersion = reader.readVarintAsInt();
     try {
-      return new Placement(
-          new UUID(reader.readLong(), reader.readLong()),
-          reader.readVarint(),
-          formatVersion,
-          reader.readList(PlacementFormat::readMember),
-          reader.readList(PlacementFormat::readPartition),
-          readPartition(reader));
+      Placement placement =
+          new Placement(
+              new UUID(reader.readLong(), reader.readLong()),
+              reader.readVarint(),
+              Math.max(storedVersion, FormatVersions.MIN),
+              reader.readList(PlacementFormat::readMember),
+              reader.readList(PlacementFormat::readPartition),
+              readPartition(reader));
+      return storedVersion < TIMELINE_FORMAT_VERSION
+          ? placement
+          : placement.withTimelineId(reader.readVarint());
     } catch (IllegalArgumentException cause) {
       throw new MalformedDataException("placement is malformed: " + cause.getMessage());
     }
@@ -108,10 +112,6 @@ public final class PlacementFormat {
 
   static List<Integer> readNodeIds(ByteReader reader) {
     return reader.readList(ByteReader::readVarintAsInt);
-  }
-
-  private static int readFormatVersion(ByteReader reader) {
-    return Math.max(reader.readVarintAsInt(), FormatVersions.MIN);
   }
 
   private static void writeRecovery(Placement.Recovery recovery, ByteWriter writer) {
