@@ -97,10 +97,14 @@ final class Browser implements AutoCloseable {
     driver.findElement(By.name(inputName)).sendKeys(text + "\n");
   }
 
-  /** Returns the script errors, policy violations and failed requests since the previous call. */
+  /**
+   * Returns the script errors, policy violations and failed requests since the previous call.
+   * Status 428 is the expected answer to a command's first request.
+   */
   List<String> readLog() {
     return driver.manage().logs().get(LogType.BROWSER).getAll().stream()
         .map(LogEntry::getMessage)
+        .filter(message -> !message.contains("a status of 428"))
         .toList();
   }
 
