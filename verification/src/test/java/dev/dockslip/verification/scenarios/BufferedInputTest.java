@@ -1,31 +1,27 @@
 package dev.dockslip.verification.scenarios;
 
-import java.util.stream.Stream;
-import dev.dockslip.verification.simulation.kernel.SimulatedNode;
-import dev.dockslip.verification.simulation.kernel.SimulatedClient;
-import java.time.temporal.ChronoUnit;
-import dev.dockslip.client.DockslipClient;
-import dev.dockslip.client.Submission;
-import dev.dockslip.api.FiredTimer;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.api.FiredTimer;
+import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.Outcome;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.client.Submission;
 import dev.dockslip.engine.limit.EngineLimits;
-import dev.dockslip.protocol.message.Request;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
+import dev.dockslip.verification.simulation.kernel.SimulatedClient;
+import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import dev.dockslip.verification.simulation.kernel.SimulatedWorkerScheduler;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Timers and calls of a partition whose producer has over 10 s of input in its buffer. */
@@ -188,14 +184,20 @@ class BufferedInputTest extends SimulatedScenario {
     startCluster();
     dueTime = getTrueTime().plusSeconds(10);
     processEvents(keys, "arm");
-    allKeys.stream().map(key -> client.getAdmin().pauseKey("item", key)).toList().forEach(this::awaitResult);
+    allKeys.stream()
+        .map(key -> client.getAdmin().pauseKey("item", key))
+        .toList()
+        .forEach(this::awaitResult);
     for (int index = 0; index < 10; index++) {
       for (String key : index < 3 ? allKeys : otherKeys) {
         var _ = submitEvent(key, "work");
       }
     }
     runUntilDueTime(Duration.ofSeconds(1));
-    allKeys.stream().map(key -> client.getAdmin().retryKey("item", key)).toList().forEach(this::awaitResult);
+    allKeys.stream()
+        .map(key -> client.getAdmin().retryKey("item", key))
+        .toList()
+        .forEach(this::awaitResult);
     waitUntil("a timer fires", () -> !latenessByKey.isEmpty());
 
     failOver();

@@ -18,7 +18,8 @@ import java.util.function.Consumer;
  *   <li>An event that was submitted after a timer's due time runs after that timer, also during
  *       faults, unless a wrong clock makes the time uncertain.
  *   <li>An event that was accepted before the due time runs first.
- *   <li>So does one that a known producer submitted before it, if the cluster is healthy, the producer is advancing, and no other sender's input has reached the key first.
+ *   <li>So does one that a known producer submitted before it, if the cluster is healthy, the
+ *       producer is advancing, and no other sender's input has reached the key first.
  *   <li>No event of a known producer runs after a firing whose watermark exceeds its submit time.
  * </ul>
  */
@@ -42,7 +43,9 @@ final class TimersOrderedWithInputs implements Checker {
   @Override
   public void check(CompletedRun run, Consumer<String> violations) {
     Map<Command, SubmittedEvent> submissions = new HashMap<>();
-    run.getHistory().submissions.forEach(event -> submissions.putIfAbsent(event.getCommand(), event));
+    run.getHistory()
+        .submissions
+        .forEach(event -> submissions.putIfAbsent(event.getCommand(), event));
     for (List<CommittedInvocation> keyHistory : run.getKeyHistories().values()) {
       checkKey(run, keyHistory, submissions, violations);
     }

@@ -90,8 +90,7 @@ enum Mutation {
       Rewrite.skip("engine.invocation.StateViews$TimerView.cancel", "removeTimer"),
       "TimersExactlyOnce"),
   TIMERS_LATE(
-      Rewrite.addToResult("engine.leader.Leader.beginRound", "getTimeAt", -6_000),
-      "TimersTimely"),
+      Rewrite.addToResult("engine.leader.Leader.beginRound", "getTimeAt", -6_000), "TimersTimely"),
   LATER_INPUT_OVERTAKES_TIMER(
       Rewrite.replaceResult("engine.leader.InvocationStarter.startWaitingInput", "submitTime", 0L),
       "TimersOrderedWithInputs"),
