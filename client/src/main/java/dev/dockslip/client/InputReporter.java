@@ -109,7 +109,6 @@ final class InputReporter {
   }
 
   void addProducer(ProducerSession producer) {
-    start();
     producers.add(producer);
   }
 

@@ -86,7 +86,7 @@ final class PartitionSender implements Route.Observer {
   private String overloadMessage = "";
   private long resendTimeNanos;
 
-  /** When the leader first refused a batch since it last accepted one, or null. */
+  /** When a quota first refused a batch since the leader last accepted one, or null. */
   private @Nullable Long refusedSinceNanos;
 
   PartitionSender(Router router, Route route, ProducerSession session, ProducerBuffer buffer) {
@@ -402,7 +402,7 @@ final class PartitionSender implements Route.Observer {
     if (failure.code() == ErrorCode.OVERLOADED) {
       overloadMessage = failure.message();
     }
-    if (refusedSinceNanos == null && failure.code() == ErrorCode.OVERLOADED) {
+    if (refusedSinceNanos == null && failure.stallsInput()) {
       refusedSinceNanos = loop.getNanoTime();
     }
     if (!backingOff) {

@@ -31,6 +31,8 @@ final class ProducerOpening {
   }
 
   void start() {
+    // First, so that a partition that has opened the producer also knows its client.
+    router.getInputReporter().start();
     String name = settings.name();
     if (name == null) {
       createProducer("anonymous-" + router.getLoop().createUniqueName(), ANONYMOUS_EPOCH);

@@ -137,7 +137,7 @@ public final class Partition implements ReplicaListener {
             "the request queue of partition %d is full at %d bytes"
                 .formatted(id, requestMemory.getUsedBytes()),
             0,
-            RETRY_AFTER_MILLIS));
+            Response.Failure.QUEUE_RETRY_MILLIS));
   }
 
   /** Passes on node {@code nodeId}'s answer to a batch of this partition's messages. */

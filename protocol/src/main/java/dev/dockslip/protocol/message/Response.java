@@ -25,8 +25,16 @@ public sealed interface Response extends Message {
    */
   record Failure(ErrorCode code, String message, int leaderId, long retryAfterMillis)
       implements Response {
+    /** The retry hint of a full request queue. Every other overload has a longer one. */
+    public static final long QUEUE_RETRY_MILLIS = 10;
+
     public Failure(ErrorCode code, String message) {
       this(code, message, 0, 0);
+    }
+
+    /** Returns whether a quota or a shortage stops the input, and not just the work ahead of it. */
+    public boolean stallsInput() {
+      return code == ErrorCode.OVERLOADED && retryAfterMillis > QUEUE_RETRY_MILLIS;
     }
   }
 
@@ -89,7 +97,8 @@ public sealed interface Response extends Message {
    * Request.ReportInputs}.
    *
    * @param queryNanos the node's monotonic clock, which the answer repeats
-   * @param maxStallMillis a producer whose batches have been refused for this long is stalled
+   * @param maxStallMillis a producer is stalled once refusals have {@linkplain Failure#stallsInput
+   *     stopped} it for this long
    * @param keyHashes the {@linkplain BufferedKey#hashKey hashes} of keys whose timers are due
    */
   record InputQuery(int partition, long queryNanos, long maxStallMillis, List<Long> keyHashes)

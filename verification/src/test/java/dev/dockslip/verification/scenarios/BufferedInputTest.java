@@ -27,6 +27,10 @@ import org.junit.jupiter.api.Test;
 /** Timers and calls of a partition whose producer has over 10 s of input in its buffer. */
 class BufferedInputTest extends SimulatedScenario {
   private static final Duration MAX_LATENESS = Duration.ofSeconds(5);
+
+  /** Without a producer to wait for. The simulated worker delays a run by up to 200 ms. */
+  private static final Duration MAX_IDLE_LATENESS = Duration.ofMillis(300);
+
   private static final int EMIT_BYTES = 256 << 10;
 
   private final Map<String, Duration> latenessByKey = new HashMap<>();
@@ -132,7 +136,7 @@ class BufferedInputTest extends SimulatedScenario {
     armTimers("timely");
     Producer otherProducer = openProducer(ProducerSettings.anonymous());
     awaitResult(client.getAdmin().pauseKey("item", "timely"));
-    submitBacklog();
+    submitWork(60_000);
     Instant submitTime = getTrueTime();
     CompletableFuture<Outcome> outcome = submitEvent("timely", "cancel");
     runUntilDueTime(Duration.ofMillis(30));
@@ -307,7 +311,7 @@ class BufferedInputTest extends SimulatedScenario {
     awaitResult(closedProducer.closeAsync());
 
     setTimers("other4999");
-    runUntilDueTime(Duration.ofMillis(100));
+    runUntilDueTime(MAX_IDLE_LATENESS);
 
     assertCompleteFirings("other4999");
   }
@@ -320,7 +324,7 @@ class BufferedInputTest extends SimulatedScenario {
 
     otherClient.close();
     setTimers("idle");
-    runUntilDueTime(Duration.ofMillis(100));
+    runUntilDueTime(MAX_IDLE_LATENESS);
 
     assertCompleteFirings("idle");
   }
@@ -334,14 +338,14 @@ class BufferedInputTest extends SimulatedScenario {
     runFor(nodeSettings.timerGracePeriod());
 
     setTimers("first");
-    runUntilDueTime(Duration.ofMillis(100));
+    runUntilDueTime(MAX_IDLE_LATENESS);
     assertThat(firingsByKey.remove("first").hasCompleteInputs()).isFalse();
 
     runFor(Duration.ofMinutes(1));
     failOver();
     runFor(MAX_LATENESS);
     setTimers("second");
-    runUntilDueTime(Duration.ofMillis(100));
+    runUntilDueTime(MAX_IDLE_LATENESS);
     assertCompleteFirings("second");
   }
 
@@ -360,7 +364,7 @@ class BufferedInputTest extends SimulatedScenario {
     awaitResult(small.flushAsync());
     runFor(MAX_LATENESS);
     setTimers("second");
-    runUntilDueTime(Duration.ofMillis(100));
+    runUntilDueTime(MAX_IDLE_LATENESS);
     assertCompleteFirings("second");
   }
 
@@ -378,7 +382,7 @@ class BufferedInputTest extends SimulatedScenario {
     Instant submitTime = getTrueTime();
 
     var outcome = client.submitEvent(Submission.of(ITEMS, "timely", "cancel"), "id", Duration.ZERO);
-    runUntilDueTime(Duration.ofMillis(100));
+    runUntilDueTime(MAX_IDLE_LATENESS);
 
     assertThat(outcome).isCompletedExceptionally();
     assertThat(firingsByKey.get("timely").inputWatermark()).isBeforeOrEqualTo(submitTime);
@@ -398,7 +402,7 @@ class BufferedInputTest extends SimulatedScenario {
     setTimers("second");
     runFor(MAX_LATENESS);
     setTimers("third");
-    runUntilDueTime(Duration.ofMillis(100));
+    runUntilDueTime(MAX_IDLE_LATENESS);
     assertThat(firingsByKey.get("third").hasCompleteInputs()).isTrue();
   }
 
