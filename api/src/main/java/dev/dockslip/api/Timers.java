@@ -8,9 +8,10 @@ import java.util.Optional;
  * The named timers of the current key. A timer that is not cancelled or replaced fires exactly
  * once, and never before its due time on a majority of the replicas' clocks.
  *
- * <p>A key's timers fire in order of due time. An input that arrived before a timer's due time runs
- * before that timer, and may cancel it; one that arrived later runs after it. After an outage,
- * inputs that arrive within a short grace period count as having arrived when the outage began.
+ * <p>A key's timers fire in order of due time. An input that was submitted before a timer's due
+ * time runs before that timer, and may cancel it; one that was submitted later runs after it. If an
+ * earlier input may still be missing, as when its producer is disconnected, {@link
+ * FiredTimer#hasCompleteInputs} says so.
  */
 public interface Timers {
   /** Sets timer {@code name} to fire after {@code delay}, replacing any timer of that name. */

@@ -177,6 +177,8 @@ final class KafkaSource implements Connector {
           .forEach(
               (topicPartition, next) ->
                   partitions.get(topicPartition.partition()).finishPoll(next));
+      partitions.forEach(
+          partition -> partition.reportLag(consumer.currentLag(partition.getTopicPartition())));
       if (System.nanoTime() - updateTimeNanos >= 0) {
         updateTimeNanos = System.nanoTime() + POSITION_UPDATE_INTERVAL_NANOS;
         partitions.forEach(SourcePartition::updatePosition);

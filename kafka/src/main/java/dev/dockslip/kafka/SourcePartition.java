@@ -9,6 +9,8 @@ import dev.dockslip.client.Submission;
 import dev.dockslip.protocol.Limits;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.time.Instant;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -39,6 +41,9 @@ final class SourcePartition {
   private long storedOffset;
   private long nextOffset;
 
+  /** The timestamp of the last record that was read, and so about that of the next one. */
+  private long lastTimestampMillis;
+
   SourcePartition(
       TopicPartition topicPartition,
       String keyType,
@@ -53,6 +58,7 @@ final class SourcePartition {
     submittedEndOffset = producer.getHighestPosition();
     storedOffset = producer.getResumePosition();
     nextOffset = storedOffset;
+    reportLag(OptionalLong.empty());
   }
 
   TopicPartition getTopicPartition() {
@@ -86,6 +92,7 @@ final class SourcePartition {
   /** Blocks while the cluster applies backpressure. */
   void submitRecord(ConsumerRecord<byte[], byte[]> record) throws InterruptedException {
     long offset = record.offset();
+    lastTimestampMillis = Math.max(0, record.timestamp());
     if (record.leaderEpoch().isPresent()) {
       int epoch = record.leaderEpoch().get();
       if (offset >= submittedEndOffset) {
@@ -115,6 +122,15 @@ final class SourcePartition {
   void finishPoll(OffsetAndMetadata next) {
     next.leaderEpoch().ifPresent(epoch -> observeEpoch(epoch, next.offset() - 1));
     skipTo(next.offset());
+  }
+
+  /** Lowers the timers' input watermark unless {@code unreadCount} is known to be 0. */
+  void reportLag(OptionalLong unreadCount) {
+    if (unreadCount.orElse(1) > 0) {
+      producer.setSourceTime(Instant.ofEpochMilli(lastTimestampMillis));
+    } else {
+      producer.clearSourceTime();
+    }
   }
 
   /** Passes offsets that hold no event, such as transaction markers and aborted records. */

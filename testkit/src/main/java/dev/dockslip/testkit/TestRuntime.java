@@ -105,7 +105,16 @@ public final class TestRuntime {
 
   /** Moves the clock. Each timer fires at its due time, and retries run as their backoffs end. */
   public void advanceTime(Duration duration) {
-    cluster.advanceTime(duration);
+    cluster.advanceTime(duration, /* sourceTime= */ null);
+  }
+
+  /**
+   * Like {@link #advanceTime}, while a producer lags: the timers that are due after {@code
+   * inputWatermark} fire with {@linkplain dev.dockslip.api.FiredTimer#hasCompleteInputs incomplete
+   * inputs}.
+   */
+  public void advanceTime(Duration duration, Instant inputWatermark) {
+    cluster.advanceTime(duration, inputWatermark);
   }
 
   /** Discards everything in the node's memory, and recovers from the log with a new application. */

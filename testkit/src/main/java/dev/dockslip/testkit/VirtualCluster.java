@@ -98,7 +98,7 @@ final class VirtualCluster implements InvocationEnvironment.PreviewSink {
     return castResponse(responses.getFirst(), responseType);
   }
 
-  void advanceTime(Duration duration) {
+  void advanceTime(Duration duration, @Nullable Instant sourceTime) {
     if (duration.isNegative() || duration.compareTo(Duration.between(getTime(), MAX_TIME)) > 0) {
       throw new IllegalArgumentException(
           "duration " + duration + " is negative, or ends after " + MAX_TIME);
@@ -106,7 +106,7 @@ final class VirtualCluster implements InvocationEnvironment.PreviewSink {
     long endNanos = epochNanos + duration.toNanos();
     while (epochNanos < endNanos) {
       epochNanos += Math.min(endNanos - epochNanos, Math.max(MIN_STEP_NANOS, node.getIdleNanos()));
-      node.tick();
+      node.tick(sourceTime);
       runUntilIdle();
     }
   }

@@ -25,6 +25,7 @@ import dev.dockslip.protocol.message.Response;
 import dev.dockslip.raft.Entry;
 import dev.dockslip.storage.state.InMemoryStateStore;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -46,11 +47,13 @@ final class VirtualNode {
   static final int PARTITION = 0;
   static final int NODE_ID = 1;
 
+  private static final long SOURCE_ID = 1;
+
   private static final Placement PLACEMENT =
       Placement.createUniform(
           new UUID(0, 1), List.of(new Placement.Member(NODE_ID, "test:1", "test:2")), 1, 1);
 
-  /** A restart takes no time, so there is no outage that timers should wait out. */
+  /** A restart takes no time, so there is no outage that should lower the watermark. */
   static final NodeSettings SETTINGS = NodeSettings.DEFAULT.withTimerGracePeriod(Duration.ZERO);
 
   /** Ends each log entry at its first record, so that a crash can separate any two. */
@@ -173,9 +176,19 @@ final class VirtualNode {
     partition.onCommitted(List.of(replica.commitProposal()));
   }
 
-  /** Lets the node notice that the clock has advanced. */
-  void tick() {
+  /**
+   * Lets the node notice that the clock has advanced, while a source lags at {@code sourceTime}.
+   */
+  void tick(@Nullable Instant sourceTime) {
     partition.skipIdleTime(process.getNanoTime());
+    // After a jump of the clock, only a new registration makes timers wait for the source's answer.
+    sendRequest(
+        new Request.RegisterClient(PARTITION, SOURCE_ID, /* isRegistered= */ false), _ -> {});
+    if (sourceTime != null) {
+      sendRequest(
+          new Request.RegisterClient(PARTITION, SOURCE_ID, /* isRegistered= */ true),
+          response -> reportSourceTime(response, sourceTime));
+    }
     partition.tick(process.getNanoTime(), /* shortageDescription= */ null);
     callScheduler.tick();
   }
@@ -184,6 +197,23 @@ final class VirtualNode {
   long getIdleNanos() {
     return Math.min(
         partition.getIdleNanos(), callScheduler.hasCalls() ? CALL_TICK_NANOS : Long.MAX_VALUE);
+  }
+
+  private void reportSourceTime(Response response, Instant sourceTime) {
+    if (response instanceof Response.InputQuery query) {
+      long nowNanos = process.getNanoTime();
+      sendRequest(
+          new Request.ReportInputs(
+              PARTITION,
+              SOURCE_ID,
+              query.queryNanos(),
+              nowNanos,
+              nowNanos,
+              nowNanos,
+              sourceTime.toEpochMilli(),
+              List.of()),
+          next -> reportSourceTime(next, sourceTime));
+    }
   }
 
   private void queueAttempt(

@@ -291,7 +291,7 @@ public final class KnownClients {
   }
 
   private Client addClient(long clientId) {
-    Client client = new Client(clientId, header.inputWatermark, clock.getNanoTime());
+    Client client = new Client(clientId, header.inputWatermark, context.host().getNanoTime());
     client.queryNanos = clock.getNanoTime() - HEARTBEAT_NANOS;
     clientsById.put(clientId, client);
     return client;

@@ -7,6 +7,7 @@ import static dev.dockslip.examples.freight.FreightApplication.SHIPMENT_UPDATES;
 import dev.dockslip.api.CallRefusedException;
 import dev.dockslip.api.CallResult;
 import dev.dockslip.api.CallTimeoutException;
+import dev.dockslip.api.Codec;
 import dev.dockslip.api.Context;
 import dev.dockslip.api.FiredTimer;
 import dev.dockslip.api.KeyedHandler;
@@ -22,6 +23,7 @@ import dev.dockslip.examples.freight.ShipmentEvent.GpsPing;
 import dev.dockslip.examples.freight.ShipmentEvent.TenderAccepted;
 import dev.dockslip.examples.freight.ShipmentUpdate.Cause;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,14 @@ final class ShipmentHandler implements KeyedHandler<ShipmentEvent> {
   private static final String BOOKING_CALL = "book-dock";
   private static final long MIN_CALL_TIMEOUT_MILLIS = 1_000;
   private static final long MAX_CALL_TIMEOUT_MILLIS = 60_000;
+
+  /** A text waits for missing inputs for a quarter of the check-in interval, in this many steps. */
+  private static final int MAX_RECHECK_COUNT = 30;
+
+  private static final int MAX_TEXT_DELAY_DIVISOR = 4;
+
+  /** The payload of a check-in timer that was set again: its first due time. */
+  private static final Codec<Instant> DEADLINE_CODEC = Codec.json(Instant.class);
 
   /** All that remains of a deleted shipment. Without it, a late event would start a new one. */
   private static final ValueState<Boolean> TOMBSTONE = ValueState.of("tombstone", Boolean.class);
@@ -75,7 +85,7 @@ final class ShipmentHandler implements KeyedHandler<ShipmentEvent> {
   @Override
   public void onTimer(Context context, FiredTimer timer) {
     switch (timer.name()) {
-      case CHECK_IN_TIMER -> textDriver(context);
+      case CHECK_IN_TIMER -> handleMissedCheckIn(context, timer);
       case EXPIRY_TIMER -> {
         context.deleteKey();
         context.state(TOMBSTONE).set(true);
@@ -283,6 +293,23 @@ final class ShipmentHandler implements KeyedHandler<ShipmentEvent> {
   }
 
   /** Texts once per missed check-in; the next ping arms the timer again. */
+  /**
+   * The ping may be on its way while the inputs are incomplete, so the text waits, up to a limit.
+   */
+  private void handleMissedCheckIn(Context context, FiredTimer timer) {
+    Instant deadline =
+        timer.payload().length == 0 ? timer.dueTime() : timer.decodePayload(DEADLINE_CODEC);
+    Duration maxDelay = checkInInterval.dividedBy(MAX_TEXT_DELAY_DIVISOR);
+    if (timer.inputWatermark().isBefore(deadline)
+        && context.now().isBefore(deadline.plus(maxDelay))) {
+      context
+          .timers()
+          .set(CHECK_IN_TIMER, maxDelay.dividedBy(MAX_RECHECK_COUNT), DEADLINE_CODEC, deadline);
+    } else {
+      textDriver(context);
+    }
+  }
+
   private static void textDriver(Context context) {
     Shipment shipment = loadShipment(context);
     shipment.missedCheckInCount++;

@@ -16,11 +16,13 @@ import dev.dockslip.examples.freight.ShipmentEvent.DockScan;
 import dev.dockslip.examples.freight.ShipmentEvent.GpsPing;
 import dev.dockslip.examples.freight.ShipmentEvent.TenderAccepted;
 import dev.dockslip.examples.freight.ShipmentUpdate.Cause;
+import dev.dockslip.protocol.message.JournalRecord;
 import dev.dockslip.testkit.EventResult;
 import dev.dockslip.testkit.Scenarios;
 import dev.dockslip.testkit.TestRuntime;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -53,6 +55,42 @@ class FreightRulesTest {
     assertThat(runtime.getEmits(SHIPMENT_UPDATES))
         .extracting(ShipmentUpdate::cause)
         .endsWith(Cause.CHECK_IN_MISSED, Cause.DRIVER_TEXTED);
+  }
+
+  @Test
+  void pingOfALaggingProducerPreventsTheText() {
+    submit(createPing(1, 0));
+    runtime.advanceTime(Duration.ofMinutes(149), runtime.getTime());
+    submit(createPing(2, 1));
+    runtime.advanceTime(Duration.ofMinutes(119));
+
+    assertThat(runtime.getCalls(Services.TEXTS)).isEmpty();
+  }
+
+  @Test
+  void textFollowsOnceTheInputsAreCompleteUpToTheFirstDueTime() {
+    submit(createPing(1, 0));
+    Instant dueTime = runtime.getTime().plus(Duration.ofHours(2));
+    runtime.advanceTime(Duration.ofMinutes(130), dueTime.minusMillis(1));
+    runtime.crash();
+    assertThat(runtime.getCalls(Services.TEXTS)).isEmpty();
+
+    runtime.advanceTime(Duration.ofMinutes(1), dueTime);
+
+    assertThat(runtime.getCalls(Services.TEXTS)).hasSize(1);
+    assertThat(runtime.getJournal(SHIPMENTS, KEY).get(1).trigger())
+        .isInstanceOfSatisfying(
+            JournalRecord.Timer.class,
+            firing ->
+                assertThat(firing.inputWatermarkMillis()).isEqualTo(dueTime.toEpochMilli() - 1));
+  }
+
+  @Test
+  void textWaitsForIncompleteInputsForAQuarterOfTheIntervalAtMost() {
+    submit(createPing(1, 0));
+    runtime.advanceTime(Duration.ofMinutes(150), runtime.getTime());
+
+    assertThat(runtime.getCalls(Services.TEXTS)).hasSize(1);
   }
 
   @Test
