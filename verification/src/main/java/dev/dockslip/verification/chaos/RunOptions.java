@@ -1,6 +1,7 @@
 package dev.dockslip.verification.chaos;
 
 import dev.dockslip.verification.chaos.fault.DataDirectories;
+import dev.dockslip.verification.chaos.run.Diagnostics;
 import dev.dockslip.verification.chaos.run.Report;
 import dev.dockslip.verification.chaos.run.RunSettings;
 import java.io.IOException;
@@ -69,7 +70,7 @@ final class RunOptions {
   /**
    * Prints {@code report}, deletes the directory of a run that passed, and returns the exit status.
    */
-  int finishRun(String scenario, RunSettings settings, Report report) {
+  int finishRun(String scenario, RunSettings settings, Report report) throws IOException {
     Map<String, Object> fields = new LinkedHashMap<>();
     fields.put("scenario", scenario);
     fields.put("seed", settings.seed());
@@ -77,6 +78,9 @@ final class RunOptions {
     fields.putAll(report.figures());
     fields.put("violations", report.violationCounts());
     fields.put("violation_count", report.countViolations());
+    if (report.countViolations() > 0) {
+      System.err.println(Diagnostics.describeRun(settings.directory()));
+    }
     report.examples().forEach(System.err::println);
     if (report.countViolations() == 0 && !keepsDirectory) {
       DataDirectories.deleteDirectory(settings.directory());

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** Collects a {@link History}, and tracks which effects are still to come. Thread-safe. */
 public final class HistoryRecorder {
@@ -42,6 +43,7 @@ public final class HistoryRecorder {
   private final History history;
 
   private final BitSet keys = new BitSet();
+  private final BitSet acknowledgedInputs = new BitSet();
   private final BitSet unfinishedInputs = new BitSet();
   private final BitSet finishedInputs = new BitSet();
   private final BitSet armedTimers = new BitSet();
@@ -70,6 +72,7 @@ public final class HistoryRecorder {
           new Acknowledgement(event.inputId(), outcome.status(), RunClock.getTimeUs(), reply));
       if (outcome.isDurable()) {
         durableCount++;
+        acknowledgedInputs.set(event.inputId());
         lastAcknowledgedKey = event.key();
         unfinishedInputs.set(event.inputId());
       }
@@ -183,6 +186,21 @@ public final class HistoryRecorder {
 
   public synchronized long getDurableCount() {
     return durableCount;
+  }
+
+  /** Counts the inputs below {@code endInputId} that have no durable acknowledgement. */
+  public synchronized int countUnacknowledgedInputs(int endInputId) {
+    return endInputId - acknowledgedInputs.get(0, endInputId).cardinality();
+  }
+
+  /** Returns the key of each acknowledged input of {@code load}, from {@code firstInputId} on. */
+  public synchronized int[] listAcknowledgedKeys(String load, int firstInputId) {
+    return IntStream.range(firstInputId, inputs.size())
+        .filter(acknowledgedInputs::get)
+        .mapToObj(inputs::get)
+        .filter(input -> input.source().name().equals(load))
+        .mapToInt(input -> input.event().key())
+        .toArray();
   }
 
   public synchronized int getInputCount() {

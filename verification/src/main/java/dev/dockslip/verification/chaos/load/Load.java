@@ -15,6 +15,10 @@ public record Load(
     return new Load(name, ProducerSettings.named(name), mix, eventsPerSecond, Integer.MAX_VALUE);
   }
 
+  public boolean isEndless() {
+    return eventCount == Integer.MAX_VALUE;
+  }
+
   public Load withEventCount(int count) {
     return new Load(name, settings, mix, eventsPerSecond, count);
   }

@@ -11,10 +11,12 @@ import dev.dockslip.verification.chaos.application.Event;
 import dev.dockslip.verification.chaos.history.History.Source;
 import dev.dockslip.verification.chaos.history.HistoryRecorder;
 import dev.dockslip.verification.chaos.history.RunClock;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -26,10 +28,14 @@ import org.jspecify.annotations.Nullable;
 public final class LoadGenerator {
   private static final long TICK_US = 500;
 
+  /** The interval between events at the limit, so that every outage still receives new inputs. */
+  private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
+
   private final DockslipClient client;
   private final Load load;
   private final HistoryRecorder recorder;
   private final RandomGenerator random;
+  private final long maxPendingCount;
 
   private final AtomicLong pendingCount = new AtomicLong();
   private final AtomicBoolean isRestartRequested = new AtomicBoolean();
@@ -41,10 +47,19 @@ public final class LoadGenerator {
   /** The input id of each event, by sequence. */
   private int[] inputIds = new int[1024];
 
-  private int eventCount;
+  private final AtomicInteger eventCount = new AtomicInteger();
 
+  /**
+   * Starts the load. While {@code maxPendingCount} inputs have no outcome, it slows down to one
+   * event per {@link #PROBE_INTERVAL}, and postpones the rest of its schedule.
+   */
   public LoadGenerator(
-      DockslipClient client, Load load, HistoryRecorder recorder, RandomGenerator random) {
+      DockslipClient client,
+      Load load,
+      long maxPendingCount,
+      HistoryRecorder recorder,
+      RandomGenerator random) {
+    this.maxPendingCount = maxPendingCount;
     this.client = client;
     this.load = load;
     this.recorder = recorder;
@@ -78,6 +93,11 @@ public final class LoadGenerator {
     return pendingCount.get() == 0;
   }
 
+  /** Returns the number of inputs without an outcome, including those that are still to come. */
+  public long countRemainingInputs() {
+    return pendingCount.get() + (isStopped ? 0 : load.eventCount() - eventCount.get());
+  }
+
   @Override
   public String toString() {
     return "load " + load.name() + " with " + pendingCount + " pending inputs";
@@ -87,11 +107,17 @@ public final class LoadGenerator {
     // Opening waits behind queued input, so generators that start together open concurrently.
     producer = client.openProducer(load.settings());
     long startUs = RunClock.getTimeUs();
-    while (!isStopped && eventCount < load.eventCount()) {
-      int sequence = eventCount;
+    while (!isStopped && eventCount.get() < load.eventCount()) {
+      int sequence = eventCount.get();
       long submitUs = startUs + (long) (sequence * 1e6 / load.eventsPerSecond());
       if (submitUs > RunClock.getTimeUs()) {
         RunClock.sleepUntil(submitUs + TICK_US);
+      }
+      if (pendingCount.get() >= maxPendingCount) {
+        awaitPendingInputs();
+        long delayUs = RunClock.getTimeUs() - submitUs;
+        startUs += delayUs;
+        submitUs += delayUs;
       }
       if (isRestartRequested.getAndSet(false)) {
         resumeFromSource();
@@ -99,18 +125,25 @@ public final class LoadGenerator {
       Event event =
           recorder.recordInput(
               inputId -> load.mix().createEvent(inputId, sequence, random), source, submitUs);
-      if (eventCount == inputIds.length) {
-        inputIds = Arrays.copyOf(inputIds, 2 * eventCount);
+      if (sequence == inputIds.length) {
+        inputIds = Arrays.copyOf(inputIds, 2 * sequence);
       }
-      inputIds[eventCount++] = event.inputId();
+      inputIds[eventCount.getAndIncrement()] = event.inputId();
       submitEvent(event, sequence);
+    }
+  }
+
+  private void awaitPendingInputs() {
+    long deadlineUs = RunClock.computeDeadlineUs(PROBE_INTERVAL);
+    while (pendingCount.get() >= maxPendingCount && RunClock.getTimeUs() < deadlineUs) {
+      RunClock.sleepUntil(RunClock.getTimeUs() + TICK_US);
     }
   }
 
   private void resumeFromSource() {
     producer = client.openProducer(load.settings());
     for (int sequence = Math.toIntExact(producer.getResumePosition());
-        sequence < eventCount;
+        sequence < eventCount.get();
         sequence++) {
       submitEvent(recorder.getInput(inputIds[sequence]).event(), sequence);
     }

@@ -9,21 +9,30 @@ import dev.dockslip.verification.chaos.history.HistoryRecorder;
 import dev.dockslip.verification.chaos.history.Interval;
 import dev.dockslip.verification.chaos.history.RunClock;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntSupplier;
 
 /** Reads keys at a fixed rate on its own thread. A read that fails promises nothing. */
 public final class ReadGenerator implements AutoCloseable {
+  private final AtomicLong pendingCount = new AtomicLong();
   private volatile boolean isClosed;
 
+  /** Starts a read per {@code interval}, unless {@code maxPendingCount} reads have no response. */
   public ReadGenerator(
-      DockslipClient client, IntSupplier keys, Duration interval, HistoryRecorder recorder) {
+      DockslipClient client,
+      IntSupplier keys,
+      Duration interval,
+      long maxPendingCount,
+      HistoryRecorder recorder) {
     Thread.ofPlatform()
         .name("reader")
         .daemon()
         .start(
             () -> {
               while (!isClosed) {
-                readKey(client.getStateReader(), keys.getAsInt(), recorder);
+                if (pendingCount.get() < maxPendingCount) {
+                  readKey(client.getStateReader(), keys.getAsInt(), recorder);
+                }
                 RunClock.sleepFor(interval);
               }
             });
@@ -35,8 +44,9 @@ public final class ReadGenerator implements AutoCloseable {
     isClosed = true;
   }
 
-  private static void readKey(StateReader reader, int key, HistoryRecorder recorder) {
+  private void readKey(StateReader reader, int key, HistoryRecorder recorder) {
     long startUs = RunClock.getTimeUs();
+    pendingCount.incrementAndGet();
     var _ =
         reader
             .readValue(ChaosApplication.LEDGERS, Integer.toString(key), ChaosApplication.LEDGER)
@@ -46,6 +56,7 @@ public final class ReadGenerator implements AutoCloseable {
                         new History.Read(
                             key,
                             new Interval(startUs, RunClock.getTimeUs()),
-                            ledger.orElse(Ledger.EMPTY))));
+                            ledger.orElse(Ledger.EMPTY))))
+            .whenComplete((_, _) -> pendingCount.decrementAndGet());
   }
 }

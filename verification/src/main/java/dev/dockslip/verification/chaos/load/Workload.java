@@ -18,8 +18,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -44,10 +46,14 @@ public final class Workload implements AutoCloseable {
   private static final int SECONDARY_LOAD_DIVISOR = 50;
   private static final int FINAL_READ_BATCH_SIZE = 2000;
 
+  /** The live inputs that each partition must acknowledge in {@link #awaitAcknowledgements}. */
+  private static final int MIN_ACKNOWLEDGED_COUNT = 10;
+
   private final ClientConfiguration clientConfiguration;
   private final HistoryRecorder recorder;
   private final SplittableRandom random;
   private final Duration maxTimerDelay;
+  private final double maxBacklogSeconds;
   private final int[] liveKeys;
   private final DockslipClient client;
   private final RecordingConsumer consumer;
@@ -58,12 +64,18 @@ public final class Workload implements AutoCloseable {
   private final Deque<Runnable> closeActions = new ArrayDeque<>();
   private int nextKey;
 
+  /** The keys with a timer, an open invocation or a waiting input, at the last final read. */
+  private int busyKeyCount;
+
   /**
    * The size of the live load.
    *
    * @param maxTimerDelay the longest delay of its timers
+   * @param maxBacklogSeconds limits the pending requests of each reader and endless load, in
+   *     seconds of its rate. It is infinite for an open loop
    */
-  public record Settings(int eventsPerSecond, int keyCount, Duration maxTimerDelay) {}
+  public record Settings(
+      int eventsPerSecond, int keyCount, Duration maxTimerDelay, double maxBacklogSeconds) {}
 
   /**
    * Connects to {@code clientConfiguration}, and starts the clients, including any {@code
@@ -83,6 +95,7 @@ public final class Workload implements AutoCloseable {
     this.random = random;
     this.interfaceClients = interfaceClients;
     maxTimerDelay = settings.maxTimerDelay();
+    maxBacklogSeconds = settings.maxBacklogSeconds();
     liveKeys = IntStream.range(allocateKeys(settings.keyCount()), nextKey).toArray();
     client = openClient();
     consumer =
@@ -151,13 +164,22 @@ public final class Workload implements AutoCloseable {
   }
 
   public LoadGenerator startLoad(DockslipClient loadClient, Load load) {
-    LoadGenerator generator = new LoadGenerator(loadClient, load, recorder, random.split());
+    long maxPendingCount =
+        load.isEndless() ? computeMaxPendingCount(load.eventsPerSecond()) : Long.MAX_VALUE;
+    LoadGenerator generator =
+        new LoadGenerator(loadClient, load, maxPendingCount, recorder, random.split());
     generators.add(generator);
     return generator;
   }
 
   public ReadGenerator startReader(DockslipClient readClient, IntSupplier keys) {
-    ReadGenerator reader = new ReadGenerator(readClient, keys, READ_INTERVAL, recorder);
+    ReadGenerator reader =
+        new ReadGenerator(
+            readClient,
+            keys,
+            READ_INTERVAL,
+            computeMaxPendingCount(1e9 / READ_INTERVAL.toNanos()),
+            recorder);
     readers.add(reader);
     return reader;
   }
@@ -201,9 +223,25 @@ public final class Workload implements AutoCloseable {
 
   /** Waits until {@code generator} has ended, and all its inputs have an outcome. */
   public void awaitLoad(LoadGenerator generator) {
-    if (!RunClock.waitUntil(generator::isFinished, PROGRESS_TIMEOUT)) {
-      throw new IllegalStateException(generator + " did not finish within " + PROGRESS_TIMEOUT);
-    }
+    Progress.awaitCompletion(
+        generator::isFinished, generator::countRemainingInputs, generator::toString);
+  }
+
+  /**
+   * Waits until each partition has acknowledged {@link #MIN_ACKNOWLEDGED_COUNT} live inputs whose
+   * id is {@code firstInputId} or higher.
+   */
+  public void awaitAcknowledgements(int firstInputId) {
+    Progress.awaitCompletion(
+        () -> countMissingAcknowledgements(firstInputId).isEmpty(),
+        () ->
+            recorder.countUnacknowledgedInputs(firstInputId)
+                + countMissingAcknowledgements(firstInputId).values().stream()
+                    .mapToLong(count -> count)
+                    .sum(),
+        () ->
+            "the missing acknowledgements of new live inputs, by partition, are "
+                + countMissingAcknowledgements(firstInputId));
   }
 
   /**
@@ -219,18 +257,10 @@ public final class Workload implements AutoCloseable {
     }
     generators.forEach(this::awaitLoad);
     // An input with an unknown outcome may have effects that nobody is waiting for.
-    int deliveryCount;
-    boolean areKeysIdle;
-    long deadlineUs = RunClock.computeDeadlineUs(PROGRESS_TIMEOUT.multipliedBy(2));
-    do {
-      awaitEffects();
-      deliveryCount = recorder.getDeliveryCount();
-      areKeysIdle = recordFinalStates();
-      awaitEffects();
-      if (RunClock.getTimeUs() > deadlineUs) {
-        throw new IllegalStateException("keys are still busy; " + describePendingWork());
-      }
-    } while (!areKeysIdle || deliveryCount != recorder.getDeliveryCount());
+    Progress.awaitCompletion(
+        this::recordFinalStatesIfIdle,
+        () -> busyKeyCount,
+        () -> "keys are still busy; " + describePendingWork());
     if (interfaceClients != null) {
       interfaceClients.finishOutputs();
     }
@@ -250,13 +280,38 @@ public final class Workload implements AutoCloseable {
     closeActions.forEach(Runnable::run);
   }
 
-  private void awaitEffects() {
-    if (!RunClock.waitUntil(
-        () -> recorder.countPendingEffects() == 0 && countUnacknowledgedEmits() == 0,
-        PROGRESS_TIMEOUT)) {
-      throw new IllegalStateException(
-          "effects are missing after " + PROGRESS_TIMEOUT + "; " + describePendingWork());
+  private long computeMaxPendingCount(double requestsPerSecond) {
+    return (long) Math.ceil(requestsPerSecond * maxBacklogSeconds);
+  }
+
+  private Map<Integer, Integer> countMissingAcknowledgements(int firstInputId) {
+    Map<Integer, Integer> missingCounts = new TreeMap<>();
+    client
+        .getPlacement()
+        .partitions()
+        .forEach(partition -> missingCounts.put(partition.id(), MIN_ACKNOWLEDGED_COUNT));
+    for (int key : recorder.listAcknowledgedKeys(LIVE_LOAD, firstInputId)) {
+      missingCounts.computeIfPresent(
+          findPartition(key), (_, count) -> count == 1 ? null : count - 1);
     }
+    return missingCounts;
+  }
+
+  /**
+   * Returns whether the recorded states are final, because no key was busy or had an invocation.
+   */
+  private boolean recordFinalStatesIfIdle() {
+    awaitEffects();
+    int deliveryCount = recorder.getDeliveryCount();
+    recordFinalStates();
+    awaitEffects();
+    return busyKeyCount == 0 && deliveryCount == recorder.getDeliveryCount();
+  }
+
+  private void awaitEffects() {
+    Progress.awaitCompletion(
+        () -> recorder.countPendingEffects() + countUnacknowledgedEmits(),
+        () -> "effects are missing; " + describePendingWork());
   }
 
   private String describePendingWork() {
@@ -274,20 +329,18 @@ public final class Workload implements AutoCloseable {
         .sum();
   }
 
-  /** Returns whether no key has a timer, an open invocation or a waiting input. */
-  private boolean recordFinalStates() {
+  private void recordFinalStates() {
     int[] keys = recorder.getKeys();
-    boolean areKeysIdle = true;
+    busyKeyCount = 0;
     for (int start = 0; start < keys.length; start += FINAL_READ_BATCH_SIZE) {
       List<CompletableFuture<Boolean>> reads =
           Arrays.stream(keys, start, Math.min(keys.length, start + FINAL_READ_BATCH_SIZE))
               .mapToObj(this::recordFinalState)
               .toList();
       for (CompletableFuture<Boolean> read : reads) {
-        areKeysIdle &= read.join();
+        busyKeyCount += read.join() ? 0 : 1;
       }
     }
-    return areKeysIdle;
   }
 
   private CompletableFuture<Boolean> recordFinalState(int key) {

@@ -16,14 +16,17 @@ import dev.dockslip.verification.chaos.history.Interval;
 import dev.dockslip.verification.chaos.history.RepairHistory;
 import dev.dockslip.verification.chaos.history.RepairHistory.Action;
 import dev.dockslip.verification.chaos.history.RepairHistory.Answer;
+import dev.dockslip.verification.chaos.history.RunClock;
 import dev.dockslip.verification.chaos.load.InterfaceClients;
 import dev.dockslip.verification.chaos.load.Workload;
 import dev.dockslip.verification.chaos.load.operator.OperatorClients;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -33,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +45,12 @@ public final class CheckedRun implements AutoCloseable {
   /** The behavior of a healthy service. Its latency keeps calls in flight when a fault begins. */
   public static final Behavior NORMAL_SERVICE = Behavior.HEALTHY.withLatencyMs(5);
 
+  static final String TIMELINE_FILE = "timeline.csv";
+
+  /** Exceeds the time for an election, during which a load must keep its rate. */
+  private static final double SHORT_BACKLOG_SECONDS = 2;
+
+  private static final String PARTIAL_CHECK_FILE = "partial-check.txt";
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckedRun.class);
 
   private final RunSettings settings;
@@ -49,6 +59,7 @@ public final class CheckedRun implements AutoCloseable {
   private final Violations violations = new Violations();
   private final InetSocketAddress servicesAddress;
   private final MockServer services;
+  private final List<Timeline.Step> steps = new ArrayList<>();
   private Runnable finalMeasurement = () -> {};
 
   /** Starts the mock services on {@code servicesAddress}. */
@@ -85,6 +96,12 @@ public final class CheckedRun implements AutoCloseable {
     return services;
   }
 
+  /** Logs {@code description}, and adds it to the timeline. */
+  public void recordStep(String description) {
+    LOGGER.info("{}", description);
+    steps.add(new Timeline.Step(RunClock.getTimeUs(), description));
+  }
+
   /** Sets what runs once all effects have arrived and the clients are closed. */
   public void setFinalMeasurement(Runnable measurement) {
     finalMeasurement = measurement;
@@ -107,8 +124,11 @@ public final class CheckedRun implements AutoCloseable {
         new Workload.Settings(
             settings.eventsPerSecond(),
             settings.chooseBySize(200_000, 2000),
-            settings.chooseBySize(Duration.ofSeconds(10), Duration.ofSeconds(1)));
+            settings.chooseBySize(Duration.ofSeconds(10), Duration.ofSeconds(1)),
+            settings.chooseBySize(Double.POSITIVE_INFINITY, SHORT_BACKLOG_SECONDS));
     Violations.Reporter progress = violations.createReporter("PROGRESS");
+    List<String> failures = new ArrayList<>();
+    boolean isComplete = true;
     Placement placement;
     try (InterfaceClients interfaceClients =
             httpUrls.isEmpty() ? null : createInterfaceClients(clientConfiguration, httpUrls);
@@ -125,36 +145,39 @@ public final class CheckedRun implements AutoCloseable {
       if (operators != null) {
         operators.startOperators(workload.openClient(), settings.chooseBySize(256, 96), progress);
       }
-      runStep(() -> action.accept(workload), "the scenario ended early", progress);
+      runStep(() -> action.accept(workload), "the scenario ended early", failures);
       if (operators != null) {
-        runStep(
-            () -> operators.finishRun(workload.getClient()),
-            "the repairs are incomplete",
-            progress);
+        isComplete =
+            runStep(
+                () -> operators.finishRun(workload.getClient()),
+                "the repairs are incomplete",
+                failures);
       }
-      LOGGER.info("Stopping the load, and waiting for its effects");
-      runStep(
-          workload::finishRun,
-          "the history is incomplete, which other checkers report too",
-          progress);
+      recordStep("Stopping the load, and waiting for its effects");
+      isComplete &= runStep(workload::finishRun, "the history is incomplete", failures);
       if (operators != null) {
         operators.recordCallAttempts();
       }
     }
-    runStep(finalMeasurement, "the final measurement is missing", progress);
-    LOGGER.info("Checking the history");
-    recorder.recordCallAttempts(getServiceLogDirectory());
-    HistoryIndex index = new HistoryIndex(recorder.copyHistory());
-    var timeline = CompletableFuture.supplyAsync(() -> new Timeline(index.getHistory()));
-    Statistics statistics = new Statistics(index, placement);
-    var figures =
-        CompletableFuture.supplyAsync(() -> measurements.computeFigures(statistics, violations));
-    Promise.checkAll(index, violations);
-    timeline.join().writeCsv(settings.directory().resolve("timeline.csv"));
-    Timeline.writeStallsCsv(statistics, settings.directory().resolve("stalls.csv"));
-    Map<String, Long> figureValues = figures.join();
-    LOGGER.info("Checked {} inputs", index.getHistory().inputs().size());
-    return new Report(violations.getCounts(), violations.getExamples(), figureValues);
+    if (isComplete) {
+      runStep(finalMeasurement, "the final measurement is missing", failures);
+    }
+    if (!failures.isEmpty()) {
+      progress.report(String.join("; then ", failures));
+    }
+    recordStep("Checking the history");
+    // The checkers would report each input that is merely unfinished as lost.
+    Violations findings = isComplete ? violations : new Violations();
+    Map<String, Long> figures = checkHistory(placement, findings);
+    if (!isComplete) {
+      Files.write(
+          settings.directory().resolve(PARTIAL_CHECK_FILE),
+          Stream.concat(
+                  findings.getExamples().stream(),
+                  Stream.of("findings in the incomplete history: " + findings.getCounts()))
+              .toList());
+    }
+    return new Report(violations.getCounts(), violations.getExamples(), figures);
   }
 
   @Override
@@ -162,12 +185,35 @@ public final class CheckedRun implements AutoCloseable {
     services.close();
   }
 
-  private static void runStep(Runnable step, String consequence, Violations.Reporter progress) {
+  /** Returns whether {@code step} succeeded. Otherwise adds its error to {@code failures}. */
+  private boolean runStep(Runnable step, String consequence, List<String> failures) {
     try {
       step.run();
+      return true;
     } catch (IllegalStateException | CompletionException | DockslipException exception) {
-      progress.report(consequence, exception);
+      recordStep("Failure: " + consequence);
+      failures.add(consequence + ": " + exception);
+      return false;
     }
+  }
+
+  /**
+   * Adds the history's violations to {@code findings}, writes the timeline, and returns the
+   * figures.
+   */
+  private Map<String, Long> checkHistory(Placement placement, Violations findings)
+      throws IOException {
+    recorder.recordCallAttempts(getServiceLogDirectory());
+    HistoryIndex index = new HistoryIndex(recorder.copyHistory());
+    var timeline = CompletableFuture.supplyAsync(() -> new Timeline(index.getHistory(), steps));
+    Statistics statistics = new Statistics(index, placement);
+    var figures =
+        CompletableFuture.supplyAsync(() -> measurements.computeFigures(statistics, findings));
+    Promise.checkAll(index, findings);
+    timeline.join().writeCsv(settings.directory().resolve(TIMELINE_FILE));
+    Timeline.writeStallsCsv(statistics, settings.directory().resolve("stalls.csv"));
+    LOGGER.info("Checked {} inputs", index.getHistory().inputs().size());
+    return figures.join();
   }
 
   private InterfaceClients createInterfaceClients(

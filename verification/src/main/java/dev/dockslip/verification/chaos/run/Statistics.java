@@ -134,6 +134,13 @@ public final class Statistics {
         .count();
   }
 
+  /** Counts the inputs of all loads that were submitted in {@code interval}. */
+  public long countSubmitted(Interval interval) {
+    return history.inputs().parallelStream()
+        .filter(input -> interval.contains(input.submitUs()))
+        .count();
+  }
+
   /** Counts the inputs that were both submitted and acknowledged in {@code interval}. */
   public long countRoundTrips(Interval interval) {
     return history.inputs().parallelStream()

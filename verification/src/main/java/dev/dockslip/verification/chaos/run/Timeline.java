@@ -15,6 +15,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.TreeMap;
 
 /** Summarizes a history by second, to be read next to the nodes' logs. */
@@ -27,11 +28,16 @@ final class Timeline {
     long emitCount;
     long firedTimerCount;
     long callAttemptCount;
+    final StringJoiner steps = new StringJoiner("; ");
   }
 
   private final Map<Long, Second> seconds = new TreeMap<>();
 
-  Timeline(History history) {
+  /** The beginning or end of a fault, or another step of the run. */
+  record Step(long timeUs, String description) {}
+
+  Timeline(History history, List<Step> steps) {
+    steps.forEach(step -> getSecond(step.timeUs()).steps.add(step.description()));
     for (Acknowledgement acknowledgement : history.acknowledgements()) {
       History.Input input = history.inputs().get(acknowledgement.inputId());
       Second second = getSecond(acknowledgement.timeUs());
@@ -53,11 +59,11 @@ final class Timeline {
   void writeCsv(Path file) throws IOException {
     List<String> lines = new ArrayList<>();
     lines.add(
-        "time,acknowledged_count,max_live_latency_ms,emit_count,fired_timer_count,call_attempt_count");
+        "time,acknowledged_count,max_live_latency_ms,emit_count,fired_timer_count,call_attempt_count,steps");
     seconds.forEach(
         (epochSecond, second) ->
             lines.add(
-                "%tT,%d,%d,%d,%d,%d"
+                "%tT,%d,%d,%d,%d,%d,\"%s\""
                     .formatted(
                         LocalTime.ofInstant(
                             Instant.ofEpochSecond(epochSecond), ZoneId.systemDefault()),
@@ -65,7 +71,8 @@ final class Timeline {
                         second.maxLiveLatencyUs / 1000,
                         second.emitCount,
                         second.firedTimerCount,
-                        second.callAttemptCount)));
+                        second.callAttemptCount,
+                        second.steps)));
     Files.write(file, lines);
   }
 

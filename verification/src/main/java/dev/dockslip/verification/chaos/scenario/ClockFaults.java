@@ -18,7 +18,7 @@ final class ClockFaults {
   void runScenario() {
     for (int sign : List.of(1, -1)) {
       LocalNode node = context.chooseNode();
-      skewClock(node, LARGE_OFFSET.multipliedBy(sign), () -> context.sleepScaled(12));
+      skewClock(node, LARGE_OFFSET.multipliedBy(sign), () -> context.holdFault(12));
       LocalNode peer = context.chooseRandomly(context.cluster().getPeers(node));
       skewClock(
           node,

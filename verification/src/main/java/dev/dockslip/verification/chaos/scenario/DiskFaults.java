@@ -70,7 +70,7 @@ final class DiskFaults {
             context.recoverCluster();
           }
           staleNode.pause();
-          context.sleepThroughFailover();
+          context.holdFaultThroughFailover();
           List.of(node, currentNode, staleNode).forEach(LocalNode::kill);
           applyDamage(node.getDataDirectory(), damage);
           staleNode.start();
@@ -93,7 +93,7 @@ final class DiskFaults {
         "the disk of node " + node.getId() + " is " + mode,
         () -> {
           cluster.getSystemCalls().setDiskMode(node, mode);
-          Interval interval = context.sleepThroughFailover();
+          Interval interval = context.holdFaultThroughFailover();
           if (mode == DiskMode.FSYNC_FAILS
               && !RunClock.waitUntil(() -> !node.isAlive(), Workload.PROGRESS_TIMEOUT)) {
             throw new IllegalStateException(

@@ -32,7 +32,7 @@ final class InterfaceFaults {
   private void injectLongFaults() {
     NetworkFaults network = new NetworkFaults(context);
     kafka.restartConnector();
-    processes.pauseNode(context.chooseNode(), context::sleepThroughFailover);
+    processes.pauseNode(context.chooseNode(), context::holdFaultThroughFailover);
     network.cutNode(context.chooseNode(), NetworkFaults.Cut.SYMMETRIC);
     context.injectFault("the Kafka broker is killed", kafka::restartBroker);
     network.cutNode(context.chooseNode(), NetworkFaults.Cut.ALL);

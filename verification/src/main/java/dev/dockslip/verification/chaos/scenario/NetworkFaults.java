@@ -54,7 +54,8 @@ final class NetworkFaults {
         network.cutLink(peers.getFirst(), peers.getLast());
       }
     }
-    Interval interval = context.sleepThroughFailover();
+    Interval interval =
+        cut == Cut.ALL ? context.sleepThroughFailover() : context.holdFaultThroughFailover();
     network.healLinks();
     if (cut == Cut.ALL) {
       context.requireNoAcknowledgement(interval);

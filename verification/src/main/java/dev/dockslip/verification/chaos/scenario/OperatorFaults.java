@@ -22,7 +22,7 @@ final class OperatorFaults {
   private void injectLongFaults() {
     // Only a healthy cluster must end its attempts within the idempotency window.
     context.sleepScaled(20);
-    processes.pauseNode(context.chooseNode(), context::sleepThroughFailover);
+    processes.pauseNode(context.chooseNode(), context::holdFaultThroughFailover);
     // A successor commits this leader's last entries, so clients repeat commands that took effect.
     network.cutNode(context.chooseNode(), NetworkFaults.Cut.INBOUND);
     processes.killNode(context.chooseNode());

@@ -12,16 +12,17 @@ import dev.dockslip.verification.chaos.fault.DataDirectories;
 import dev.dockslip.verification.chaos.fault.FaultyCluster;
 import dev.dockslip.verification.chaos.history.HistoryRecorder;
 import dev.dockslip.verification.chaos.history.Interval;
-import dev.dockslip.verification.chaos.history.RunClock;
 import dev.dockslip.verification.chaos.load.EventMix;
 import dev.dockslip.verification.chaos.load.Load;
 import dev.dockslip.verification.chaos.load.LoadGenerator;
+import dev.dockslip.verification.chaos.load.Progress;
 import dev.dockslip.verification.chaos.load.Workload;
 import dev.dockslip.verification.chaos.run.Measurements;
 import dev.dockslip.verification.chaos.run.RunSettings;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -53,8 +54,12 @@ final class Overload {
   }
 
   static Map<String, String> createNodeSettings(RunSettings settings) {
-    String quota = settings.chooseBySize(FULL_BACKLOG_QUOTA_BYTES / MEBIBYTE + "MiB", "128KiB");
+    String quota = (getBacklogQuotaBytes(settings) >> 10) + "KiB";
     return Map.of("node.worker-threads", "1", "limits.backlog", quota);
+  }
+
+  private static long getBacklogQuotaBytes(RunSettings settings) {
+    return settings.chooseBySize(FULL_BACKLOG_QUOTA_BYTES, 128L << 10);
   }
 
   void runScenario() {
@@ -111,26 +116,31 @@ final class Overload {
   /** Waits until the unacknowledged emits make the cluster refuse all input. */
   private void fillBacklog() {
     HistoryRecorder recorder = context.run().getRecorder();
+    long quotaBytes = getBacklogQuotaBytes(context.run().getSettings());
     BooleanSupplier isRefusingInput =
         () -> {
           long startCount = recorder.getDurableCount();
           context.sleepScaled(4);
-          return recorder.getDurableCount() == startCount;
+          // A stall of the machine also acknowledges nothing.
+          return recorder.getDurableCount() == startCount
+              && readBacklogBytes().max().orElseThrow() >= quotaBytes / 2;
         };
-    if (!RunClock.waitUntil(isRefusingInput, Workload.PROGRESS_TIMEOUT)) {
-      throw new IllegalStateException("inputs are still accepted although the consumer is stalled");
-    }
+    Progress.awaitCompletion(
+        isRefusingInput,
+        () -> readBacklogBytes().map(bytes -> Math.max(0, quotaBytes - bytes)).sum(),
+        () -> "inputs are still accepted although the consumer is stalled");
     // Timers continue to fire and emit at the quota.
     context.sleepScaled(5);
     measureUsage();
   }
 
+  private LongStream readBacklogBytes() {
+    return workload.readPartitionStatuses().stream()
+        .mapToLong(Response.PartitionStatus::backlogBytes);
+  }
+
   private void measureUsage() {
-    long backlogBytes =
-        workload.readPartitionStatuses().stream()
-            .mapToLong(Response.PartitionStatus::backlogBytes)
-            .max()
-            .orElseThrow();
+    long backlogBytes = readBacklogBytes().max().orElseThrow();
     measurements.requireAtMost(
         "partition_backlog_mib",
         2 * FULL_BACKLOG_QUOTA_BYTES / MEBIBYTE,

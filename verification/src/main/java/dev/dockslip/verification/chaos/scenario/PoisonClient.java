@@ -12,6 +12,7 @@ import dev.dockslip.protocol.message.Response;
 import dev.dockslip.verification.chaos.application.PoisonEvent;
 import dev.dockslip.verification.chaos.application.PoisonHandler;
 import dev.dockslip.verification.chaos.history.RunClock;
+import dev.dockslip.verification.chaos.load.Progress;
 import dev.dockslip.verification.chaos.load.Workload;
 import java.util.ArrayList;
 import java.util.List;
@@ -97,10 +98,11 @@ final class PoisonClient {
   }
 
   void requireEventCount(List<String> keys, long expectedCount) {
-    waitUntil(
-        "%d keys from %s on have exactly %d events"
-            .formatted(keys.size(), keys.getFirst(), expectedCount),
-        () -> countEvents(keys) == expectedCount);
+    Progress.awaitCompletion(
+        () -> Math.abs(expectedCount - countEvents(keys)),
+        () ->
+            "expected %d events on %d keys from %s on, found %d"
+                .formatted(expectedCount, keys.size(), keys.getFirst(), countEvents(keys)));
   }
 
   void pauseKey(String key) {
@@ -124,7 +126,7 @@ final class PoisonClient {
     }
   }
 
-  static void waitUntil(String description, BooleanSupplier condition) {
+  private static void waitUntil(String description, BooleanSupplier condition) {
     if (!RunClock.waitUntil(condition, Workload.PROGRESS_TIMEOUT)) {
       throw new IllegalStateException(
           "timeout after " + Workload.PROGRESS_TIMEOUT + " while waiting until " + description);

@@ -19,6 +19,7 @@ import dev.dockslip.verification.chaos.application.PoisonHandler;
 import dev.dockslip.verification.chaos.fault.FaultyCluster;
 import dev.dockslip.verification.chaos.fault.MemorySample;
 import dev.dockslip.verification.chaos.history.Interval;
+import dev.dockslip.verification.chaos.load.Progress;
 import dev.dockslip.verification.chaos.load.Workload;
 import dev.dockslip.verification.chaos.run.Measurements;
 import dev.dockslip.verification.chaos.run.RunSettings;
@@ -223,14 +224,19 @@ final class PoisonInputs {
     client.pauseKey(key);
     PoisonEvent event =
         PoisonEvent.of(Action.NONE).withPadding(LARGE_EVENT_BYTES, context.random());
-    CompletableFuture<Outcome> last =
-        client.submitAtRate(List.of(key), event, eventCount, 300).getLast();
-    PoisonClient.waitUntil(
-        "the last input is refused with the name of its key",
+    var outcomes = client.submitAtRate(List.of(key), event, eventCount, 300);
+    CompletableFuture<Outcome> last = outcomes.getLast();
+    Progress.awaitCompletion(
         () ->
             last.isDone()
                 && last.join().status() == Outcome.Status.NOT_APPLIED
-                && String.valueOf(last.join().error()).contains(key));
+                && String.valueOf(last.join().error()).contains(key),
+        () -> outcomes.stream().filter(outcome -> !outcome.isDone()).count(),
+        () ->
+            "expected a refusal of the last input that names key "
+                + key
+                + "; its outcome is "
+                + last.getNow(null));
     awaitProcessed(client.submitToEach(KEY_TYPE, client.createKeysInPartitionOf(key, 10), event));
     client.purgeInbox(key);
   }
@@ -248,7 +254,7 @@ final class PoisonInputs {
             KEY_TYPE,
             createKeys("failing-", context.chooseBySize(600, 60)),
             createEventWithDeadline(Action.CALL, 20));
-    context.sleepScaled(10);
+    context.holdFault(10);
     requirePromptProcessing("failing_calls", KEY_TYPE, PoisonEvent.of(Action.CALL));
     awaitProcessed(failing);
   }
@@ -260,7 +266,7 @@ final class PoisonInputs {
     var slow =
         client.submitToEach(
             KEY_TYPE, createKeys("slow-", 60), createEventWithDeadline(Action.SEND_BURST, 5));
-    new ProcessFaults(context).pauseNode(context.chooseNode(), () -> context.sleepScaled(30));
+    new ProcessFaults(context).pauseNode(context.chooseNode(), () -> context.holdFault(30));
     awaitProcessed(slow);
   }
 

@@ -48,7 +48,7 @@ final class ProcessFaults {
         pauseNode(
             zombie,
             () -> {
-              context.sleepScaled(30);
+              context.holdFault(30);
               leadersBefore.addAll(cluster.readLeaders(peer));
             });
     context.sleepScaled(5);
@@ -63,7 +63,7 @@ final class ProcessFaults {
         () -> {
           cluster.awaitLeadership(node);
           node.kill();
-          context.sleepThroughFailover();
+          context.holdFaultThroughFailover();
           context.recoverCluster();
         });
   }

@@ -39,7 +39,7 @@ final class RandomFaults {
         List.of(
             () -> processes.killNode(node),
             () -> processes.killAllNodes(() -> context.sleepScaled(5)),
-            () -> processes.pauseNode(node, context::sleepThroughFailover),
+            () -> processes.pauseNode(node, context::holdFaultThroughFailover),
             () ->
                 network.cutNode(node, context.chooseRandomly(List.of(NetworkFaults.Cut.values()))),
             () ->

@@ -13,8 +13,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** What a scenario acts on, and the steps that all scenarios share. */
 record ScenarioContext(
@@ -26,7 +24,6 @@ record ScenarioContext(
   /** The latency goal, which inputs that a fault does not concern must keep. */
   static final long MAX_P99_MS = 100;
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(Scenario.class);
   private static final int SHORT_TIME_DIVISOR = 8;
 
   /** How long after a fault the cluster still counts as unhealthy. */
@@ -70,11 +67,26 @@ record ScenarioContext(
   }
 
   /**
-   * Runs {@code fault}, which also ends the fault, and records that the cluster was unhealthy. In a
-   * full run, the outermost fault then waits until its backlog is gone.
+   * Keeps a fault that leaves a quorum for {@code seconds} of {@link #sleepScaled}, and then until
+   * every partition has acknowledged new inputs.
+   */
+  Interval holdFault(double seconds) {
+    return sleepUntilAcknowledged(() -> sleepScaled(seconds));
+  }
+
+  /** Like {@link #holdFault}, for the duration of {@link #sleepThroughFailover}. */
+  Interval holdFaultThroughFailover() {
+    return sleepUntilAcknowledged(this::sleepThroughFailover);
+  }
+
+  /**
+   * Runs {@code fault}, which also ends the fault, and records that the cluster was unhealthy. The
+   * outermost fault then waits until the live load is acknowledged and, in a full run, has no
+   * backlog.
    */
   Interval injectFault(String description, Runnable fault) {
-    LOGGER.info("Begin: {}", description);
+    run.recordStep("Begin: " + description);
+    int firstInputId = run.getRecorder().getInputCount();
     long startUs = RunClock.getTimeUs();
     activeFaults.push(description);
     try {
@@ -85,9 +97,10 @@ record ScenarioContext(
           .recordFault(new Interval(startUs, RunClock.computeDeadlineUs(RECOVERY_TIME)));
     }
     if (activeFaults.isEmpty()) {
+      awaitAcknowledgements(firstInputId);
       awaitCatchUp();
     }
-    LOGGER.info("End: {}", description);
+    run.recordStep("End: " + description);
     return new Interval(startUs, RunClock.getTimeUs());
   }
 
@@ -122,6 +135,9 @@ record ScenarioContext(
         .requireZero(
             "acknowledged_without_quorum_count",
             statistics -> statistics.countRoundTrips(quorumLoss));
+    getMeasurements()
+        .requirePositive(
+            "submitted_without_quorum_count", statistics -> statistics.countSubmitted(quorumLoss));
   }
 
   /** Requires that no partition is unavailable for more than 2 s during {@code fault}. */
@@ -129,5 +145,21 @@ record ScenarioContext(
     getMeasurements()
         .requireAtMost(
             "failover_ms", 2000, statistics -> statistics.computeMaxUnavailableMs(fault));
+  }
+
+  private Interval sleepUntilAcknowledged(Runnable sleep) {
+    int firstInputId = run.getRecorder().getInputCount();
+    return Interval.measureAction(
+        () -> {
+          sleep.run();
+          awaitAcknowledgements(firstInputId);
+        });
+  }
+
+  /** A full run limits the duration of the unavailability instead. */
+  private void awaitAcknowledgements(int firstInputId) {
+    if (run.getSettings().isShort()) {
+      workload.awaitAcknowledgements(firstInputId);
+    }
   }
 }

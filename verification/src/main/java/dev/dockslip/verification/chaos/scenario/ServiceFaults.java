@@ -35,17 +35,17 @@ final class ServiceFaults {
     services.setBehavior(ServiceName.DOCKS, Behavior.HOLD_RESPONSES);
     LoadGenerator waitingLoad = startWaitingLoad(keyCount);
     // Longer than the service's timeout.
-    requireLiveLatency(context.sleepScaled(15));
+    requireLiveLatency(context.holdFault(15));
 
     services.setBehavior(ServiceName.DOCKS, Behavior.DOWN);
-    Interval down = context.sleepScaled(10);
+    Interval down = context.holdFault(10);
     requireLiveLatency(down);
     context.requireFailover(new ProcessFaults(context).killNode(context.chooseNode()));
     context.sleepScaled(5);
 
     for (Behavior behavior : List.of(SLOW, UNRELIABLE)) {
       services.setBehavior(ServiceName.DOCKS, behavior);
-      requireLiveLatency(context.sleepScaled(10));
+      requireLiveLatency(context.holdFault(10));
     }
     services.setBehavior(ServiceName.DOCKS, CheckedRun.NORMAL_SERVICE);
     Interval drain = Interval.measureAction(() -> context.workload().awaitLoad(waitingLoad));

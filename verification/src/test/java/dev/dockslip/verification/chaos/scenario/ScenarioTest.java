@@ -1,10 +1,12 @@
 package dev.dockslip.verification.chaos.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import dev.dockslip.server.cluster.LoopbackPorts;
 import dev.dockslip.verification.chaos.fault.DataDirectories;
+import dev.dockslip.verification.chaos.run.Diagnostics;
 import dev.dockslip.verification.chaos.run.Report;
 import dev.dockslip.verification.chaos.run.RunSettings;
 import java.io.IOException;
@@ -21,6 +23,7 @@ import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
+/** The module's POM runs this class after all others, because its runs occupy every core. */
 @EnabledOnOs(OS.LINUX)
 class ScenarioTest {
   /** A short run mostly waits for elections and timers, so two fit on two cores. */
@@ -55,8 +58,14 @@ class ScenarioTest {
     return tests;
   }
 
-  private static void checkReport(Report report, Path directory) {
-    assertThat(report.examples()).as("violations; the logs are in %s", directory).isEmpty();
+  private static void checkReport(Report report, Path directory) throws IOException {
+    if (report.countViolations() > 0) {
+      fail(
+          "violations %s:%n%s%n%n%s",
+          report.violationCounts(),
+          String.join("\n", report.examples()),
+          Diagnostics.describeRun(directory));
+    }
     for (String figure :
         List.of("acknowledged_count", "read_count", "call_attempt_count", "fired_timer_count")) {
       assertThat(report.figures().get(figure)).as(figure).isPositive();

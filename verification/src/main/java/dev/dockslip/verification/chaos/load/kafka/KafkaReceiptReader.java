@@ -9,6 +9,7 @@ import dev.dockslip.verification.chaos.application.Receipt;
 import dev.dockslip.verification.chaos.history.HistoryRecorder;
 import dev.dockslip.verification.chaos.history.RunClock;
 import dev.dockslip.verification.chaos.load.InterfaceClients;
+import dev.dockslip.verification.chaos.load.Progress;
 import dev.dockslip.verification.chaos.load.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -59,11 +60,9 @@ public final class KafkaReceiptReader implements AutoCloseable {
   /** Waits until an event that is published from now on has passed the source and the sink. */
   public void awaitRoundTrip() {
     int firstInputId = recorder.getInputCount();
-    if (!RunClock.waitUntil(
-        () -> lastRoundTripInputId.get() >= firstInputId, Workload.PROGRESS_TIMEOUT)) {
-      throw new IllegalStateException(
-          "no event went from topic to topic within " + Workload.PROGRESS_TIMEOUT);
-    }
+    Progress.awaitCompletion(
+        () -> Math.max(0, firstInputId - lastRoundTripInputId.get()),
+        () -> "no new event went from topic to topic");
   }
 
   /**

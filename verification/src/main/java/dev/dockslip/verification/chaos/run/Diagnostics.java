@@ -1,0 +1,47 @@
+package dev.dockslip.verification.chaos.run;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Excerpts a failed run's files, because a CI machine discards its directory. */
+public final class Diagnostics {
+  /** Covers {@code Workload.PROGRESS_TIMEOUT} and the half minute before it. */
+  private static final int TIMELINE_LINE_COUNT = 120;
+
+  private static final int LOG_LINE_COUNT = 30;
+  private static final int MAX_LINE_LENGTH = 400;
+
+  private Diagnostics() {}
+
+  /** Returns the ends of the timeline and of each log and text file in {@code directory}. */
+  public static String describeRun(Path directory) throws IOException {
+    StringBuilder text = new StringBuilder();
+    List<String> timeline = readLines(directory.resolve(CheckedRun.TIMELINE_FILE));
+    text.append(timeline.getFirst()).append('\n');
+    appendLastLines(text, timeline.subList(1, timeline.size()), TIMELINE_LINE_COUNT);
+    try (Stream<Path> files = Files.list(directory)) {
+      for (Path file : files.sorted().toList()) {
+        if (file.toString().endsWith(".log") || file.toString().endsWith(".txt")) {
+          text.append('\n').append(file).append(" ends with:\n");
+          appendLastLines(text, readLines(file), LOG_LINE_COUNT);
+        }
+      }
+    }
+    return text.toString();
+  }
+
+  private static List<String> readLines(Path file) throws IOException {
+    return new String(Files.readAllBytes(file), UTF_8).lines().toList();
+  }
+
+  private static void appendLastLines(StringBuilder text, List<String> lines, int lineCount) {
+    for (String line : lines.subList(Math.max(0, lines.size() - lineCount), lines.size())) {
+      text.append(line, 0, Math.min(line.length(), MAX_LINE_LENGTH)).append('\n');
+    }
+  }
+}
