@@ -1,5 +1,6 @@
 package dev.dockslip.storage.state;
 
+import java.util.concurrent.atomic.LongAdder;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.Iterator;
@@ -17,6 +18,12 @@ public final class InMemoryStateStore implements StateStore {
   private static final KeyHasher KEY_HASHER = new KeyHasher(0);
 
   private final Map<Integer, Generation> generations = new TreeMap<>();
+  private final LongAdder writtenRowCount = new LongAdder();
+
+  /** Returns the puts and deletions of all checkpoints so far. */
+  public long getWrittenRowCount() {
+    return writtenRowCount.sum();
+  }
 
   /** Returns an independent store with the current rows, as a backup of the disk would have. */
   public synchronized InMemoryStateStore copy() {
@@ -79,7 +86,7 @@ public final class InMemoryStateStore implements StateStore {
     }
   }
 
-  private static final class Handle implements PartitionStore {
+  private final class Handle implements PartitionStore {
     private final Generation generation;
     private volatile boolean closed;
 
@@ -128,7 +135,7 @@ public final class InMemoryStateStore implements StateStore {
         changes.pointRows.visitChanges(row -> applyPointRow(row, rows));
         changes.orderedRows.writeTo(
             (prefix, startKey, visitor) -> scanRows(stored.rows(), prefix, startKey, visitor),
-            new MapSink(rows));
+            new MapSink(rows, writtenRowCount));
         generation.version = new Version(checkpoint, rows);
       }
     }
@@ -168,7 +175,8 @@ public final class InMemoryStateStore implements StateStore {
     }
 
     /** Also checks the promise on which {@link PointRowStore} relies. */
-    private static void applyPointRow(PointRow row, Map<byte[], byte[]> rows) {
+    private void applyPointRow(PointRow row, Map<byte[], byte[]> rows) {
+ writtenRowCount.increment();
       byte[] key = row.copyKey();
       byte[] value = row.copyValue();
       byte[] previous = value == null ? rows.remove(key) : rows.put(key, value);
@@ -189,14 +197,16 @@ public final class InMemoryStateStore implements StateStore {
     }
   }
 
-  private record MapSink(Map<byte[], byte[]> rows) implements RowSink {
+  private record MapSink(Map<byte[], byte[]> rows, LongAdder writtenRowCount) implements RowSink {
     @Override
     public void putRow(ByteBuffer key, ByteBuffer value) {
+      writtenRowCount.increment();
       rows.put(RowSink.readRemaining(key), RowSink.readRemaining(value));
     }
 
     @Override
     public void deleteRow(byte[] key) {
+      writtenRowCount.increment();
       rows.remove(key);
     }
   }

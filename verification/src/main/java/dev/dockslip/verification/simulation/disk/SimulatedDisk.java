@@ -32,6 +32,8 @@ public final class SimulatedDisk {
   private long capacityBytes = Long.MAX_VALUE;
   private long operationsUntilCrash = Long.MAX_VALUE;
   private boolean shouldFailSync;
+  private long syncCount;
+  private long writtenBytes;
 
   /** Creates an empty directory. */
   public SimulatedDisk(long seed) {
@@ -94,6 +96,15 @@ public final class SimulatedDisk {
   /** Returns the total length of the files. */
   public long getUsedBytes() {
     return files.values().stream().mapToLong(file -> file.getBytes().length).sum();
+  }
+
+  /** Returns the fsyncs of files and of the directory so far. */
+  public long getSyncCount() {
+    return syncCount;
+  }
+
+  public long getWrittenBytes() {
+    return writtenBytes;
   }
 
   /** Returns the names of the files, sorted. */
@@ -224,6 +235,7 @@ public final class SimulatedDisk {
     @Override
     public void syncDirectory() throws IOException {
       beginOperation();
+      syncCount++;
       persistDirectory();
     }
 
@@ -287,6 +299,7 @@ public final class SimulatedDisk {
       }
       byte[] bytes = new byte[source.remaining()];
       source.get(bytes);
+      writtenBytes += bytes.length;
       file.write(Math.toIntExact(offset), bytes);
       file.changeTime++;
     }
@@ -299,6 +312,7 @@ public final class SimulatedDisk {
         file.resolveUnsyncedWrites(random);
         throw new IOException("Input/output error");
       }
+      syncCount++;
       file.sync();
     }
 

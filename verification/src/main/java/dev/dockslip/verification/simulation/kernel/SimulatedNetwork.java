@@ -41,6 +41,7 @@ public final class SimulatedNetwork {
   private final Map<Link, Integer> blockCounts = new HashMap<>();
   private final Set<String> poweredOffHosts = new HashSet<>();
   private final Set<SimulatedConnection> openConnections = new LinkedHashSet<>();
+  private final Map<String, Long> sentBytesByServerAddress = new HashMap<>();
   private int connectionCount;
   private double bytesPerSecond = Double.POSITIVE_INFINITY;
 
@@ -101,6 +102,15 @@ public final class SimulatedNetwork {
   /** Returns the open ends of all connections, oldest first. */
   public List<SimulatedConnection> getOpenConnections() {
     return List.copyOf(openConnections);
+  }
+
+  /** Returns the bytes of all frames so far, in both directions, on connections to {@code address}. */
+  public long getSentBytes(String address) {
+    return sentBytesByServerAddress.getOrDefault(address, 0L);
+  }
+
+  void addSentBytes(String serverAddress, long byteCount) {
+    sentBytesByServerAddress.merge(serverAddress, byteCount, Long::sum);
   }
 
   long computeTransmissionNanos(int byteCount) {
