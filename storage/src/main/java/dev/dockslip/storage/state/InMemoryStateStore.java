@@ -1,6 +1,5 @@
 package dev.dockslip.storage.state;
 
-import java.util.concurrent.atomic.LongAdder;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.Iterator;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -176,7 +176,7 @@ public final class InMemoryStateStore implements StateStore {
 
     /** Also checks the promise on which {@link PointRowStore} relies. */
     private void applyPointRow(PointRow row, Map<byte[], byte[]> rows) {
- writtenRowCount.increment();
+      writtenRowCount.increment();
       byte[] key = row.copyKey();
       byte[] value = row.copyValue();
       byte[] previous = value == null ? rows.remove(key) : rows.put(key, value);

@@ -35,12 +35,20 @@ class CostBudgetTest extends SimulatedScenario {
   /**
    * One column of a budget.
    *
-   * @param minDeviation the absolute tolerance, since small counts vary by more than {@link #TOLERANCE}
+   * @param minDeviation the absolute tolerance, since small counts vary by more than {@link
+   *     #TOLERANCE}
    */
   private record Figure(String name, long minDeviation) {}
 
   private static final List<Figure> FIGURES =
-      List.of(new Figure("fsyncs", 0), new Figure("checkpoints", 3), new Figure("row writes", 600), new Figure("log KiB", 0), new Figure("peer KiB", 0), new Figure("client KiB", 0), new Figure("latency ms", 0));
+      List.of(
+          new Figure("fsyncs", 0),
+          new Figure("checkpoints", 3),
+          new Figure("row writes", 600),
+          new Figure("log KiB", 0),
+          new Figure("peer KiB", 0),
+          new Figure("client KiB", 0),
+          new Figure("latency ms", 0));
 
   private long totalLatencyNanos;
 
@@ -82,15 +90,23 @@ class CostBudgetTest extends SimulatedScenario {
     assertThat(listDeviations(figures, budgets))
         .as(
             "figures that differ from the budget; if that is intended, its new row is%n%s | %d | %s%n",
-            workload, keyCount, Arrays.stream(figures).mapToObj(Long::toString).collect(joining(" ")))
+            workload,
+            keyCount,
+            Arrays.stream(figures).mapToObj(Long::toString).collect(joining(" ")))
         .isEmpty();
   }
 
   /** A lower figure deviates too, so that a later regression cannot use up an earlier gain. */
   private static List<String> listDeviations(long[] figures, long[] budgets) {
     return IntStream.range(0, figures.length)
-        .filter(index -> Math.abs(figures[index] - budgets[index]) > Math.max(FIGURES.get(index).minDeviation(), TOLERANCE * budgets[index]))
-        .mapToObj(index -> "%s: %d instead of %d".formatted(FIGURES.get(index).name(), figures[index], budgets[index]))
+        .filter(
+            index ->
+                Math.abs(figures[index] - budgets[index])
+                    > Math.max(FIGURES.get(index).minDeviation(), TOLERANCE * budgets[index]))
+        .mapToObj(
+            index ->
+                "%s: %d instead of %d"
+                    .formatted(FIGURES.get(index).name(), figures[index], budgets[index]))
         .toList();
   }
 
@@ -135,10 +151,15 @@ class CostBudgetTest extends SimulatedScenario {
   }
 
   private long sumStorage(ToLongFunction<NodeStorage> counter) {
-    return cluster.getNodes().stream().mapToLong(node -> counter.applyAsLong(node.getStorage())).sum();
+    return cluster.getNodes().stream()
+        .mapToLong(node -> counter.applyAsLong(node.getStorage()))
+        .sum();
   }
 
   private long sumSentBytes(Function<Placement.Member, String> address) {
-    return cluster.getPlacement().members().stream().map(address).mapToLong(cluster.getNetwork()::getSentBytes).sum();
+    return cluster.getPlacement().members().stream()
+        .map(address)
+        .mapToLong(cluster.getNetwork()::getSentBytes)
+        .sum();
   }
 }

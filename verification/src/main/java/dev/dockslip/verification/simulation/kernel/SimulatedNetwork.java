@@ -104,7 +104,9 @@ public final class SimulatedNetwork {
     return List.copyOf(openConnections);
   }
 
-  /** Returns the bytes of all frames so far, in both directions, on connections to {@code address}. */
+  /**
+   * Returns the bytes of all frames so far, in both directions, on connections to {@code address}.
+   */
   public long getSentBytes(String address) {
     return sentBytesByServerAddress.getOrDefault(address, 0L);
   }
