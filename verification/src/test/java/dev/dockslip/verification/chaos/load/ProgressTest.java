@@ -13,7 +13,7 @@ class ProgressTest {
   @Test
   void waitsForSlowWorkWithoutTotalDeadline() {
     for (int step = 0; step < 100; step++) {
-      assertThat(progress.hasTimedOut(100 - step, step * 9 * SECOND_US)).isFalse();
+      assertThat(progress.hasTimedOut(100 - step, step * 9L * SECOND_US)).isFalse();
     }
   }
 
