@@ -38,7 +38,7 @@ class CostBudgetTest extends SimulatedScenario {
    * @param minDeviation the absolute tolerance, since small counts vary by more than {@link
    *     #TOLERANCE}
    */
-  private record Figure(String name, long minDeviation) {}
+  private record Figure(String name, int minDeviation) {}
 
   private static final List<Figure> FIGURES =
       List.of(
