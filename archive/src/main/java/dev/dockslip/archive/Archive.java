@@ -1,0 +1,160 @@
+package dev.dockslip.archive;
+
+import dev.dockslip.archive.store.ObjectStore;
+import dev.dockslip.engine.archive.ArchivedEntry;
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+/**
+ * The objects of one cluster. Thread-safe; methods block.
+ *
+ * <pre>
+ * CLUSTER/timelines/TIMELINE               a {@link Timeline} in which a cluster has run
+ * CLUSTER/plans/TIMELINE                   the plan of the restore that founds it
+ * CLUSTER/TIMELINE/PARTITION/RECOVERY_ID/  an {@link ArchiveStream}
+ * </pre>
+ */
+public final class Archive {
+  private static final String TIMELINES = "timelines/";
+  private static final String PLANS = "plans/";
+  private static final Pattern CLUSTER_ID = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
+
+  private final ObjectStore store;
+  private final UUID clusterId;
+
+  public Archive(ObjectStore store, UUID clusterId) {
+    this.store = store;
+    this.clusterId = clusterId;
+  }
+
+  /** Lists the clusters that have objects in {@code store}. */
+  public static List<UUID> listClusterIds(ObjectStore store) throws IOException {
+    return store.listDirectories("").stream()
+        .filter(CLUSTER_ID.asMatchPredicate())
+        .map(UUID::fromString)
+        .toList();
+  }
+
+  /** Lists the timelines in which a cluster has run, oldest first. */
+  public List<Long> listTimelineIds() throws IOException {
+    return listIds(TIMELINES);
+  }
+
+  /** Lists the timelines that a restore has planned, oldest first. */
+  public List<Long> listPlanIds() throws IOException {
+    return listIds(PLANS);
+  }
+
+  /** Returns the highest timeline in which a cluster has run, or 0 if there is none. */
+  public long findLastTimelineId() throws IOException {
+    return listTimelineIds().stream().reduce(0L, Math::max);
+  }
+
+  /** Returns the highest timeline that was planned or has run, or 0 if there is none. */
+  public long findLastUsedTimelineId() throws IOException {
+    return listPlanIds().stream().reduce(findLastTimelineId(), Math::max);
+  }
+
+  public Timeline readTimeline(long timelineId) throws IOException {
+    return Timeline.readFrom(readBody(getName(TIMELINES, timelineId)));
+  }
+
+  /** Records that a cluster runs in {@code timeline}, unless that is known. */
+  public void addTimeline(Timeline timeline) throws IOException {
+    String name = getName(TIMELINES, timeline.id());
+    if (store.getObject(name) == null) {
+      writeBody(name, timeline.writeTo(new ByteWriter()));
+    }
+  }
+
+  public String getPlanName(long timelineId) {
+    return getName(PLANS, timelineId);
+  }
+
+  public ByteReader readPlan(long timelineId) throws IOException {
+    return readBody(getPlanName(timelineId));
+  }
+
+  public void writePlan(long timelineId, ByteWriter plan) throws IOException {
+    writeBody(getPlanName(timelineId), plan);
+  }
+
+  public void deletePlan(long timelineId) throws IOException {
+    store.deleteObject(getPlanName(timelineId));
+  }
+
+  public ArchiveStream getStream(long timelineId, int partition, int recoveryId) {
+    return new ArchiveStream(
+        this,
+        getPartitionDirectory(timelineId, partition) + Names.formatNumber(recoveryId) + "/",
+        recoveryId);
+  }
+
+  /** Returns the stream with the highest recovery id among those that have a segment, or null. */
+  public @Nullable ArchiveStream findLastStream(long timelineId, int partition) throws IOException {
+    String directory = getPartitionDirectory(timelineId, partition);
+    for (String name : store.listDirectories(directory).reversed()) {
+      ArchiveStream stream =
+          getStream(timelineId, partition, (int) Names.parseNumber(directory, name));
+      if (stream.findSegment(Long.MAX_VALUE) != null) {
+        return stream;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the last entry of {@link #findLastStream}, or null. */
+  public @Nullable ArchivedEntry findLastEntry(long timelineId, int partition) throws IOException {
+    ArchiveStream stream = findLastStream(timelineId, partition);
+    return stream == null ? null : stream.readLastSegment().computeEndPoint().entry();
+  }
+
+  public String getPartitionDirectory(long timelineId, int partition) {
+    return "%s/%s/%s/".formatted(clusterId, Names.formatNumber(timelineId), partition);
+  }
+
+  @Override
+  public String toString() {
+    return "cluster " + clusterId + " in " + store;
+  }
+
+  ObjectStore getStore() {
+    return store;
+  }
+
+  ByteReader readBody(String name) throws IOException {
+    return ObjectFormat.decode(name, checkPresent(name, store.getObject(name)));
+  }
+
+  /** Returns the stored size. */
+  int writeBody(String name, ByteWriter body) throws IOException {
+    byte[] contents = ObjectFormat.encode(name, body, 0).toByteArray();
+    store.putObject(name, contents);
+    return contents.length;
+  }
+
+  static byte[] checkPresent(String name, byte @Nullable [] contents) throws ArchiveException {
+    if (contents == null) {
+      throw ArchiveException.forObject(name, "is missing");
+    }
+    return contents;
+  }
+
+  private String getName(String directory, long timelineId) {
+    return clusterId + "/" + directory + Names.formatNumber(timelineId);
+  }
+
+  private List<Long> listIds(String kind) throws IOException {
+    String directory = clusterId + "/" + kind;
+    List<Long> ids = new ArrayList<>();
+    for (String name : store.listObjects(directory, "", Integer.MAX_VALUE)) {
+      ids.add(Names.parseNumber(directory, name));
+    }
+    return ids;
+  }
+}

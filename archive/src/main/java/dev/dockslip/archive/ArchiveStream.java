@@ -1,0 +1,183 @@
+package dev.dockslip.archive;
+
+import dev.dockslip.archive.store.ObjectStore;
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import net.jpountz.lz4.LZ4Factory;
+
+/**
+ * The objects of one partition, timeline and recovery id, within which an index has one entry.
+ * Writers need no fence: each writes only committed entries, under a name that says which, so
+ * overlapping segments agree. Thread-safe; methods block.
+ *
+ * <pre>
+ * log/LAST-PREVIOUS           a {@link Segment}
+ * checkpoints/INDEX           a {@link CheckpointManifest}
+ * rows/INDEX-UPLOAD/NUMBER    one of its chunks, compressed with LZ4
+ * </pre>
+ */
+public final class ArchiveStream {
+  private static final int PAGE_SIZE = 1000;
+  private static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
+
+  private final Archive archive;
+  private final ObjectStore store;
+  private final String directory;
+  private final String logDirectory;
+  private final String checkpointDirectory;
+  private final int recoveryId;
+
+  ArchiveStream(Archive archive, String directory, int recoveryId) {
+    this.archive = archive;
+    this.directory = directory;
+    this.recoveryId = recoveryId;
+    store = archive.getStore();
+    logDirectory = directory + "log/";
+    checkpointDirectory = directory + "checkpoints/";
+  }
+
+  public int getRecoveryId() {
+    return recoveryId;
+  }
+
+  /** Returns the segment that ends last, at {@code maxLastIndex} at most, or null. */
+  public @Nullable SegmentRange findSegment(long maxLastIndex) throws IOException {
+    List<SegmentRange> ranges = listSegments(maxLastIndex, 1);
+    return ranges.isEmpty() ? null : ranges.getFirst();
+  }
+
+  /** Returns a segment whose last entry has {@code lastIndex}, or null. */
+  public @Nullable SegmentRange findSegmentEndingAt(long lastIndex) throws IOException {
+    return listSegments(lastIndex, 2).stream()
+        .filter(range -> range.lastIndex() == lastIndex && !range.isEmpty())
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Returns adjacent segments, oldest first, from one that starts at {@code afterIndex} or earlier
+   * up to {@code last}.
+   *
+   * @throws ArchiveException if one is missing
+   */
+  public List<SegmentRange> listChain(long afterIndex, SegmentRange last) throws IOException {
+    List<SegmentRange> chain = new ArrayList<>(List.of(last));
+    while (chain.getLast().previousIndex() > afterIndex) {
+      int previousSize = chain.size();
+      for (SegmentRange range : listSegments(chain.getLast().previousIndex(), PAGE_SIZE)) {
+        long nextIndex = chain.getLast().previousIndex();
+        if (nextIndex > afterIndex && range.lastIndex() == nextIndex && !range.isEmpty()) {
+          chain.add(range);
+        }
+      }
+      if (chain.size() == previousSize) {
+        throw createMissingSegmentException(chain.getLast().previousIndex());
+      }
+    }
+    return chain.reversed();
+  }
+
+  public ArchiveException createMissingSegmentException(long lastIndex) {
+    return ArchiveException.forObject(
+        logDirectory + SegmentRange.formatStart(lastIndex) + "-*",
+        "is missing: it has the entries up to index " + lastIndex);
+  }
+
+  public String getSegmentName(SegmentRange range) {
+    return logDirectory + range.formatName();
+  }
+
+  public Segment readSegment(SegmentRange range) throws IOException {
+    String name = getSegmentName(range);
+    return Segment.decode(name, Archive.checkPresent(name, store.getObject(name)));
+  }
+
+  /** Reads the segment that ends last. The stream must have one. */
+  public Segment readLastSegment() throws IOException {
+    SegmentRange range = findSegment(Long.MAX_VALUE);
+    if (range == null) {
+      throw ArchiveException.forObject(logDirectory + "*", "is missing");
+    }
+    return readSegment(range);
+  }
+
+  /** Reads a segment's header, without its entries. */
+  public SegmentHeader readSegmentHeader(SegmentRange range) throws IOException {
+    String name = getSegmentName(range);
+    int byteCount = ObjectFormat.getEncodedBytes(name, readStart(name, ObjectFormat.PREFIX_BYTES));
+    return SegmentHeader.readFrom(ObjectFormat.decode(name, readStart(name, byteCount)));
+  }
+
+  public void writeSegment(Segment segment) throws IOException {
+    String name = getSegmentName(segment.getRange());
+    store.putObject(name, segment.encode(name));
+  }
+
+  /** Returns the checkpoint with the highest index, up to {@code maxIndex}, or null. */
+  public @Nullable CheckpointManifest findCheckpoint(long maxIndex) throws IOException {
+    String startAfter = maxIndex == Long.MAX_VALUE ? "" : Names.formatNumber(~(maxIndex + 1));
+    List<String> names = store.listObjects(checkpointDirectory, startAfter, 1);
+    return names.isEmpty()
+        ? null
+        : readCheckpoint(~Names.parseNumber(checkpointDirectory, names.getFirst()));
+  }
+
+  public CheckpointManifest readCheckpoint(long index) throws IOException {
+    return CheckpointManifest.readFrom(archive.readBody(getCheckpointName(index)));
+  }
+
+  public String getCheckpointName(long index) {
+    return checkpointDirectory + Names.formatNumber(~index);
+  }
+
+  public ArchiveException createMissingCheckpointException(long maxIndex) {
+    return ArchiveException.forObject(
+        checkpointDirectory + "*", "is missing: no checkpoint has an index up to " + maxIndex);
+  }
+
+  public void writeCheckpoint(CheckpointManifest manifest) throws IOException {
+    var _ = archive.writeBody(getCheckpointName(manifest.checkpoint().index()), manifest.encode());
+  }
+
+  /** Stores a chunk of the checkpoint at {@code index}, and returns its stored size. */
+  public int writeChunk(long index, long uploadId, int number, byte[] chunk) throws IOException {
+    byte[] compressed = LZ4.fastCompressor().compress(chunk);
+    return archive.writeBody(
+        getChunkName(index, uploadId, number),
+        new ByteWriter().writeVarint(chunk.length).writeBytes(compressed));
+  }
+
+  public byte[] readChunk(CheckpointManifest manifest, int number) throws IOException {
+    ByteReader reader =
+        archive.readBody(getChunkName(manifest.checkpoint().index(), manifest.uploadId(), number));
+    int length = reader.readVarintAsInt();
+    return LZ4.safeDecompressor().decompress(reader.readBytes(), length);
+  }
+
+  @Override
+  public String toString() {
+    return directory;
+  }
+
+  private String getChunkName(long index, long uploadId, int number) {
+    return "%srows/%s-%s/%s"
+        .formatted(directory, Names.formatNumber(~index), Names.formatNumber(uploadId), number);
+  }
+
+  private byte[] readStart(String name, int length) throws IOException {
+    return Archive.checkPresent(name, store.getRange(name, 0, length));
+  }
+
+  private List<SegmentRange> listSegments(long maxLastIndex, int limit) throws IOException {
+    List<SegmentRange> ranges = new ArrayList<>();
+    for (String name :
+        store.listObjects(logDirectory, SegmentRange.formatStart(maxLastIndex), limit)) {
+      ranges.add(SegmentRange.parseName(logDirectory, name));
+    }
+    return ranges;
+  }
+}

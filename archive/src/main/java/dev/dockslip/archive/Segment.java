@@ -1,0 +1,92 @@
+package dev.dockslip.archive;
+
+import dev.dockslip.engine.archive.ArchivedEntry;
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.raft.Entry;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+/**
+ * Consecutive committed entries of a partition. An empty segment starts a stream, or shows that an
+ * idle partition still had no further entry.
+ *
+ * <pre>
+ * segment = ObjectFormat(header  count:varint  payloadLength:varint*)  entry*
+ * entry   = term:long  type:byte  payload  checksum:int
+ * </pre>
+ *
+ * <p>The lengths give each entry's offset, and its checksum covers its index. One entry can
+ * therefore be read and verified by a ranged read.
+ */
+public record Segment(SegmentHeader header, List<Entry> entries) {
+  private static final int ENTRY_OVERHEAD_BYTES = Long.BYTES + 1 + Integer.BYTES;
+  private static final Entry.Type[] ENTRY_TYPES = Entry.Type.values();
+
+  static Segment decode(String name, byte[] contents) throws ArchiveException {
+    ByteReader body = ObjectFormat.decode(name, contents);
+    SegmentHeader header = SegmentHeader.readFrom(body);
+    List<Integer> lengths = body.readList(ByteReader::readVarintAsInt);
+    int offset = ObjectFormat.getEncodedBytes(name, contents);
+    ObjectFormat.checkSize(
+        name,
+        contents,
+        offset + lengths.stream().mapToLong(length -> length + ENTRY_OVERHEAD_BYTES).sum());
+    ByteReader reader = new ByteReader(contents, offset, contents.length - offset);
+    List<Entry> entries = new ArrayList<>();
+    for (int length : lengths) {
+      entries.add(readEntry(name, reader, header.previous().index() + entries.size() + 1, length));
+    }
+    return new Segment(header, entries);
+  }
+
+  public SegmentRange getRange() {
+    long previousIndex = header.previous().index();
+    return new SegmentRange(previousIndex, previousIndex + entries.size());
+  }
+
+  /** Returns the state before the first entry, and then that after each one. */
+  public List<LogPoint> listPoints() {
+    List<LogPoint> points = new ArrayList<>();
+    points.add(new LogPoint(header.previous(), header.startSummary()));
+    entries.forEach(entry -> points.add(points.getLast().advancePast(List.of(entry))));
+    return points;
+  }
+
+  public LogPoint computeEndPoint() {
+    return new LogPoint(header.previous(), header.startSummary()).advancePast(entries);
+  }
+
+  byte[] encode(String name) {
+    ByteWriter body = new ByteWriter();
+    header.writeTo(body);
+    body.writeList(entries, (entry, target) -> target.writeVarint(entry.payload().length));
+    int entryBytes =
+        entries.stream().mapToInt(entry -> entry.payload().length + ENTRY_OVERHEAD_BYTES).sum();
+    ByteWriter writer = ObjectFormat.encode(name, body, entryBytes);
+    for (Entry entry : entries) {
+      writer
+          .writeLong(entry.term())
+          .writeEnum(entry.type())
+          .writeRaw(entry.payload())
+          .writeInt(ArchivedEntry.computeChecksum(entry));
+    }
+    return writer.toByteArray();
+  }
+
+  private static Entry readEntry(String name, ByteReader reader, long index, int length)
+      throws ArchiveException {
+    long term = reader.readLong();
+    int type = reader.readByte();
+    int offset = reader.skip(length);
+    if (type < ENTRY_TYPES.length) {
+      byte[] payload = Arrays.copyOfRange(reader.getBuffer(), offset, offset + length);
+      Entry entry = new Entry(index, term, ENTRY_TYPES[type], payload);
+      if (reader.readInt() == ArchivedEntry.computeChecksum(entry)) {
+        return entry;
+      }
+    }
+    throw ArchiveException.forObject(
+        name, "is damaged: entry %d does not match its checksum".formatted(index));
+  }
+}

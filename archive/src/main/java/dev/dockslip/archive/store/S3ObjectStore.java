@@ -1,0 +1,217 @@
+package dev.dockslip.archive.store;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.CommonPrefix;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** Stores objects under a prefix of a bucket, in Amazon S3 or a compatible store. */
+public final class S3ObjectStore implements ObjectStore {
+  /**
+   * Where the objects are. For a null region or null credentials, the SDK uses its default sources.
+   *
+   * @param prefix empty, or ending with a slash
+   * @param endpoint null for Amazon S3
+   */
+  public record Settings(
+      String bucket,
+      String prefix,
+      @Nullable URI endpoint,
+      @Nullable String region,
+      @Nullable Credentials credentials) {}
+
+  /** An access key. */
+  public record Credentials(String accessKeyId, String secretAccessKey) {
+    @Override
+    public String toString() {
+      return "access key " + accessKeyId;
+    }
+  }
+
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Also ends a blocked write, which the socket's timeout does not. */
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(60);
+
+  private static final int MAX_PAGE_SIZE = 1000;
+  private static final int RANGE_NOT_SATISFIABLE = 416;
+
+  private final Settings settings;
+
+  /** Created on first use, because the search for a region can block and fail. Guarded by this. */
+  private @Nullable S3Client client;
+
+  public S3ObjectStore(Settings settings) {
+    this.settings = settings;
+  }
+
+  @Override
+  public void putObject(String name, byte[] contents) throws IOException {
+    RequestBody body =
+        RequestBody.fromContentProvider(
+            () -> new ByteArrayInputStream(contents), contents.length, "application/octet-stream");
+    var _ =
+        callStore(
+            "write",
+            name,
+            s3 ->
+                s3.putObject(
+                    request ->
+                        request
+                            .bucket(settings.bucket())
+                            .key(settings.prefix() + name)
+                            .contentMD5(software.amazon.awssdk.utils.Md5Utils.md5AsBase64(contents)),
+                    body));
+  }
+
+  @Override
+  public byte @Nullable [] getObject(String name) throws IOException {
+    return readObject(name, null);
+  }
+
+  @Override
+  public byte @Nullable [] getRange(String name, int offset, int length) throws IOException {
+    return readObject(name, "bytes=%d-%d".formatted(offset, (long) offset + length - 1));
+  }
+
+  @Override
+  public void deleteObject(String name) throws IOException {
+    var _ =
+        callStore(
+            "delete",
+            name,
+            s3 ->
+                s3.deleteObject(
+                    request -> request.bucket(settings.bucket()).key(settings.prefix() + name)));
+  }
+
+  @Override
+  public List<String> listObjects(String directory, String startAfter, int limit)
+      throws IOException {
+    String prefix = settings.prefix() + directory;
+    ListObjectsV2Request request =
+        startListing(prefix)
+            .startAfter(startAfter.isEmpty() ? null : prefix + startAfter)
+            .maxKeys(Math.min(limit, MAX_PAGE_SIZE))
+            .build();
+    return callStore(
+        "list",
+        directory,
+        s3 ->
+            s3.listObjectsV2Paginator(request).contents().stream()
+                .map(object -> object.key().substring(prefix.length()))
+                .filter(name -> !name.isEmpty())
+                .limit(limit)
+                .toList());
+  }
+
+  @Override
+  public List<String> listDirectories(String directory) throws IOException {
+    String prefix = settings.prefix() + directory;
+    return callStore(
+        "list",
+        directory,
+        s3 ->
+            s3.listObjectsV2Paginator(startListing(prefix).build()).commonPrefixes().stream()
+                .map(CommonPrefix::prefix)
+                .map(name -> name.substring(prefix.length(), name.length() - 1))
+                .sorted()
+                .toList());
+  }
+
+  @Override
+  public synchronized void close() {
+    if (client != null) {
+      client.close();
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "s3://" + settings.bucket() + "/" + settings.prefix();
+  }
+
+  private ListObjectsV2Request.Builder startListing(String prefix) {
+    return ListObjectsV2Request.builder().bucket(settings.bucket()).prefix(prefix).delimiter("/");
+  }
+
+  private byte @Nullable [] readObject(String name, @Nullable String range) throws IOException {
+    GetObjectRequest request =
+        GetObjectRequest.builder()
+            .bucket(settings.bucket())
+            .key(settings.prefix() + name)
+            .range(range)
+            .build();
+    try {
+      return callStore("read", name, s3 -> s3.getObjectAsBytes(request).asByteArrayUnsafe());
+    } catch (IOException exception) {
+      if (exception.getCause() instanceof NoSuchKeyException) {
+        return null;
+      }
+      if (exception.getCause() instanceof S3Exception cause
+          && cause.statusCode() == RANGE_NOT_SATISFIABLE) {
+        return new byte[0];
+      }
+      throw exception;
+    }
+  }
+
+  private <T> T callStore(String verb, String name, Function<S3Client, T> call) throws IOException {
+    try {
+      return call.apply(getClient());
+    } catch (SdkException | UncheckedIOException exception) {
+      throw new IOException(
+          "cannot %s %s%s: %s".formatted(verb, this, name, exception.getMessage()), exception);
+    }
+  }
+
+  private synchronized S3Client getClient() {
+    if (client == null) {
+      // Many compatible stores lack the SDK's trailing checksums, and all have Content-MD5.
+      S3ClientBuilder builder =
+          S3Client.builder()
+              .httpClientBuilder(
+                  UrlConnectionHttpClient.builder()
+                      .connectionTimeout(CONNECT_TIMEOUT)
+                      .socketTimeout(READ_TIMEOUT))
+              .overrideConfiguration(override -> override.apiCallAttemptTimeout(ATTEMPT_TIMEOUT))
+              .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+              .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
+      if (settings.endpoint() != null) {
+        builder.endpointOverride(settings.endpoint()).forcePathStyle(true);
+      }
+      if (settings.region() != null) {
+        builder.region(Region.of(settings.region()));
+      }
+      Credentials credentials = settings.credentials();
+      if (credentials != null) {
+        builder.credentialsProvider(
+            StaticCredentialsProvider.create(
+                AwsBasicCredentials.create(
+                    credentials.accessKeyId(), credentials.secretAccessKey())));
+      }
+      client = builder.build();
+    }
+    return client;
+  }
+}

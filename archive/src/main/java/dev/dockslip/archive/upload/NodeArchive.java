@@ -1,0 +1,60 @@
+package dev.dockslip.archive.upload;
+
+import dev.dockslip.archive.Archive;
+import dev.dockslip.engine.archive.ArchivedEntry;
+import dev.dockslip.engine.archive.LogArchive;
+import dev.dockslip.engine.archive.LogUploader;
+import dev.dockslip.engine.archive.UploadSource;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.raft.Terms;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+/** One node's access to its cluster's archive. */
+public final class NodeArchive implements LogArchive {
+  final Archive archive;
+  final UploadSettings settings;
+  final UploadEnvironment environment;
+
+  /** The checkpoints that the node is uploading. Each keeps deleted rows on its disk. */
+  int checkpointUploadCount;
+
+  public NodeArchive(Archive archive, UploadSettings settings, UploadEnvironment environment) {
+    this.archive = archive;
+    this.settings = settings;
+    this.environment = environment;
+  }
+
+  @Override
+  public long getMaxBacklogBytes() {
+    return settings.maxBacklogBytes();
+  }
+
+  @Override
+  public LogUploader createUploader(
+      Placement placement, int partition, long term, UploadSource source) {
+    long nowMillis = TimeUnit.NANOSECONDS.toMillis(environment.wallClockNanos().getAsLong());
+    return new PartitionUploader(
+        this, Timeline.create(placement, nowMillis), partition, Terms.getRecoveryId(term), source);
+  }
+
+  @Override
+  public CompletableFuture<Optional<ArchivedEntry>> findLastEntry(long timelineId, int partition) {
+    return runQuery(() -> Optional.ofNullable(archive.findLastEntry(timelineId, partition)));
+  }
+
+  @Override
+  public CompletableFuture<Long> findLastTimelineId() {
+    return runQuery(archive::findLastTimelineId);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> hasSuccessor(long timelineId) {
+    return runQuery(() -> archive.findLastUsedTimelineId() > timelineId);
+  }
+
+  private <T> CompletableFuture<T> runQuery(Callable<T> query) {
+    return environment.runRequest(environment.segmentExecutor(), query);
+  }
+}

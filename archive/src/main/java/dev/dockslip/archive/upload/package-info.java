@@ -1,0 +1,5 @@
+/** Writes the archive of a running node. */
+@NullMarked
+package dev.dockslip.archive.upload;
+
+import org.jspecify.annotations.NullMarked;

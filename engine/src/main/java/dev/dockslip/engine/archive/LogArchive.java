@@ -1,0 +1,25 @@
+package dev.dockslip.engine.archive;
+
+import dev.dockslip.protocol.Placement;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+/**
+ * A node's access to the archive. Methods are called, and futures complete, on the event loop. A
+ * future fails if the store does, or if an object is damaged.
+ */
+public interface LogArchive {
+  /** Returns the size of one partition's unarchived log at which it refuses input. */
+  long getMaxBacklogBytes();
+
+  /** Creates the uploader of one term of leadership in {@code placement}'s timeline. */
+  LogUploader createUploader(Placement placement, int partition, long term, UploadSource source);
+
+  /** Finds the last entry of {@code partition}, among those of its highest recovery id. */
+  CompletableFuture<Optional<ArchivedEntry>> findLastEntry(long timelineId, int partition);
+
+  /** Finds the highest timeline in which a cluster has run, or 0 if there is none. */
+  CompletableFuture<Long> findLastTimelineId();
+
+  /** Finds whether a restore has been planned, or a cluster has run, after {@code timelineId}. */
+  CompletableFuture<Boolean> hasSuccessor(long timelineId);
+}

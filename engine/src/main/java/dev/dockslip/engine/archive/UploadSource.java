@@ -1,0 +1,39 @@
+package dev.dockslip.engine.archive;
+
+import dev.dockslip.storage.log.LogWindow;
+import dev.dockslip.storage.state.SnapshotReader;
+/** The leading replica, as its {@link LogUploader} sees it. Called on the event loop. */
+public interface UploadSource {
+  /** Returns the lowest index from which all entries are retained. */
+  long getFirstIndex();
+
+  long getLastIndex();
+
+  long getCommitIndex();
+
+  /** Returns the term of {@code index}, or 0 if the Raft log does not know it. */
+  long findTerm(long index);
+
+  /**
+   * Returns the current time in epoch milliseconds, if no other replica can know of a higher commit
+   * index than {@link #getCommitIndex}. Otherwise returns 0.
+   */
+  long findCommitTimeMillis();
+
+  /** Opens the retained entries from {@code firstIndex} to {@code lastIndex}. */
+  LogWindow openWindow(long firstIndex, long lastIndex);
+
+  long getCheckpointIndex();
+
+  /** Asks for a checkpoint at {@code index} or later. */
+  void requestCheckpoint(long index);
+
+  /** Opens the rows of the last checkpoint. Unlike the other methods, it blocks on any thread. */
+  SnapshotReader openSnapshot();
+
+  /** Reports that the archive has the entries up to {@code index}: all before {@code timeMillis}. */
+  void onArchived(long index, long timeMillis);
+
+  /** Reports that {@link LogUploader#getCheck} has changed. */
+  void onCheckChanged();
+}

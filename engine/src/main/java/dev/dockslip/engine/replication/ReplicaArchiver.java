@@ -1,0 +1,272 @@
+package dev.dockslip.engine.replication;
+
+import dev.dockslip.engine.archive.ArchiveCheck;
+import dev.dockslip.engine.archive.LogArchive;
+import dev.dockslip.engine.archive.LogUploader;
+import dev.dockslip.engine.archive.UploadSource;
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.Response;
+import dev.dockslip.raft.RaftNode;
+import dev.dockslip.storage.log.LogWindow;
+import dev.dockslip.storage.log.PartitionLog;
+import dev.dockslip.storage.state.PartitionStore;
+import dev.dockslip.storage.state.SnapshotReader;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+/**
+ * One replica's part in the archive. Every replica retains the entries that the archive lacks,
+ * since it may lead next. The leader uploads them, and tells the others how far it has come.
+ */
+final class ReplicaArchiver implements UploadSource {
+  private static final String METADATA_PREFIX = "archive/progress/";
+  private static final int METADATA_VERSION = 1;
+
+  /** One second. A notice can be dropped, so it is repeated. */
+  private static final int NOTICE_INTERVAL_TICKS = 20;
+
+  /** Counted toward the quota, which thereby also bounds the heap for the index of the log. */
+  private static final int ENTRY_OVERHEAD_BYTES = 4 << 10;
+
+  private final HostContext host;
+  private final int partition;
+  private final RaftNode raft;
+  private final RetainedJournal journal;
+  private final PartitionReplica replica;
+  private final PartitionLog log;
+  private final @Nullable LogArchive archive;
+  private @Nullable LogUploader uploader;
+  private long uploaderTerm;
+  private long uploaderTimelineId;
+  private long archivedIndex;
+
+  /** The archive has every entry that was committed before this time. */
+  private long archivedTimeMillis;
+
+  /** The size of the entries after {@link #archivedIndex}, up to {@link #countedIndex}. */
+  private long backlogBytes;
+
+  private long countedIndex;
+  private long tickCount;
+
+  ReplicaArchiver(
+      HostContext host,
+      int partition,
+      RaftNode raft,
+      RetainedJournal journal,
+      PartitionReplica replica,
+      long checkpointIndex) {
+    this.host = host;
+    this.partition = partition;
+    this.raft = raft;
+    this.journal = journal;
+    this.replica = replica;
+    log = host.logStore.getLog(partition);
+    archive = partition == Placement.CONTROL_GROUP_ID ? null : host.environment.archive();
+    if (archive != null) {
+      loadProgress(checkpointIndex);
+    }
+  }
+
+  /** Returns the index after which the log must be retained. */
+  long getRetainedIndex() {
+    return archive == null ? Long.MAX_VALUE : archivedIndex;
+  }
+
+  /** Returns the result of the current leadership's comparison with the archive. */
+  ArchiveCheck getCheck() {
+    if (archive == null) {
+      return ArchiveCheck.NO_ARCHIVE;
+    }
+    return uploader != null && isUploaderCurrent() ? uploader.getCheck() : ArchiveCheck.PENDING;
+  }
+
+  /** Returns whether a node that shuts down has nothing left that it could upload. */
+  boolean isDrained() {
+    return uploader == null
+        || archivedIndex >= raft.getCommitIndex()
+        || !uploader.describeProblem().isEmpty();
+  }
+
+  void tick(ReplicaListener listener) {
+    if (archive == null) {
+      return;
+    }
+    if (archivedIndex >= log.getLastIndex()) {
+      archivedTimeMillis = getWallClockMillis();
+    }
+    if (!isUploaderCurrent()) {
+      close();
+    }
+    if (!raft.isLeader()) {
+      return;
+    }
+    if (uploader == null) {
+      uploaderTerm = raft.getTerm();
+      uploaderTimelineId = host.placement.timelineId();
+      uploader = archive.createUploader(host.placement, partition, uploaderTerm, this);
+    }
+    uploader.tick(/* isUrgent= */ host.isHandingOver);
+    if (++tickCount % NOTICE_INTERVAL_TICKS == 0) {
+      sendNotices();
+    }
+    countBacklog();
+    listener.onArchiveStatus(
+        new Response.ArchiveStatus(
+            /* enabled= */ true,
+            Math.max(0, getWallClockMillis() - archivedTimeMillis),
+            backlogBytes,
+            archive.getMaxBacklogBytes(),
+            uploader.describeProblem()));
+  }
+
+  void handleNotice(PeerMessage.Archived notice) {
+    if (archive != null && notice.term() == raft.getTerm() && !raft.isLeader()) {
+      setProgress(notice.index(), notice.timeMillis());
+    }
+  }
+
+  void close() {
+    if (uploader != null) {
+      uploader.close();
+      uploader = null;
+    }
+  }
+
+  @Override
+  public long getFirstIndex() {
+    return journal.getFirstIndex();
+  }
+
+  @Override
+  public long getLastIndex() {
+    return log.getLastIndex();
+  }
+
+  @Override
+  public long getCommitIndex() {
+    return raft.getCommitIndex();
+  }
+
+  @Override
+  public long findTerm(long index) {
+    return index < log.getBaseIndex() || index > log.getLastIndex() ? 0 : log.getTerm(index);
+  }
+
+  @Override
+  public long findCommitTimeMillis() {
+    long now = host.loop.getNanoTime();
+    if (!raft.hasLease(now) || findTerm(raft.getCommitIndex()) != raft.getTerm()) {
+      return 0;
+    }
+    ClockBounds bounds = host.clockEstimator.estimateBounds(raft.getMembership().voters(), now);
+    return bounds == null ? 0 : bounds.getEarliestMillis(now);
+  }
+
+  @Override
+  public LogWindow openWindow(long firstIndex, long lastIndex) {
+    return journal.openWindow(firstIndex, lastIndex);
+  }
+
+  @Override
+  public long getCheckpointIndex() {
+    return replica.getStatus().checkpointIndex();
+  }
+
+  @Override
+  public void requestCheckpoint(long index) {
+    replica.onCheckpointNeeded(index);
+  }
+
+  @Override
+  public SnapshotReader openSnapshot() {
+    try (PartitionStore store = host.environment.stateStore().openPartition(partition)) {
+      return store.openSnapshot();
+    }
+  }
+
+  @Override
+  public void onArchived(long index, long timeMillis) {
+    setProgress(index, timeMillis);
+    sendNotices();
+  }
+
+  @Override
+  public void onCheckChanged() {
+    replica.scheduleFlush();
+  }
+
+  private boolean isUploaderCurrent() {
+    return raft.isLeader()
+        && uploaderTerm == raft.getTerm()
+        && uploaderTimelineId == host.placement.timelineId();
+  }
+
+  /** Without stored progress, the archive is new, and will start with the current checkpoint. */
+  private void loadProgress(long checkpointIndex) {
+    byte[] stored = host.logStore.getMetadata(METADATA_PREFIX + partition);
+    if (stored == null) {
+      archivedIndex = checkpointIndex;
+      archivedTimeMillis = getWallClockMillis();
+      saveProgress();
+      return;
+    }
+    ByteReader reader = new ByteReader(stored);
+    int version = reader.readByte();
+    if (version != METADATA_VERSION) {
+      throw new IllegalStateException(
+          "the archive progress of partition %d has format version %d, expected %d"
+              .formatted(partition, version, METADATA_VERSION));
+    }
+    archivedIndex = reader.readVarint();
+    archivedTimeMillis = reader.readVarint();
+  }
+
+  private void setProgress(long index, long timeMillis) {
+    archivedTimeMillis = Math.max(archivedTimeMillis, timeMillis);
+    if (index != archivedIndex) {
+      archivedIndex = index;
+      backlogBytes = 0;
+      countedIndex = 0;
+      saveProgress();
+    }
+  }
+
+  private void saveProgress() {
+    host.logStore.putMetadata(
+        METADATA_PREFIX + partition,
+        new ByteWriter()
+            .writeByte(METADATA_VERSION)
+            .writeVarint(archivedIndex)
+            .writeVarint(archivedTimeMillis)
+            .toByteArray());
+  }
+
+  private void countBacklog() {
+    long afterIndex = Math.max(countedIndex, Math.max(archivedIndex, log.getBaseIndex()));
+    long lastIndex = raft.getCommitIndex();
+    if (lastIndex > afterIndex) {
+      backlogBytes +=
+          log.sumEntryBytes(afterIndex, lastIndex) + (lastIndex - afterIndex) * ENTRY_OVERHEAD_BYTES;
+      countedIndex = lastIndex;
+    }
+  }
+
+  private void sendNotices() {
+    if (getCheck().state() != ArchiveCheck.State.PASSED) {
+      return;
+    }
+    PeerMessage notice =
+        new PeerMessage.Archived(partition, uploaderTerm, archivedIndex, archivedTimeMillis);
+    for (int nodeId : host.placement.getGroup(partition).replicas()) {
+      if (nodeId != host.nodeId && host.isConnected(nodeId)) {
+        host.getOutboundLink(nodeId).sendWithNextFrame(notice);
+      }
+    }
+  }
+
+  private long getWallClockMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(host.environment.wallClockNanos().getAsLong());
+  }
+}
