@@ -25,6 +25,7 @@
     <module>raft</module>
     <module>storage</module>
     <module>engine</module>
+    <module>archive</module>
     <module>testkit</module>
     <module>server</module>
     <module>kafka</module>
@@ -38,6 +39,7 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
+    <aws.version>2.59.7</aws.version>
     <kafka.version>4.4.0</kafka.version>
     <errorprone.options>-XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF</errorprone.options>
   </properties>
@@ -72,6 +74,11 @@
       <dependency>
         <groupId>dev.dockslip</groupId>
         <artifactId>dockslip-engine</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.dockslip</groupId>
+        <artifactId>dockslip-archive</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -20,6 +20,10 @@
     </dependency>
     <dependency>
       <groupId>dev.dockslip</groupId>
+      <artifactId>dockslip-archive</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.dockslip</groupId>
       <artifactId>dockslip-client</artifactId>
     </dependency>
     <dependency>

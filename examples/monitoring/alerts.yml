@@ -106,3 +106,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The p99 fsync latency of {{ $labels.instance }} is {{ $value }} s"
+
+      - alert: DockslipNoBackup
+        expr: min(dockslip_archive_enabled) == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A partition has no backup, because its leader has no archive.uri"
+
+      - alert: DockslipArchiveLagging
+        expr: max by (partition) (dockslip_archive_lag_seconds) > 30
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The backup of partition {{ $labels.partition }} is {{ $value }} s behind"

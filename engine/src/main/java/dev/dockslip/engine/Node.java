@@ -99,9 +99,7 @@ public final class Node {
                 environment.logStore(),
                 environment.stateStore(),
                 memoryBudgets,
-                environment.backgroundExecutor(),
-                environment.fatalErrorHandler()),
-            new ReplicationListener());
+                environment.backgroundExecutor(), environment.archive(), environment.fatalErrorHandler()), new ReplicationListener());
     isFounder = replication.getPlacement().version() == 0 && !replication.isRecovering();
     partitions = new LocalPartitions(nodeId, replication.getPlacement());
     controlPlane =

@@ -1,5 +1,7 @@
 package dev.dockslip.engine;
 
+import org.jspecify.annotations.Nullable;
+import dev.dockslip.engine.archive.LogArchive;
 import dev.dockslip.engine.partition.PartitionEnvironment;
 import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.engine.spi.WorkerScheduler;
@@ -28,6 +30,7 @@ import java.util.random.RandomGenerator;
  * @param maxRowBytes polled on the event loop; replaces {@link NodeSettings#maxDirtyBytes} while it
  *     is lower, because the disk or the heap has no room for that many rows
  * @param diskUsage polled on the event loop; empty if it has not been measured
+ * @param archive null if the node has none
  * @param fatalErrorHandler must stop the node; called on any thread
  */
 public record NodeEnvironment(
@@ -43,7 +46,7 @@ public record NodeEnvironment(
     ServiceTransport serviceTransport,
     Supplier<Set<Shortage>> shortages,
     LongSupplier maxRowBytes,
-    Supplier<Optional<Response.DiskUsage>> diskUsage,
+    Supplier<Optional<Response.DiskUsage>> diskUsage, @Nullable LogArchive archive,
     Consumer<Throwable> fatalErrorHandler)
     implements PartitionEnvironment {
   /** Creates an environment that does not measure {@code diskUsage}. */
@@ -59,8 +62,7 @@ public record NodeEnvironment(
       WorkerScheduler workerScheduler,
       ServiceTransport serviceTransport,
       Supplier<Set<Shortage>> shortages,
-      LongSupplier maxRowBytes,
-      Consumer<Throwable> fatalErrorHandler) {
+      LongSupplier maxRowBytes, @Nullable LogArchive archive, Consumer<Throwable> fatalErrorHandler) {
     this(
         eventLoop,
         network,
@@ -74,7 +76,7 @@ public record NodeEnvironment(
         serviceTransport,
         shortages,
         maxRowBytes,
-        Optional::empty,
+        Optional::empty, archive,
         fatalErrorHandler);
   }
 }

@@ -1,5 +1,13 @@
 package dev.dockslip.server;
 
+import dev.dockslip.server.config.ArchiveSettings;
+import dev.dockslip.archive.upload.UploadEnvironment;
+import dev.dockslip.archive.upload.NodeArchive;
+import dev.dockslip.archive.store.ObjectStore;
+import dev.dockslip.archive.Archive;
+import dev.dockslip.engine.archive.LogArchive;
+import org.jspecify.annotations.Nullable;
+import java.util.function.LongSupplier;
 import dev.dockslip.api.Application;
 import dev.dockslip.client.netty.BufferBudget;
 import dev.dockslip.client.netty.NettyEventLoop;
@@ -70,6 +78,8 @@ public final class DockslipServer implements AutoCloseable {
   private static final Duration HANDOVER_POLL_INTERVAL = Duration.ofMillis(100);
 
   private static final int LOG_THREAD_COUNT = 2;
+private static final int ARCHIVE_THREAD_COUNT = 8;
+private static final int ARCHIVE_ROW_THREAD_COUNT = 2;
   private static final int HEAP_BYTES_PER_CLIENT_BUFFER_BYTE = 16;
 
   /** The entries of a journal page are read in parallel, mostly waiting for the disk. */
@@ -258,10 +268,11 @@ public final class DockslipServer implements AutoCloseable {
         new DiskUsageSampler(configuration.dataDirectory(), configuration.minFreeDiskBytes());
     diskUsageSampler.startSampling(startThreadPool("disk-usage", 1), eventLoop);
 
-    return new NodeEnvironment(
+    LongSupplier wallClockNanos = () -> ChronoUnit.NANOS.between(Instant.EPOCH, wallClock.instant());
+return new NodeEnvironment(
         eventLoop,
         network,
-        () -> ChronoUnit.NANOS.between(Instant.EPOCH, wallClock.instant()),
+        wallClockNanos,
         new SplittableRandom(new SecureRandom().nextLong()),
         log,
         stateStore,
@@ -271,11 +282,20 @@ public final class DockslipServer implements AutoCloseable {
         serviceTransport,
         shortageSampler::getShortages,
         shortageSampler::getMaxRowBytes,
-        diskUsageSampler::getDiskUsage,
+        diskUsageSampler::getDiskUsage, openArchive(wallClockNanos),
         this::haltAfterFatalError);
   }
 
-  private LogStore openLog() throws IOException {
+  private @Nullable LogArchive openArchive(LongSupplier wallClockNanos) {
+ArchiveSettings settings = configuration.archive();
+if (settings == null) { return null; }
+ObjectStore store = settings.openStore();
+closeActions.push(store);
+return new NodeArchive(new Archive(store, configuration.placement().clusterId()), settings.uploads(),
+new UploadEnvironment(eventLoop, startThreadPool("archive", ARCHIVE_THREAD_COUNT), startThreadPool("archive-rows", ARCHIVE_ROW_THREAD_COUNT), wallClockNanos, new SplittableRandom(new SecureRandom().nextLong())));
+}
+
+private LogStore openLog() throws IOException {
     WriteAheadLog log =
         dataDirectory.openLog(
             eventLoop,

@@ -1,5 +1,6 @@
 package dev.dockslip.archive.upload;
 
+import dev.dockslip.archive.Timeline;
 import dev.dockslip.archive.Archive;
 import dev.dockslip.engine.archive.ArchivedEntry;
 import dev.dockslip.engine.archive.LogArchive;

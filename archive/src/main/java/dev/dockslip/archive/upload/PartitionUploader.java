@@ -1,5 +1,7 @@
 package dev.dockslip.archive.upload;
 
+import dev.dockslip.archive.Segment;
+import dev.dockslip.archive.Timeline;
 import dev.dockslip.archive.ArchiveException;
 import dev.dockslip.archive.ArchiveStream;
 import dev.dockslip.archive.CheckpointManifest;

@@ -124,7 +124,7 @@ public final class PartitionSummary {
         sentMessages.put(
             Streams.getOutboxId(name),
             new SentMessages(
-                row.lastSequence(), requireNonNull(row.cursors().get(Outbox.SUBSCRIBER)).sequence()));
+                row.getLastSequence(), requireNonNull(row.getCursors().get(Outbox.SUBSCRIBER)).sequence()));
       }
     } else if (Table.PRODUCER.hasRow(key)) {
       String id = Table.readFields(key).readString();

@@ -34,6 +34,5 @@ public interface UploadSource {
   /** Reports that the archive has the entries up to {@code index}: all before {@code timeMillis}. */
   void onArchived(long index, long timeMillis);
 
-  /** Reports that {@link LogUploader#getCheck} has changed. */
-  void onCheckChanged();
+  
 }

@@ -1,5 +1,6 @@
 package dev.dockslip.engine.journal;
 
+import org.jspecify.annotations.Nullable;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.MalformedDataException;
@@ -105,9 +106,11 @@ public final class PartitionHeader {
     return lastInvocationId - skippedInvocationIdCount;
   }
 
-  static PartitionHeader load(RowReader rows) {
-    PartitionHeader header = new PartitionHeader();
-    byte[] value = rows.get(ROW_KEY);
+  public static PartitionHeader load(RowReader rows) { return decode(rows.get(ROW_KEY)); }
+
+/** Decodes the header's row, which is null before the partition's first command. */
+public static PartitionHeader decode(byte @Nullable [] value) {
+PartitionHeader header = new PartitionHeader();
     if (value != null) {
       ByteReader reader = new ByteReader(value);
       int version = reader.readByte();
@@ -162,4 +165,6 @@ public final class PartitionHeader {
             .writeBoolean(hasBlockedTimerIndex)
             .toByteArray());
   }
+
+public static byte[] getRowKey() { return ROW_KEY.clone(); }
 }

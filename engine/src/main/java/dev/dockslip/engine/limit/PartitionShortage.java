@@ -1,5 +1,7 @@
 package dev.dockslip.engine.limit;
 
+import org.jspecify.annotations.Nullable;
+import dev.dockslip.protocol.message.Response;
 /**
  * A lack of disk space or memory on the replicas of a partition.
  *
@@ -19,4 +21,12 @@ public record PartitionShortage(Restriction restriction, String description) {
   public boolean stopsHandlers() {
     return restriction == Restriction.HANDLERS;
   }
+
+/** Returns the stricter of {@code shortage} and what the archive's backlog requires, or null. */
+public static @Nullable PartitionShortage includeArchive(@Nullable PartitionShortage shortage, Response.ArchiveStatus archive) {
+if (archive.backlogBytes() < archive.maxBacklogBytes() || (shortage != null && shortage.stopsHandlers())) { return shortage; }
+return new PartitionShortage(Restriction.INPUT,
+"keeps %d bytes of log for the archive, and archive.max-backlog is %d: %s".formatted(archive.backlogBytes(), archive.maxBacklogBytes(),
+archive.problem().isEmpty() ? "the uploads are slower than the input" : archive.problem()));
+}
 }

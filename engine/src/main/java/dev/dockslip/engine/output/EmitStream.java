@@ -52,7 +52,7 @@ public final class EmitStream {
 
   private final Map<String, Cursor> cursors = new TreeMap<>();
 
-  private final StreamHistory history = new StreamHistory();
+  private StreamHistory history = new StreamHistory();
   private final long ownHistoryId;
 
   private Runnable commitListener = () -> {};
@@ -91,15 +91,8 @@ public final class EmitStream {
     this.listener = listener;
     byte[] value = journal.get(createStreamKey());
     if (value != null) {
-      ByteReader reader = new ByteReader(value);
-      streamRowBytes = value.length;
-      lastSequence = reader.readVarint();
-      trimmedSequence = reader.readVarint();
-      lastEpoch = reader.readVarint();
-      history.readFrom(reader);
-      while (reader.hasRemaining()) {
-        cursors.put(reader.readString(), new Cursor(reader.readVarint(), reader.readVarint()));
-      }
+      StreamRow row = StreamRow.decode(value); streamRowBytes = value.length; lastSequence = row.getLastSequence(); trimmedSequence = row.trimmedSequence; lastEpoch = row.lastEpoch; history = row.history;
+cursors.putAll(row.getCursors());
     }
     committedSequence = lastSequence;
     declaredSubscribers.forEach(

@@ -42,7 +42,7 @@ public final class Streams implements EmitStream.Listener {
         .scan(prefix, prefix, (key, _) -> storedNames.add(Table.readFields(key).readString()));
     for (String name : storedNames) {
       if (isOutbox(name)) {
-        getOutboxById(Long.parseLong(name.substring(OUTBOX_PREFIX.length())));
+        getOutboxById(getOutboxId(name));
       } else {
         // An output that the application has dropped stays readable until it is drained.
         outputs.computeIfAbsent(name, _ -> loadOutput(name, List.of()));
@@ -83,7 +83,11 @@ public final class Streams implements EmitStream.Listener {
     return streamName.startsWith(OUTBOX_PREFIX);
   }
 
-  public EmitStream getOutput(String name) {
+  public static long getOutboxId(String streamName) {
+return Long.parseLong(streamName.substring(OUTBOX_PREFIX.length()));
+}
+
+public EmitStream getOutput(String name) {
     EmitStream output = outputs.get(name);
     if (output == null) {
       throw new RequestException(

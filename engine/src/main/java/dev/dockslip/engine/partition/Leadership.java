@@ -265,6 +265,11 @@ final class Leadership implements LeaderHost {
   }
 
   @Override
+public Response.ArchiveStatus getArchiveStatus() {
+return partition.archiveStatus;
+}
+
+@Override
   public EngineMetrics getMetrics() {
     return services.metrics();
   }

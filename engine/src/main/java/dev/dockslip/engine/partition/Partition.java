@@ -62,7 +62,10 @@ public final class Partition implements ReplicaListener {
   /** Set by the leader. */
   volatile boolean areCallsSuspended;
 
-  /** That of the current leadership, if there is one. */
+  /** As of the last tick in which this replica led. */
+volatile Response.ArchiveStatus archiveStatus = Response.ArchiveStatus.DISABLED;
+
+/** That of the current leadership, if there is one. */
   volatile @Nullable CallDrain callDrain;
 
   private final int id;
@@ -156,7 +159,7 @@ public final class Partition implements ReplicaListener {
 
   /** Wakes the leader if it has timers or timeouts to attend to. */
   public void tick(long nowNanos, @Nullable PartitionShortage shortage) {
-    this.shortage = shortage;
+    this.shortage = PartitionShortage.includeArchive(shortage, archiveStatus);
     loadSampler.tick(nowNanos);
     requestMemory.setUsedBytes(engine.getQueuedBytes());
     detectPause(nowNanos);
@@ -302,6 +305,11 @@ public final class Partition implements ReplicaListener {
   }
 
   @Override
+public void onArchiveStatus(Response.ArchiveStatus status) {
+archiveStatus = status;
+}
+
+@Override
   public boolean isStalled() {
     boolean isReplayingTooLong =
         isElected

@@ -92,7 +92,11 @@ public interface LeaderHost extends CallOwner {
   /** Returns the lack of disk space or memory that restricts the partition, or null. */
   @Nullable PartitionShortage getShortage();
 
-  EngineMetrics getMetrics();
+  default Response.ArchiveStatus getArchiveStatus() {
+return Response.ArchiveStatus.DISABLED;
+}
+
+EngineMetrics getMetrics();
 
   /** Records the time from the arrival of a batch or single event until it was durable. */
   default void recordCommitLatency(long nanos) {

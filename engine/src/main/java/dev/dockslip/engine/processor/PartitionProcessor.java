@@ -516,6 +516,6 @@ public final class PartitionProcessor {
         timers.getLagMillis(),
         calls.queues().getMaxCallAgeMillis(),
         admission.describeRefusal(),
-        streams.listLags());
+        streams.listLags(), context.host().getArchiveStatus());
   }
 }

@@ -146,7 +146,11 @@ final class InboundLink implements PeerConnections.Handler {
       case PeerMessage.Relayed relayed -> handleRelayed(relayed);
       case PlacementUpdate update -> host.handlePlacementUpdate(requireNonNull(connection), update);
       case PeerMessage.RoundTrip roundTrip -> reportedRoundTripNanos = roundTrip.nanos();
-      case Ping ping -> handlePing(ping);
+      case PeerMessage.Archived notice -> {
+PartitionReplica replica = host.findSharedReplica(notice.partition(), peerId);
+if (replica != null) { replica.getArchiver().handleNotice(notice); }
+}
+case Ping ping -> handlePing(ping);
       default -> throw message.createUnexpectedError();
     }
   }

@@ -36,6 +36,7 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
   private final RecoveryPointGuard recoveryPointGuard;
   private final CommitQueue commitQueue;
   private final SnapshotTransfers snapshots;
+private final ReplicaArchiver archiver;
   private final LeaderChoice leaderChoice;
   private final CatchUpMonitor catchUp = new CatchUpMonitor();
   private final ReplicaListener listener;
@@ -99,7 +100,8 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
             host.environment.memoryBudgets().openAccount(MemoryUse.UNAPPLIED_ENTRIES),
             this::scheduleFlush);
     this.snapshots = new SnapshotTransfers(host, this, journal, snapshotExecutor);
-    this.listener = listenerFactory.apply(this);
+    this.archiver = new ReplicaArchiver(host, partition.id(), raft, journal, this, checkpoint.index());
+this.listener = listenerFactory.apply(this);
   }
 
   private static EntryId toEntryId(Checkpoint checkpoint) {
@@ -139,6 +141,7 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     }
     leaderChoice.tick(listener);
     snapshots.tick(raft::getFollowerIndex, checkpointIndex);
+archiver.tick(listener);
     releaseLog();
     isClockUpdateDue = true;
     isDeliveryDue = true;
@@ -159,13 +162,18 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     isClosed = true;
     raft.startRecovery();
     snapshots.close();
+archiver.close();
     commitQueue.close();
     listener.onRemoved();
   }
 
   boolean isHandoverComplete() {
-    return leaderChoice.isHandoverComplete();
-  }
+    return leaderChoice.isHandoverComplete() && archiver.isDrained();
+}
+
+ReplicaArchiver getArchiver() {
+return archiver;
+}
 
   /**
    * Returns whether the replica has, at some time since it was opened, applied a current commit.
@@ -524,7 +532,7 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     long index =
         Math.min(
             Math.min(checkpointIndex, commitQueue.getDeliveredIndex()),
-            snapshots.getRetainedIndex());
+            Math.min(snapshots.getRetainedIndex(), archiver.getRetainedIndex()));
     if (index != releasedIndex) {
       releasedIndex = index;
       log.release(index);

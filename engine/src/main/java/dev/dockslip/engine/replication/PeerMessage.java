@@ -45,7 +45,8 @@ sealed interface PeerMessage {
     PLACEMENT_UPDATE,
     JOURNAL_CHUNK,
     RELAYED,
-    ROUND_TRIP;
+    ROUND_TRIP,
+ARCHIVED;
 
     private static final Tag[] VALUES = values();
   }
@@ -100,7 +101,10 @@ sealed interface PeerMessage {
     static final int MIN_FORMAT_VERSION = 3;
   }
 
-  /** Carries the sender's monotonic time. */
+  /** The leader of {@code term} has archived the log up to {@code index} and {@code timeMillis}. */
+record Archived(int partition, long term, long index, long timeMillis) implements PeerMessage {}
+
+/** Carries the sender's monotonic time. */
   record Ping(long timestamp, long placementVersion) implements PeerMessage {}
 
   /** Returns a ping's timestamp with the responder's wall clock. */
@@ -184,7 +188,8 @@ sealed interface PeerMessage {
               .writeVarint(relayed.receiverId())
               .writeBytes(relayed.payload());
       case RoundTrip roundTrip -> writer.writeEnum(Tag.ROUND_TRIP).writeVarint(roundTrip.nanos());
-      case Ping ping ->
+      case Archived archived -> writer.writeEnum(Tag.ARCHIVED).writeVarint(archived.partition()).writeVarint(archived.term()).writeVarint(archived.index()).writeVarint(archived.timeMillis());
+case Ping ping ->
           writer
               .writeEnum(Tag.PING)
               .writeLong(ping.timestamp())
@@ -221,7 +226,8 @@ sealed interface PeerMessage {
       case RELAYED ->
           new Relayed(reader.readVarintAsInt(), reader.readVarintAsInt(), reader.readBytes());
       case ROUND_TRIP -> new RoundTrip(reader.readVarint());
-      case PING -> new Ping(reader.readLong(), reader.readVarint());
+      case ARCHIVED -> new Archived(reader.readVarintAsInt(), reader.readVarint(), reader.readVarint(), reader.readVarint());
+case PING -> new Ping(reader.readLong(), reader.readVarint());
       case PONG -> new Pong(reader.readLong(), reader.readLong());
       case SNAPSHOT_OFFER -> readOffer(reader);
       case PLACEMENT_UPDATE -> new PlacementUpdate(reader.readBytes());

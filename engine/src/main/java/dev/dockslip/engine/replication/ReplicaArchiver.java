@@ -1,6 +1,6 @@
 package dev.dockslip.engine.replication;
 
-import dev.dockslip.engine.archive.ArchiveCheck;
+
 import dev.dockslip.engine.archive.LogArchive;
 import dev.dockslip.engine.archive.LogUploader;
 import dev.dockslip.engine.archive.UploadSource;
@@ -41,6 +41,9 @@ final class ReplicaArchiver implements UploadSource {
   private long uploaderTimelineId;
   private long archivedIndex;
 
+/** Whether the current uploader has reported {@link #archivedIndex}. */
+private boolean isProgressConfirmed;
+
   /** The archive has every entry that was committed before this time. */
   private long archivedTimeMillis;
 
@@ -74,13 +77,7 @@ final class ReplicaArchiver implements UploadSource {
     return archive == null ? Long.MAX_VALUE : archivedIndex;
   }
 
-  /** Returns the result of the current leadership's comparison with the archive. */
-  ArchiveCheck getCheck() {
-    if (archive == null) {
-      return ArchiveCheck.NO_ARCHIVE;
-    }
-    return uploader != null && isUploaderCurrent() ? uploader.getCheck() : ArchiveCheck.PENDING;
-  }
+  
 
   /** Returns whether a node that shuts down has nothing left that it could upload. */
   boolean isDrained() {
@@ -131,6 +128,7 @@ final class ReplicaArchiver implements UploadSource {
     if (uploader != null) {
       uploader.close();
       uploader = null;
+isProgressConfirmed = false;
     }
   }
 
@@ -188,14 +186,12 @@ final class ReplicaArchiver implements UploadSource {
 
   @Override
   public void onArchived(long index, long timeMillis) {
-    setProgress(index, timeMillis);
+    isProgressConfirmed = true;
+setProgress(index, timeMillis);
     sendNotices();
   }
 
-  @Override
-  public void onCheckChanged() {
-    replica.scheduleFlush();
-  }
+  
 
   private boolean isUploaderCurrent() {
     return raft.isLeader()
@@ -254,7 +250,7 @@ final class ReplicaArchiver implements UploadSource {
   }
 
   private void sendNotices() {
-    if (getCheck().state() != ArchiveCheck.State.PASSED) {
+    if (!isProgressConfirmed || !isUploaderCurrent()) {
       return;
     }
     PeerMessage notice =

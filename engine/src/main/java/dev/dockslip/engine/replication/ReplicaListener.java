@@ -1,5 +1,6 @@
 package dev.dockslip.engine.replication;
 
+import dev.dockslip.protocol.message.Response;
 import dev.dockslip.raft.Entry;
 import dev.dockslip.storage.state.PartitionStore;
 import java.util.List;
@@ -59,4 +60,7 @@ public interface ReplicaListener {
   default boolean isStalled() {
     return false;
   }
+
+/** Delivers the state of the uploads to the leader, every heartbeat interval. */
+default void onArchiveStatus(Response.ArchiveStatus status) {}
 }

@@ -1,5 +1,6 @@
 package dev.dockslip.engine.replication;
 
+import dev.dockslip.engine.archive.LogArchive;
 import dev.dockslip.engine.limit.MemoryBudgets;
 import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.Placement;
@@ -69,8 +70,7 @@ public final class ReplicationHost {
       LogStore logStore,
       StateStore stateStore,
       MemoryBudgets memoryBudgets,
-      Executor backgroundExecutor,
-      Consumer<Throwable> fatalErrorHandler) {}
+      Executor backgroundExecutor, @Nullable LogArchive archive, Consumer<Throwable> fatalErrorHandler) {}
 
   private final HostContext host;
   private final HostListener listener;

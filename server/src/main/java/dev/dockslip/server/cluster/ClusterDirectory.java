@@ -1,5 +1,7 @@
 package dev.dockslip.server.cluster;
 
+import dev.dockslip.storage.disk.DurableFiles;
+import dev.dockslip.server.config.ArchiveSettings;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.protocol.Placement;
@@ -77,7 +79,8 @@ final class ClusterDirectory {
         settingsByNode.values().stream()
             .map(settings -> ServerConfiguration.parse(settings, options.directory))
             .toList();
-    if (existing == null) {
+    if (options.settings.containsKey("archive.uri")) { createArchiveDirectory(requireNonNull(configurations.getFirst().archive())); }
+if (existing == null) {
       configurations.forEach(ClusterDirectory::bootstrapNode);
     } else {
       checkSamePartitions(existing.placement(), configurations.getFirst().placement());
@@ -176,4 +179,10 @@ final class ClusterDirectory {
           "cannot bootstrap " + configuration.dataDirectory() + ": " + exception, exception);
     }
   }
+
+private static void createArchiveDirectory(ArchiveSettings archive) {
+Path directory = archive.findDirectory();
+try { if (directory != null) { DurableFiles.createDirectories(directory); } }
+catch (IOException exception) { throw new UncheckedIOException("cannot create " + directory + ": " + exception, exception); }
+}
 }

@@ -1,5 +1,6 @@
 package dev.dockslip.server.cluster;
 
+import dev.dockslip.server.config.ArchiveSettings;
 import dev.dockslip.api.ApplicationProvider;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -81,7 +82,12 @@ public final class LocalClusterBuilder {
     return setting("application.property." + name, value);
   }
 
-  /** Sets one setting of every node's configuration file. */
+  /** Makes the nodes upload to {@code uri}. A directory is created if it is missing. */
+public LocalClusterBuilder archive(String uri) {
+return setting("archive.uri", ArchiveSettings.parseLocation(uri, Path.of("")));
+}
+
+/** Sets one setting of every node's configuration file. */
   public LocalClusterBuilder setting(String name, String value) {
     settings.put(name, value);
     return this;

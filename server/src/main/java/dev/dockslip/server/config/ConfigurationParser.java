@@ -79,7 +79,8 @@ final class ConfigurationParser {
             new StateStoreSettings(
                 reader.readBytes(
                     "state.cache-size", MEBIBYTE, memoryDefaults.getBlockCacheBytes())),
-            reader.readBytes("limits.min-free-disk", 0, DEFAULT_MIN_FREE_DISK_BYTES),
+            ArchiveSettings.parseSettings(reader, baseDirectory),
+reader.readBytes("limits.min-free-disk", 0, DEFAULT_MIN_FREE_DISK_BYTES),
             reader.readBytes("limits.row-index", 1, memoryDefaults.getRowIndexBytes()),
             reader
                 .readOptional(

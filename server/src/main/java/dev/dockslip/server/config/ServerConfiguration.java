@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param placement the founding placement or, for a node with seeds, an empty one
  * @param security null for a node without TLS and tokens, which listens on loopback only
+ * @param archive null for a node that uploads no backup
  * @param minFreeDiskBytes the free space below which external input is refused
  * @param maxRowIndexBytes the heap for the index of stored rows, at which external input is refused
  * @param workerThreadCount the threads that run partitions and their handlers
@@ -32,7 +33,7 @@ public record ServerConfiguration(
     ApplicationSource application,
     NodeSettings nodeSettings,
     WriteAheadLog.Settings logSettings,
-    StateStoreSettings stateSettings,
+    StateStoreSettings stateSettings, @Nullable ArchiveSettings archive,
     long minFreeDiskBytes,
     long maxRowIndexBytes,
     int workerThreadCount) {
@@ -41,6 +42,10 @@ public record ServerConfiguration(
     if (security == null) {
       listenAddresses.checkLoopback();
     }
+Path archiveDirectory = archive == null ? null : archive.findDirectory();
+if (archiveDirectory != null && archiveDirectory.startsWith(dataDirectory)) {
+throw new ConfigurationException("setting archive.uri = %s: the directory is inside node.data-directory, and would be lost with it".formatted(archiveDirectory));
+}
   }
 
   /** Reads {@code file}, with the overrides in this process's environment. */

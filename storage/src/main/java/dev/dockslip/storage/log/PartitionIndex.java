@@ -134,7 +134,7 @@ final class PartitionIndex {
     return baseIndex;
   }
 
-  private long sumEncodedBytes(long afterIndex, long lastIndex) {
+  long sumEncodedBytes(long afterIndex, long lastIndex) {
     long sum = 0;
     for (long index = afterIndex + 1; index <= lastIndex; index++) {
       sum += slots.getEncodedBytes(index);

@@ -1,5 +1,6 @@
 package dev.dockslip.storage.state;
 
+import java.util.function.BiConsumer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,11 +14,16 @@ import java.util.zip.CRC32C;
  * row:   | key length (4) | key | value length (4) | value |
  * </pre>
  */
-record SnapshotChunk(Checkpoint checkpoint, int index, boolean last, List<Row> rows) {
+public record SnapshotChunk(Checkpoint checkpoint, int index, boolean last, List<Row> rows) {
   private static final byte VERSION = 1;
   private static final int OVERHEAD_BYTES = 2 + 2 * Integer.BYTES;
 
-  static int getEncodedBytes(Row row) {
+  /** Passes the key and value of each row of the encoded {@code chunk} to {@code visitor}. */
+public static void visitRows(byte[] chunk, BiConsumer<byte[], byte[]> visitor) {
+decode(chunk).rows.forEach(row -> visitor.accept(row.key(), row.value()));
+}
+
+static int getEncodedBytes(Row row) {
     return 2 * Integer.BYTES + row.key().length + row.value().length;
   }
 

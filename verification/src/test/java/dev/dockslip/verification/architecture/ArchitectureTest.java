@@ -62,7 +62,8 @@ class ArchitectureTest {
     "storage,  raft",
     "engine,   api protocol raft storage",
     "testkit,  api protocol raft storage engine",
-    "server,   api protocol storage engine testkit client",
+    "archive,  protocol raft storage engine",
+"server,   api protocol storage engine archive testkit client",
     "kafka,    api protocol client server",
     "examples, api protocol client"
   })
@@ -82,13 +83,13 @@ class ArchitectureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"raft", "engine", "protocol"})
+  @ValueSource(strings = {"raft", "engine", "protocol", "archive.upload"})
   void simulatedModuleUsesNoThreadsSocketsOrFiles(String module) {
     createIoRule(module).check(CLASSES);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"raft", "engine", "protocol"})
+  @ValueSource(strings = {"raft", "engine", "protocol", "archive.upload"})
   void simulatedModuleUsesNoSystemClockOrUnseededRandomness(String module) {
     createClockRule(module).check(CLASSES);
   }

@@ -1,5 +1,6 @@
 package dev.dockslip.verification.simulation.kernel;
 
+import org.jspecify.annotations.Nullable;
 import dev.dockslip.api.Application;
 import dev.dockslip.engine.spi.HandlerRun;
 import dev.dockslip.engine.spi.ServiceTransport;
@@ -22,7 +23,8 @@ public final class SimulatedCluster {
   private final ClusterConfiguration configuration;
   private final Application application;
   private final ServiceTransport services;
-  private final SimulatedNetwork network;
+  private final @Nullable SimulatedArchive archive;
+private final SimulatedNetwork network;
   private final Placement placement;
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final Queue<Consumer<SimulatedNode>> handlerRunListeners = new ArrayDeque<>();
@@ -34,7 +36,13 @@ public final class SimulatedCluster {
       ClusterConfiguration configuration,
       Application application,
       ServiceTransport services) {
-    this.simulator = simulator;
+this(simulator, configuration, application, services, /* archive= */ null);
+}
+
+/** Like the other constructor, with nodes that upload to {@code archive} unless that is null. */
+public SimulatedCluster(Simulator simulator, ClusterConfiguration configuration, Application application, ServiceTransport services, @Nullable SimulatedArchive archive) {
+this.simulator = simulator;
+this.archive = archive;
     this.configuration = configuration;
     this.application = application;
     this.services = services;
@@ -108,7 +116,11 @@ public final class SimulatedCluster {
     return configuration;
   }
 
-  public SimulatedNetwork getNetwork() {
+  public @Nullable SimulatedArchive getArchive() {
+return archive;
+}
+
+public SimulatedNetwork getNetwork() {
     return network;
   }
 

@@ -45,6 +45,7 @@ public final class SimulatedNode {
   private int startCount;
   private long maxStoppedPlacementVersion;
   private Application application;
+private @Nullable SimulatedArchive archive;
   private int maxFormatVersion = FormatVersions.MAX;
   private long clockOffsetNanos;
   private long maxRowBytes = Long.MAX_VALUE;
@@ -57,6 +58,7 @@ public final class SimulatedNode {
   SimulatedNode(SimulatedCluster cluster, Placement.Member member) {
     this.cluster = cluster;
     application = cluster.getApplication();
+archive = cluster.getArchive();
     this.simulator = cluster.getSimulator();
     this.member = member;
     this.storage = NodeStorage.createEmpty(simulator);
@@ -166,7 +168,12 @@ public final class SimulatedNode {
     maxFormatVersion = version;
   }
 
-  /** See {@link NodeEnvironment#maxRowBytes}. */
+  /** Sets the archive that the node uses from its next start on, or none. */
+public void setArchive(@Nullable SimulatedArchive newArchive) {
+archive = newArchive;
+}
+
+/** See {@link NodeEnvironment#maxRowBytes}. */
   public void setMaxRowBytes(long byteCount) {
     maxRowBytes = byteCount;
   }
@@ -341,7 +348,7 @@ public final class SimulatedNode {
                         traceContext,
                         result -> process.execute(() -> callback.accept(result))),
             () -> EnumSet.copyOf(shortages),
-            () -> maxRowBytes,
+            () -> maxRowBytes, archive == null ? null : archive.createNodeArchive(cluster.getPlacement().clusterId(), process, () -> simulator.getEpochNanos() + clockOffsetNanos, simulator.getRandom().split()),
             this::handleError);
     Placement founding = cluster.getPlacement();
     boolean isFounder = founding.members().contains(member);

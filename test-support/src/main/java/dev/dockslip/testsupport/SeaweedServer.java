@@ -1,0 +1,125 @@
+package dev.dockslip.testsupport;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import java.net.Socket;
+
+/** An S3-compatible store on loopback, for tests with the tag {@code program:weed}. */
+public final class SeaweedServer implements AutoCloseable {
+  public static final String BUCKET = "backups";
+  public static final String REGION = "us-east-1";
+  public static final String ACCESS_KEY_ID = "test-key";
+  public static final String SECRET_ACCESS_KEY = "test-secret";
+
+  private static final List<String> PORT_OPTIONS =
+      List.of("s3", "master", "volume", "filer").stream()
+          .flatMap(role -> Stream.of("-" + role + ".port=", "-" + role + ".port.grpc="))
+          .toList();
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  private final Path directory;
+  private final List<Integer> ports = new ArrayList<>();
+  private final Process process;
+
+  /** Starts the server with its files in {@code directory}, and waits until the bucket exists. */
+  public SeaweedServer(Path directory) throws IOException, InterruptedException {
+    this.directory = Files.createDirectories(directory);
+    Files.writeString(
+        directory.resolve("s3.json"),
+        """
+        {"identities": [{"name": "test", "actions": ["Admin", "Read", "Write", "List"],
+          "credentials": [{"accessKey": "%s", "secretKey": "%s"}]}]}
+        """
+            .formatted(ACCESS_KEY_ID, SECRET_ACCESS_KEY));
+    findFreePorts();
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                "weed", "server", "-dir=.", "-ip=127.0.0.1", "-master.telemetry=false",
+                "-master.volumeSizeLimitMB=256", "-volume.max=64", "-volume.minFreeSpace=0",
+                "-filer.localSocket=filer.sock", "-s3", "-s3.config=s3.json",
+                "-s3.localSocket=s3.sock", "-s3.port.iceberg=0"));
+    for (int index = 0; index < PORT_OPTIONS.size(); index++) {
+      command.add(PORT_OPTIONS.get(index) + ports.get(index));
+    }
+    process =
+        new ProcessBuilder(command)
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve("weed.log").toFile())
+            .start();
+    try {
+      createBucket();
+    } catch (IOException | InterruptedException exception) {
+      close();
+      throw exception;
+    }
+  }
+
+  public URI getEndpoint() {
+    return URI.create("http://127.0.0.1:" + ports.getFirst());
+  }
+
+  /** Returns the settings of a node that archives to this server. */
+  public Map<String, String> getNodeSettings(String prefix) {
+    return Map.of(
+        "archive.uri", "s3://" + BUCKET + "/" + prefix,
+        "archive.s3.endpoint", getEndpoint().toString(),
+        "archive.s3.region", REGION,
+        "archive.s3.access-key-id", ACCESS_KEY_ID,
+        "archive.s3.secret-access-key", SECRET_ACCESS_KEY);
+  }
+
+  @Override
+  public void close() {
+    process.destroyForcibly().onExit().join();
+  }
+
+  private void findFreePorts() throws IOException {
+    List<ServerSocket> sockets = new ArrayList<>();
+    while (sockets.size() < PORT_OPTIONS.size()) {
+      sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+    }
+    for (ServerSocket socket : sockets) {
+      ports.add(socket.getLocalPort());
+      socket.close();
+    }
+  }
+
+  /** A bucket is a directory of the filer, which starts before the S3 gateway. */
+  private void createBucket() throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
+    while (!isListening(ports.getFirst())) {
+      if (!process.isAlive() || System.nanoTime() - deadlineNanos > 0) {
+        throw new IOException("weed did not start: " + Files.readString(directory.resolve("weed.log")));
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+    int filerPort = ports.get(PORT_OPTIONS.indexOf("-filer.port="));
+    var connection =
+        (java.net.HttpURLConnection)
+            URI.create("http://127.0.0.1:%d/buckets/%s/".formatted(filerPort, BUCKET))
+                .toURL()
+                .openConnection(java.net.Proxy.NO_PROXY);
+    connection.setRequestMethod("POST");
+    connection.getInputStream().close();
+  }
+
+  private static boolean isListening(int port) {
+    try (Socket _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+}
