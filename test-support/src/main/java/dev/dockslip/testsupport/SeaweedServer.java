@@ -1,5 +1,7 @@
 package dev.dockslip.testsupport;
 
+import java.net.Proxy;
+import java.net.HttpURLConnection;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -21,7 +23,7 @@ public final class SeaweedServer implements AutoCloseable {
   public static final String SECRET_ACCESS_KEY = "test-secret";
 
   private static final List<String> PORT_OPTIONS =
-      List.of("s3", "master", "volume", "filer").stream()
+      Stream.of("s3", "master", "volume", "filer")
           .flatMap(role -> Stream.of("-" + role + ".port=", "-" + role + ".port.grpc="))
           .toList();
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
@@ -67,7 +69,7 @@ public final class SeaweedServer implements AutoCloseable {
   }
 
   public URI getEndpoint() {
-    return URI.create("http://127.0.0.1:" + ports.getFirst());
+    return URI.create("http://127.0.0.1:" + ports.get(0));
   }
 
   /** Returns the settings of a node that archives to this server. */
@@ -96,29 +98,30 @@ public final class SeaweedServer implements AutoCloseable {
     }
   }
 
-  /** A bucket is a directory of the filer, which starts before the S3 gateway. */
+  /** A write succeeds only once all of the server's parts have found each other. */
   private void createBucket() throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
-    while (!isListening(ports.getFirst())) {
+    while (!tryWriteToBucket()) {
       if (!process.isAlive() || System.nanoTime() - deadlineNanos > 0) {
         throw new IOException("weed did not start: " + Files.readString(directory.resolve("weed.log")));
       }
-      Thread.sleep(POLL_INTERVAL);
+      Thread.sleep(POLL_INTERVAL.toMillis());
     }
-    int filerPort = ports.get(PORT_OPTIONS.indexOf("-filer.port="));
-    var connection =
-        (java.net.HttpURLConnection)
-            URI.create("http://127.0.0.1:%d/buckets/%s/".formatted(filerPort, BUCKET))
-                .toURL()
-                .openConnection(java.net.Proxy.NO_PROXY);
-    connection.setRequestMethod("POST");
-    connection.getInputStream().close();
   }
 
-  private static boolean isListening(int port) {
-    try (Socket _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
-      return true;
-    } catch (IOException _) {
+  /** Writes through the filer, which needs no signature, and whose directories are the buckets. */
+  private boolean tryWriteToBucket() {
+    int filerPort = ports.get(PORT_OPTIONS.indexOf("-filer.port="));
+    URI file = URI.create("http://127.0.0.1:%d/buckets/%s/ready".formatted(filerPort, BUCKET));
+    try {
+      new Socket(InetAddress.getLoopbackAddress(), ports.get(0)).close();
+      var connection = (HttpURLConnection) file.toURL().openConnection(Proxy.NO_PROXY);
+      connection.setRequestMethod("PUT");
+      connection.setReadTimeout((int) START_TIMEOUT.toMillis());
+      connection.setDoOutput(true);
+      connection.getOutputStream().write(1);
+      return connection.getResponseCode() == HttpURLConnection.HTTP_CREATED;
+    } catch (IOException notReady) {
       return false;
     }
   }

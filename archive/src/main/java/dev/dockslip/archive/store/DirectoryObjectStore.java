@@ -1,5 +1,6 @@
 package dev.dockslip.archive.store;
 
+import java.nio.channels.Channels;
 import dev.dockslip.storage.disk.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -47,7 +48,7 @@ public final class DirectoryObjectStore implements ObjectStore {
   @Override
   public byte @Nullable [] getRange(String name, int offset, int length) throws IOException {
     try (FileChannel channel = FileChannel.open(resolveName(name))) {
-      return java.nio.channels.Channels.newInputStream(channel.position(offset)).readNBytes(length);
+      return Channels.newInputStream(channel.position(offset)).readNBytes(length);
     } catch (NoSuchFileException _) {
       return null;
     }

@@ -1,5 +1,6 @@
 package dev.dockslip.archive.store;
 
+import software.amazon.awssdk.utils.Md5Utils;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -80,7 +81,7 @@ public final class S3ObjectStore implements ObjectStore {
                         request
                             .bucket(settings.bucket())
                             .key(settings.prefix() + name)
-                            .contentMD5(software.amazon.awssdk.utils.Md5Utils.md5AsBase64(contents)),
+                            .contentMD5(Md5Utils.md5AsBase64(contents)),
                     body));
   }
 

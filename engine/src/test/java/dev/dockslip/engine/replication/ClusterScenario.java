@@ -149,7 +149,8 @@ abstract class ClusterScenario {
                   stateStore,
                   new MemoryBudgets(1 << 30),
                   task -> clock.schedule(backgroundDelayMillis * FakeClock.MILLISECOND, task),
-                  cause -> fatalErrorHandler.accept(cause)),
+                  /* archive= */ null,
+cause -> fatalErrorHandler.accept(cause)),
               this);
       listeners.clear();
       host.start();

@@ -123,8 +123,8 @@ class ArchiveUploadTest extends ArchiveScenario {
     }
     processEvent("key", "last");
 
-    runFor(Duration.ofSeconds(10));
     assertThat(readArchiveStatus().enabled()).isTrue();
+runFor(Duration.ofSeconds(10));
     assertThat(getArchive().findLastEntry(0, 0).index()).isEqualTo(getCommitIndex());
     assertThat(getStream().findCheckpoint(getCommitIndex()).checkpoint().index()).isPositive();
   }

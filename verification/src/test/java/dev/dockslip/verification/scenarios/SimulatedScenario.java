@@ -1,5 +1,7 @@
 package dev.dockslip.verification.scenarios;
 
+import dev.dockslip.verification.simulation.kernel.SimulatedArchive;
+import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.api.Application;
@@ -71,6 +73,7 @@ abstract class SimulatedScenario {
   ServicePolicy paymentPolicy = ServicePolicy.DEFAULT;
   ServicePolicy textPolicy = ServicePolicy.DEFAULT;
   boolean startsConsumer = true;
+@Nullable SimulatedArchive archive;
 
   /** The handler's code. Replacing it while the cluster runs models a deployment. */
   BiConsumer<Context, String> eventHandler = SimulatedScenario::countAndEmit;
@@ -142,8 +145,7 @@ abstract class SimulatedScenario {
         new SimulatedCluster(
             simulator,
             createConfiguration().withJoiningNodes(joiningNodeCount).withNodeSettings(nodeSettings),
-            application.build(),
-            services);
+            application.build(), services, archive);
     nodeConfigurer.run();
     waitUntilReady();
     client = connectClient(new SimulatedClient(cluster, CLIENT_HOST));
