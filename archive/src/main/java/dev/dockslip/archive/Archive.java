@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The objects of one cluster. Thread-safe; methods block.
  *
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 public final class Archive {
   private static final String TIMELINES = "timelines/";
   private static final String PLANS = "plans/";
-  private static final Pattern CLUSTER_ID = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
+  private static final Pattern CLUSTER_ID =
+      Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
 
   private final ObjectStore store;
   private final UUID clusterId;

@@ -1,6 +1,7 @@
 package dev.dockslip.archive;
 
 import java.io.IOException;
+
 /** The archive lacks an object that is needed, or has one that must not be used. */
 public final class ArchiveException extends IOException {
   private static final long serialVersionUID = 1;

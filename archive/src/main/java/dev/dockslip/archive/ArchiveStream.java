@@ -6,8 +6,8 @@ import dev.dockslip.protocol.ByteWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import net.jpountz.lz4.LZ4Factory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The objects of one partition, timeline and recovery id, within which an index has one entry.

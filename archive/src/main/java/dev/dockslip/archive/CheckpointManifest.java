@@ -4,6 +4,7 @@ import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.storage.state.Checkpoint;
 import java.nio.ByteBuffer;
+
 /**
  * Describes the uploaded rows of a partition. It is written after their chunks.
  *

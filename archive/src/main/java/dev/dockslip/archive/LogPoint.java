@@ -4,6 +4,7 @@ import dev.dockslip.engine.archive.ArchivedEntry;
 import dev.dockslip.engine.archive.PartitionSummary;
 import dev.dockslip.raft.Entry;
 import java.util.List;
+
 /** A partition after {@code entry}. Nothing modifies {@code summary}. */
 public record LogPoint(ArchivedEntry entry, PartitionSummary summary) {
   /** Returns the point after {@code entries}, which directly follow this one. */

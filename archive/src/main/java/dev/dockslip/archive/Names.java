@@ -3,6 +3,7 @@ package dev.dockslip.archive;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.regex.Pattern;
+
 /** Numbers in the names of objects. They have a fixed width, so that names sort like them. */
 final class Names {
   private static final Pattern NUMBER = Pattern.compile("[0-9a-f]{16}");

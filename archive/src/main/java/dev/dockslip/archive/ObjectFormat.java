@@ -3,6 +3,7 @@ package dev.dockslip.archive;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import java.util.zip.CRC32C;
+
 /**
  * The start of every object. It includes the object's own name, so a copy from another cluster,
  * timeline, partition or index is detected.
@@ -73,7 +74,8 @@ final class ObjectFormat {
     if (contents.length < minBytes) {
       throw ArchiveException.forObject(
           name,
-          "is truncated: it has %d bytes, expected at least %d".formatted(contents.length, minBytes));
+          "is truncated: it has %d bytes, expected at least %d"
+              .formatted(contents.length, minBytes));
     }
   }
 

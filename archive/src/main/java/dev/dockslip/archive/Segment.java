@@ -7,6 +7,7 @@ import dev.dockslip.raft.Entry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+
 /**
  * Consecutive committed entries of a partition. An empty segment starts a stream, or shows that an
  * idle partition still had no further entry.

@@ -4,6 +4,7 @@ import dev.dockslip.engine.archive.ArchivedEntry;
 import dev.dockslip.engine.archive.PartitionSummary;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
+
 /**
  * What precedes the entries of a {@link Segment}.
  *

@@ -1,6 +1,5 @@
 package dev.dockslip.archive;
 
-
 /**
  * The entries of a segment: those after {@code previousIndex}, up to {@code lastIndex}. Names sort
  * by descending index, because a store lists only forward and the newest is needed most.

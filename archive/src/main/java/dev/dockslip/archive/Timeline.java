@@ -4,6 +4,7 @@ import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.Placement;
 import java.util.List;
+
 /**
  * One history of a cluster: from its founding, a recovery or a restore on.
  *

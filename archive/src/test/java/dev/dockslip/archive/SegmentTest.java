@@ -1,13 +1,15 @@
 package dev.dockslip.archive;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.dockslip.engine.archive.ArchivedEntry;
 import dev.dockslip.engine.archive.PartitionSummary;
 import dev.dockslip.raft.Entry;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 class SegmentTest {
   private static final String NAME = "cluster/log/segment";
   private static final Segment SEGMENT =

@@ -161,7 +161,9 @@ class QueriesTest {
         .respond(new Response.Failure(ErrorCode.NOT_LEADER, "", 3, 0));
     cluster
         .takeRequest(Request.GetPartitionStatus.class)
-        .respond(new Response.PartitionStatus(0, 0, 0, 0, "", List.of(), Response.ArchiveStatus.DISABLED));
+        .respond(
+            new Response.PartitionStatus(
+                0, 0, 0, 0, "", List.of(), Response.ArchiveStatus.DISABLED));
 
     assertThat(cluster.getResult(leaderId)).isEqualTo(3);
   }
@@ -172,7 +174,9 @@ class QueriesTest {
     cluster
         .takeRequests(Request.GetPartitionStatus.class)
         .get(0)
-        .respond(new Response.PartitionStatus(0, 0, 0, 0, "", List.of(), Response.ArchiveStatus.DISABLED));
+        .respond(
+            new Response.PartitionStatus(
+                0, 0, 0, 0, "", List.of(), Response.ArchiveStatus.DISABLED));
     cluster.advanceMillis(1100);
 
     assertThat(cluster.getFailure(serving))

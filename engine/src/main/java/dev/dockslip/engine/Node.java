@@ -99,7 +99,10 @@ public final class Node {
                 environment.logStore(),
                 environment.stateStore(),
                 memoryBudgets,
-                environment.backgroundExecutor(), environment.archive(), environment.fatalErrorHandler()), new ReplicationListener());
+                environment.backgroundExecutor(),
+                environment.archive(),
+                environment.fatalErrorHandler()),
+            new ReplicationListener());
     isFounder = replication.getPlacement().version() == 0 && !replication.isRecovering();
     partitions = new LocalPartitions(nodeId, replication.getPlacement());
     controlPlane =

@@ -1,6 +1,5 @@
 package dev.dockslip.engine;
 
-import org.jspecify.annotations.Nullable;
 import dev.dockslip.engine.archive.LogArchive;
 import dev.dockslip.engine.partition.PartitionEnvironment;
 import dev.dockslip.engine.spi.ServiceTransport;
@@ -18,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything through which a node reaches the outside world.
@@ -46,7 +46,8 @@ public record NodeEnvironment(
     ServiceTransport serviceTransport,
     Supplier<Set<Shortage>> shortages,
     LongSupplier maxRowBytes,
-    Supplier<Optional<Response.DiskUsage>> diskUsage, @Nullable LogArchive archive,
+    Supplier<Optional<Response.DiskUsage>> diskUsage,
+    @Nullable LogArchive archive,
     Consumer<Throwable> fatalErrorHandler)
     implements PartitionEnvironment {
   /** Creates an environment that does not measure {@code diskUsage}. */
@@ -62,7 +63,9 @@ public record NodeEnvironment(
       WorkerScheduler workerScheduler,
       ServiceTransport serviceTransport,
       Supplier<Set<Shortage>> shortages,
-      LongSupplier maxRowBytes, @Nullable LogArchive archive, Consumer<Throwable> fatalErrorHandler) {
+      LongSupplier maxRowBytes,
+      @Nullable LogArchive archive,
+      Consumer<Throwable> fatalErrorHandler) {
     this(
         eventLoop,
         network,
@@ -76,7 +79,8 @@ public record NodeEnvironment(
         serviceTransport,
         shortages,
         maxRowBytes,
-        Optional::empty, archive,
+        Optional::empty,
+        archive,
         fatalErrorHandler);
   }
 }

@@ -1,25 +1,23 @@
 package dev.dockslip.server;
 
-import dev.dockslip.server.config.ArchiveSettings;
-import dev.dockslip.archive.upload.UploadEnvironment;
-import dev.dockslip.archive.upload.NodeArchive;
-import dev.dockslip.archive.store.ObjectStore;
-import dev.dockslip.archive.Archive;
-import dev.dockslip.engine.archive.LogArchive;
-import org.jspecify.annotations.Nullable;
-import java.util.function.LongSupplier;
 import dev.dockslip.api.Application;
+import dev.dockslip.archive.Archive;
+import dev.dockslip.archive.store.ObjectStore;
+import dev.dockslip.archive.upload.NodeArchive;
+import dev.dockslip.archive.upload.UploadEnvironment;
 import dev.dockslip.client.netty.BufferBudget;
 import dev.dockslip.client.netty.NettyEventLoop;
 import dev.dockslip.client.netty.NettyNetwork;
 import dev.dockslip.engine.GracefulShutdown;
 import dev.dockslip.engine.Node;
 import dev.dockslip.engine.NodeEnvironment;
+import dev.dockslip.engine.archive.LogArchive;
 import dev.dockslip.engine.call.ServiceBindings;
 import dev.dockslip.engine.replication.ForcedRecovery;
 import dev.dockslip.protocol.message.Shortage;
 import dev.dockslip.server.api.HttpApi;
 import dev.dockslip.server.calls.ThreadedServiceTransport;
+import dev.dockslip.server.config.ArchiveSettings;
 import dev.dockslip.server.config.ConfigurationException;
 import dev.dockslip.server.config.ListenAddresses;
 import dev.dockslip.server.config.ServerConfiguration;
@@ -51,7 +49,9 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -78,8 +78,8 @@ public final class DockslipServer implements AutoCloseable {
   private static final Duration HANDOVER_POLL_INTERVAL = Duration.ofMillis(100);
 
   private static final int LOG_THREAD_COUNT = 2;
-private static final int ARCHIVE_THREAD_COUNT = 8;
-private static final int ARCHIVE_ROW_THREAD_COUNT = 2;
+  private static final int ARCHIVE_THREAD_COUNT = 8;
+  private static final int ARCHIVE_ROW_THREAD_COUNT = 2;
   private static final int HEAP_BYTES_PER_CLIENT_BUFFER_BYTE = 16;
 
   /** The entries of a journal page are read in parallel, mostly waiting for the disk. */
@@ -268,8 +268,9 @@ private static final int ARCHIVE_ROW_THREAD_COUNT = 2;
         new DiskUsageSampler(configuration.dataDirectory(), configuration.minFreeDiskBytes());
     diskUsageSampler.startSampling(startThreadPool("disk-usage", 1), eventLoop);
 
-    LongSupplier wallClockNanos = () -> ChronoUnit.NANOS.between(Instant.EPOCH, wallClock.instant());
-return new NodeEnvironment(
+    LongSupplier wallClockNanos =
+        () -> ChronoUnit.NANOS.between(Instant.EPOCH, wallClock.instant());
+    return new NodeEnvironment(
         eventLoop,
         network,
         wallClockNanos,
@@ -282,20 +283,30 @@ return new NodeEnvironment(
         serviceTransport,
         shortageSampler::getShortages,
         shortageSampler::getMaxRowBytes,
-        diskUsageSampler::getDiskUsage, openArchive(wallClockNanos),
+        diskUsageSampler::getDiskUsage,
+        openArchive(wallClockNanos),
         this::haltAfterFatalError);
   }
 
   private @Nullable LogArchive openArchive(LongSupplier wallClockNanos) {
-ArchiveSettings settings = configuration.archive();
-if (settings == null) { return null; }
-ObjectStore store = settings.openStore();
-closeActions.push(store);
-return new NodeArchive(new Archive(store, configuration.placement().clusterId()), settings.uploads(),
-new UploadEnvironment(eventLoop, startThreadPool("archive", ARCHIVE_THREAD_COUNT), startThreadPool("archive-rows", ARCHIVE_ROW_THREAD_COUNT), wallClockNanos, new SplittableRandom(new SecureRandom().nextLong())));
-}
+    ArchiveSettings settings = configuration.archive();
+    if (settings == null) {
+      return null;
+    }
+    ObjectStore store = settings.openStore();
+    closeActions.push(store);
+    return new NodeArchive(
+        new Archive(store, configuration.placement().clusterId()),
+        settings.uploads(),
+        new UploadEnvironment(
+            eventLoop,
+            startThreadPool("archive", ARCHIVE_THREAD_COUNT),
+            startThreadPool("archive-rows", ARCHIVE_ROW_THREAD_COUNT),
+            wallClockNanos,
+            new SplittableRandom(new SecureRandom().nextLong())));
+  }
 
-private LogStore openLog() throws IOException {
+  private LogStore openLog() throws IOException {
     WriteAheadLog log =
         dataDirectory.openLog(
             eventLoop,

@@ -1,10 +1,11 @@
 package dev.dockslip.testsupport;
 
-import java.net.Proxy;
-import java.net.HttpURLConnection;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.net.InetAddress;
+import java.net.Proxy;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import java.net.Socket;
 
 /** An S3-compatible store on loopback, for tests with the tag {@code program:weed}. */
 public final class SeaweedServer implements AutoCloseable {
@@ -47,10 +47,19 @@ public final class SeaweedServer implements AutoCloseable {
     List<String> command =
         new ArrayList<>(
             List.of(
-                "weed", "server", "-dir=.", "-ip=127.0.0.1", "-master.telemetry=false",
-                "-master.volumeSizeLimitMB=256", "-volume.max=64", "-volume.minFreeSpace=0",
-                "-filer.localSocket=filer.sock", "-s3", "-s3.config=s3.json",
-                "-s3.localSocket=s3.sock", "-s3.port.iceberg=0"));
+                "weed",
+                "server",
+                "-dir=.",
+                "-ip=127.0.0.1",
+                "-master.telemetry=false",
+                "-master.volumeSizeLimitMB=256",
+                "-volume.max=64",
+                "-volume.minFreeSpace=0",
+                "-filer.localSocket=filer.sock",
+                "-s3",
+                "-s3.config=s3.json",
+                "-s3.localSocket=s3.sock",
+                "-s3.port.iceberg=0"));
     for (int index = 0; index < PORT_OPTIONS.size(); index++) {
       command.add(PORT_OPTIONS.get(index) + ports.get(index));
     }
@@ -103,7 +112,8 @@ public final class SeaweedServer implements AutoCloseable {
     long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
     while (!tryWriteToBucket()) {
       if (!process.isAlive() || System.nanoTime() - deadlineNanos > 0) {
-        throw new IOException("weed did not start: " + Files.readString(directory.resolve("weed.log")));
+        throw new IOException(
+            "weed did not start: " + Files.readString(directory.resolve("weed.log")));
       }
       Thread.sleep(POLL_INTERVAL.toMillis());
     }

@@ -1,9 +1,11 @@
 package dev.dockslip.archive.store;
 
-import java.nio.channels.Channels;
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.storage.disk.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -13,7 +15,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
+
 /** Stores each object as a file. It never creates its root, which may be on an absent volume. */
 public final class DirectoryObjectStore implements ObjectStore {
   private static final String TEMPORARY_PREFIX = ".upload-";
@@ -72,7 +74,9 @@ public final class DirectoryObjectStore implements ObjectStore {
   @Override
   public List<String> listDirectories(String directory) throws IOException {
     Path path = resolveName(directory);
-    return listChildren(path).stream().filter(name -> Files.isDirectory(path.resolve(name))).toList();
+    return listChildren(path).stream()
+        .filter(name -> Files.isDirectory(path.resolve(name)))
+        .toList();
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.dockslip.archive.store;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Named objects, which are written whole. A name consists of parts that slashes separate, and a
  * directory's name ends with one. Thread-safe; methods block. A read or listing sees every write

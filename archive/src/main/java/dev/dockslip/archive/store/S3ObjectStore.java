@@ -1,6 +1,5 @@
 package dev.dockslip.archive.store;
 
-import software.amazon.awssdk.utils.Md5Utils;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,6 +23,7 @@ import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** Stores objects under a prefix of a bucket, in Amazon S3 or a compatible store. */
 public final class S3ObjectStore implements ObjectStore {

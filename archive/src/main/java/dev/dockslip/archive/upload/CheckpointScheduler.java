@@ -7,6 +7,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /** Uploads a checkpoint whenever the log since the last one has become costly to replay. */
 final class CheckpointScheduler {
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointScheduler.class);
@@ -25,7 +26,10 @@ final class CheckpointScheduler {
   private long nextAttemptNanos;
 
   CheckpointScheduler(
-      NodeArchive node, ArchiveStream stream, UploadSource source, CheckpointManifest lastManifest) {
+      NodeArchive node,
+      ArchiveStream stream,
+      UploadSource source,
+      CheckpointManifest lastManifest) {
     this.node = node;
     this.stream = stream;
     this.source = source;

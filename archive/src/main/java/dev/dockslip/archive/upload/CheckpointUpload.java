@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+
 /** Uploads the rows of a replica's last checkpoint, one chunk per task, and then their manifest. */
 final class CheckpointUpload {
   /**

@@ -1,7 +1,7 @@
 package dev.dockslip.archive.upload;
 
-import dev.dockslip.archive.Timeline;
 import dev.dockslip.archive.Archive;
+import dev.dockslip.archive.Timeline;
 import dev.dockslip.engine.archive.ArchivedEntry;
 import dev.dockslip.engine.archive.LogArchive;
 import dev.dockslip.engine.archive.LogUploader;
@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+
 /** One node's access to its cluster's archive. */
 public final class NodeArchive implements LogArchive {
   final Archive archive;

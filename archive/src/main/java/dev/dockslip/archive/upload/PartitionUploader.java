@@ -1,12 +1,14 @@
 package dev.dockslip.archive.upload;
 
-import dev.dockslip.archive.Segment;
-import dev.dockslip.archive.Timeline;
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.archive.ArchiveException;
 import dev.dockslip.archive.ArchiveStream;
 import dev.dockslip.archive.CheckpointManifest;
 import dev.dockslip.archive.LogPoint;
+import dev.dockslip.archive.Segment;
 import dev.dockslip.archive.SegmentHeader;
+import dev.dockslip.archive.Timeline;
 import dev.dockslip.engine.archive.ArchivedEntry;
 import dev.dockslip.engine.archive.LogUploader;
 import dev.dockslip.engine.archive.UploadSource;
@@ -24,7 +26,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import static java.util.Objects.requireNonNull;
+
 /**
  * Continues a partition's stream for one term of leadership, with one request at a time:
  *

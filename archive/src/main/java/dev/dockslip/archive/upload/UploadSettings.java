@@ -1,6 +1,7 @@
 package dev.dockslip.archive.upload;
 
 import java.time.Duration;
+
 /**
  * How a node writes the archive.
  *

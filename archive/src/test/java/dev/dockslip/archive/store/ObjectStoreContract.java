@@ -1,12 +1,14 @@
 package dev.dockslip.archive.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** What every store promises. Each test gets an empty one. */
 abstract class ObjectStoreContract {
   private static final byte[] CONTENTS = "0123456789".getBytes(UTF_8);

@@ -1,5 +1,7 @@
 package dev.dockslip.archive.store;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.dockslip.testsupport.SeaweedServer;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -7,10 +9,9 @@ import java.util.UUID;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.Tag;
 
 @Tag("program:weed")
 class S3ObjectStoreTest extends ObjectStoreContract {

@@ -3,6 +3,7 @@ package dev.dockslip.engine.archive;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.raft.Entry;
 import java.util.zip.CRC32C;
+
 /**
  * Identifies an entry of the archive.
  *

@@ -3,6 +3,7 @@ package dev.dockslip.engine.archive;
 import dev.dockslip.protocol.Placement;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+
 /**
  * A node's access to the archive. Methods are called, and futures complete, on the event loop. A
  * future fails if the store does, or if an object is damaged.

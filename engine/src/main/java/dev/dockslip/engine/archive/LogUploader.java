@@ -1,6 +1,5 @@
 package dev.dockslip.engine.archive;
 
-
 /**
  * Copies one partition's committed log to the archive, once it has found that the archive's last
  * entry does not contradict that log. Called on the event loop.

@@ -1,5 +1,7 @@
 package dev.dockslip.engine.archive;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.engine.input.ProducerRow;
 import dev.dockslip.engine.journal.EntryCursor;
 import dev.dockslip.engine.journal.EntryFormat;
@@ -20,7 +22,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
+
 /**
  * The few values of a partition's rows that decide whether its state is consistent with that of
  * another: how far it has sent and received messages. It follows the log without any other row.
@@ -124,7 +126,8 @@ public final class PartitionSummary {
         sentMessages.put(
             Streams.getOutboxId(name),
             new SentMessages(
-                row.getLastSequence(), requireNonNull(row.getCursors().get(Outbox.SUBSCRIBER)).sequence()));
+                row.getLastSequence(),
+                requireNonNull(row.getCursors().get(Outbox.SUBSCRIBER)).sequence()));
       }
     } else if (Table.PRODUCER.hasRow(key)) {
       String id = Table.readFields(key).readString();

@@ -2,6 +2,7 @@ package dev.dockslip.engine.archive;
 
 import dev.dockslip.storage.log.LogWindow;
 import dev.dockslip.storage.state.SnapshotReader;
+
 /** The leading replica, as its {@link LogUploader} sees it. Called on the event loop. */
 public interface UploadSource {
   /** Returns the lowest index from which all entries are retained. */
@@ -31,8 +32,8 @@ public interface UploadSource {
   /** Opens the rows of the last checkpoint. Unlike the other methods, it blocks on any thread. */
   SnapshotReader openSnapshot();
 
-  /** Reports that the archive has the entries up to {@code index}: all before {@code timeMillis}. */
+  /**
+   * Reports that the archive has the entries up to {@code index}: all before {@code timeMillis}.
+   */
   void onArchived(long index, long timeMillis);
-
-  
 }

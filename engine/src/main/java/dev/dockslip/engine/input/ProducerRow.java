@@ -109,11 +109,11 @@ public final class ProducerRow {
   }
 
   /** Returns the position up to which the stored row {@code value} has accepted inputs. */
-public static long decodeLastPosition(String id, byte[] value) {
-return new ProducerRow(id, value, /* maxDetailBytes= */ 0).lastPosition;
-}
+  public static long decodeLastPosition(String id, byte[] value) {
+    return new ProducerRow(id, value, /* maxDetailBytes= */ 0).lastPosition;
+  }
 
-/** Returns the id of a producer. Clients and outboxes have separate namespaces. */
+  /** Returns the id of a producer. Clients and outboxes have separate namespaces. */
   public static String createId(String name, Session session) {
     return (session.isPeer() ? OUTBOX_PREFIX : CLIENT_PREFIX) + name;
   }

@@ -1,11 +1,11 @@
 package dev.dockslip.engine.journal;
 
-import org.jspecify.annotations.Nullable;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.MalformedDataException;
 import dev.dockslip.storage.state.RowCache;
 import dev.dockslip.storage.state.RowReader;
+import org.jspecify.annotations.Nullable;
 
 /** The counters of a partition. Every log entry stores them. */
 public final class PartitionHeader {
@@ -106,11 +106,13 @@ public final class PartitionHeader {
     return lastInvocationId - skippedInvocationIdCount;
   }
 
-  public static PartitionHeader load(RowReader rows) { return decode(rows.get(ROW_KEY)); }
+  public static PartitionHeader load(RowReader rows) {
+    return decode(rows.get(ROW_KEY));
+  }
 
-/** Decodes the header's row, which is null before the partition's first command. */
-public static PartitionHeader decode(byte @Nullable [] value) {
-PartitionHeader header = new PartitionHeader();
+  /** Decodes the header's row, which is null before the partition's first command. */
+  public static PartitionHeader decode(byte @Nullable [] value) {
+    PartitionHeader header = new PartitionHeader();
     if (value != null) {
       ByteReader reader = new ByteReader(value);
       int version = reader.readByte();
@@ -166,5 +168,7 @@ PartitionHeader header = new PartitionHeader();
             .toByteArray());
   }
 
-public static byte[] getRowKey() { return ROW_KEY.clone(); }
+  public static byte[] getRowKey() {
+    return ROW_KEY.clone();
+  }
 }

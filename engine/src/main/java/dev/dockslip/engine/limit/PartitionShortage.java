@@ -1,7 +1,8 @@
 package dev.dockslip.engine.limit;
 
-import org.jspecify.annotations.Nullable;
 import dev.dockslip.protocol.message.Response;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A lack of disk space or memory on the replicas of a partition.
  *
@@ -22,11 +23,21 @@ public record PartitionShortage(Restriction restriction, String description) {
     return restriction == Restriction.HANDLERS;
   }
 
-/** Returns the stricter of {@code shortage} and what the archive's backlog requires, or null. */
-public static @Nullable PartitionShortage includeArchive(@Nullable PartitionShortage shortage, Response.ArchiveStatus archive) {
-if (archive.backlogBytes() < archive.maxBacklogBytes() || (shortage != null && shortage.stopsHandlers())) { return shortage; }
-return new PartitionShortage(Restriction.INPUT,
-"keeps %d bytes of log for the archive, and archive.max-backlog is %d: %s".formatted(archive.backlogBytes(), archive.maxBacklogBytes(),
-archive.problem().isEmpty() ? "the uploads are slower than the input" : archive.problem()));
-}
+  /** Returns the stricter of {@code shortage} and what the archive's backlog requires, or null. */
+  public static @Nullable PartitionShortage includeArchive(
+      @Nullable PartitionShortage shortage, Response.ArchiveStatus archive) {
+    if (archive.backlogBytes() < archive.maxBacklogBytes()
+        || (shortage != null && shortage.stopsHandlers())) {
+      return shortage;
+    }
+    return new PartitionShortage(
+        Restriction.INPUT,
+        "keeps %d bytes of log for the archive, and archive.max-backlog is %d: %s"
+            .formatted(
+                archive.backlogBytes(),
+                archive.maxBacklogBytes(),
+                archive.problem().isEmpty()
+                    ? "the uploads are slower than the input"
+                    : archive.problem()));
+  }
 }

@@ -91,8 +91,13 @@ public final class EmitStream {
     this.listener = listener;
     byte[] value = journal.get(createStreamKey());
     if (value != null) {
-      StreamRow row = StreamRow.decode(value); streamRowBytes = value.length; lastSequence = row.getLastSequence(); trimmedSequence = row.trimmedSequence; lastEpoch = row.lastEpoch; history = row.history;
-cursors.putAll(row.getCursors());
+      StreamRow row = StreamRow.decode(value);
+      streamRowBytes = value.length;
+      lastSequence = row.getLastSequence();
+      trimmedSequence = row.trimmedSequence;
+      lastEpoch = row.lastEpoch;
+      history = row.history;
+      cursors.putAll(row.getCursors());
     }
     committedSequence = lastSequence;
     declaredSubscribers.forEach(

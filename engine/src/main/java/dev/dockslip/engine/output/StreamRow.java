@@ -3,6 +3,7 @@ package dev.dockslip.engine.output;
 import dev.dockslip.protocol.ByteReader;
 import java.util.Map;
 import java.util.TreeMap;
+
 /** The stored row of an {@link EmitStream}, whose {@code flush} writes it. */
 public final class StreamRow {
   final long trimmedSequence;

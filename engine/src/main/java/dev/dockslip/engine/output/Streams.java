@@ -84,10 +84,10 @@ public final class Streams implements EmitStream.Listener {
   }
 
   public static long getOutboxId(String streamName) {
-return Long.parseLong(streamName.substring(OUTBOX_PREFIX.length()));
-}
+    return Long.parseLong(streamName.substring(OUTBOX_PREFIX.length()));
+  }
 
-public EmitStream getOutput(String name) {
+  public EmitStream getOutput(String name) {
     EmitStream output = outputs.get(name);
     if (output == null) {
       throw new RequestException(

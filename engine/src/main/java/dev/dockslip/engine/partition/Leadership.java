@@ -265,11 +265,11 @@ final class Leadership implements LeaderHost {
   }
 
   @Override
-public Response.ArchiveStatus getArchiveStatus() {
-return partition.archiveStatus;
-}
+  public Response.ArchiveStatus getArchiveStatus() {
+    return partition.archiveStatus;
+  }
 
-@Override
+  @Override
   public EngineMetrics getMetrics() {
     return services.metrics();
   }

@@ -63,9 +63,9 @@ public final class Partition implements ReplicaListener {
   volatile boolean areCallsSuspended;
 
   /** As of the last tick in which this replica led. */
-volatile Response.ArchiveStatus archiveStatus = Response.ArchiveStatus.DISABLED;
+  volatile Response.ArchiveStatus archiveStatus = Response.ArchiveStatus.DISABLED;
 
-/** That of the current leadership, if there is one. */
+  /** That of the current leadership, if there is one. */
   volatile @Nullable CallDrain callDrain;
 
   private final int id;
@@ -305,11 +305,11 @@ volatile Response.ArchiveStatus archiveStatus = Response.ArchiveStatus.DISABLED;
   }
 
   @Override
-public void onArchiveStatus(Response.ArchiveStatus status) {
-archiveStatus = status;
-}
+  public void onArchiveStatus(Response.ArchiveStatus status) {
+    archiveStatus = status;
+  }
 
-@Override
+  @Override
   public boolean isStalled() {
     boolean isReplayingTooLong =
         isElected

@@ -93,10 +93,10 @@ public interface LeaderHost extends CallOwner {
   @Nullable PartitionShortage getShortage();
 
   default Response.ArchiveStatus getArchiveStatus() {
-return Response.ArchiveStatus.DISABLED;
-}
+    return Response.ArchiveStatus.DISABLED;
+  }
 
-EngineMetrics getMetrics();
+  EngineMetrics getMetrics();
 
   /** Records the time from the arrival of a batch or single event until it was durable. */
   default void recordCommitLatency(long nanos) {

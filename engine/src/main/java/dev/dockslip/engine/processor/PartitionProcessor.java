@@ -516,6 +516,7 @@ public final class PartitionProcessor {
         timers.getLagMillis(),
         calls.queues().getMaxCallAgeMillis(),
         admission.describeRefusal(),
-        streams.listLags(), context.host().getArchiveStatus());
+        streams.listLags(),
+        context.host().getArchiveStatus());
   }
 }

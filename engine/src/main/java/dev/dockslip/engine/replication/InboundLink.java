@@ -147,10 +147,12 @@ final class InboundLink implements PeerConnections.Handler {
       case PlacementUpdate update -> host.handlePlacementUpdate(requireNonNull(connection), update);
       case PeerMessage.RoundTrip roundTrip -> reportedRoundTripNanos = roundTrip.nanos();
       case PeerMessage.Archived notice -> {
-PartitionReplica replica = host.findSharedReplica(notice.partition(), peerId);
-if (replica != null) { replica.getArchiver().handleNotice(notice); }
-}
-case Ping ping -> handlePing(ping);
+        PartitionReplica replica = host.findSharedReplica(notice.partition(), peerId);
+        if (replica != null) {
+          replica.getArchiver().handleNotice(notice);
+        }
+      }
+      case Ping ping -> handlePing(ping);
       default -> throw message.createUnexpectedError();
     }
   }

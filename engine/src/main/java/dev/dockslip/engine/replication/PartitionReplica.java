@@ -36,7 +36,7 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
   private final RecoveryPointGuard recoveryPointGuard;
   private final CommitQueue commitQueue;
   private final SnapshotTransfers snapshots;
-private final ReplicaArchiver archiver;
+  private final ReplicaArchiver archiver;
   private final LeaderChoice leaderChoice;
   private final CatchUpMonitor catchUp = new CatchUpMonitor();
   private final ReplicaListener listener;
@@ -100,8 +100,9 @@ private final ReplicaArchiver archiver;
             host.environment.memoryBudgets().openAccount(MemoryUse.UNAPPLIED_ENTRIES),
             this::scheduleFlush);
     this.snapshots = new SnapshotTransfers(host, this, journal, snapshotExecutor);
-    this.archiver = new ReplicaArchiver(host, partition.id(), raft, journal, this, checkpoint.index());
-this.listener = listenerFactory.apply(this);
+    this.archiver =
+        new ReplicaArchiver(host, partition.id(), raft, journal, this, checkpoint.index());
+    this.listener = listenerFactory.apply(this);
   }
 
   private static EntryId toEntryId(Checkpoint checkpoint) {
@@ -141,7 +142,7 @@ this.listener = listenerFactory.apply(this);
     }
     leaderChoice.tick(listener);
     snapshots.tick(raft::getFollowerIndex, checkpointIndex);
-archiver.tick(listener);
+    archiver.tick(listener);
     releaseLog();
     isClockUpdateDue = true;
     isDeliveryDue = true;
@@ -162,18 +163,18 @@ archiver.tick(listener);
     isClosed = true;
     raft.startRecovery();
     snapshots.close();
-archiver.close();
+    archiver.close();
     commitQueue.close();
     listener.onRemoved();
   }
 
   boolean isHandoverComplete() {
     return leaderChoice.isHandoverComplete() && archiver.isDrained();
-}
+  }
 
-ReplicaArchiver getArchiver() {
-return archiver;
-}
+  ReplicaArchiver getArchiver() {
+    return archiver;
+  }
 
   /**
    * Returns whether the replica has, at some time since it was opened, applied a current commit.

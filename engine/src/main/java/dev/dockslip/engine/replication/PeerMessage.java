@@ -46,7 +46,7 @@ sealed interface PeerMessage {
     JOURNAL_CHUNK,
     RELAYED,
     ROUND_TRIP,
-ARCHIVED;
+    ARCHIVED;
 
     private static final Tag[] VALUES = values();
   }
@@ -102,9 +102,9 @@ ARCHIVED;
   }
 
   /** The leader of {@code term} has archived the log up to {@code index} and {@code timeMillis}. */
-record Archived(int partition, long term, long index, long timeMillis) implements PeerMessage {}
+  record Archived(int partition, long term, long index, long timeMillis) implements PeerMessage {}
 
-/** Carries the sender's monotonic time. */
+  /** Carries the sender's monotonic time. */
   record Ping(long timestamp, long placementVersion) implements PeerMessage {}
 
   /** Returns a ping's timestamp with the responder's wall clock. */
@@ -188,8 +188,14 @@ record Archived(int partition, long term, long index, long timeMillis) implement
               .writeVarint(relayed.receiverId())
               .writeBytes(relayed.payload());
       case RoundTrip roundTrip -> writer.writeEnum(Tag.ROUND_TRIP).writeVarint(roundTrip.nanos());
-      case Archived archived -> writer.writeEnum(Tag.ARCHIVED).writeVarint(archived.partition()).writeVarint(archived.term()).writeVarint(archived.index()).writeVarint(archived.timeMillis());
-case Ping ping ->
+      case Archived archived ->
+          writer
+              .writeEnum(Tag.ARCHIVED)
+              .writeVarint(archived.partition())
+              .writeVarint(archived.term())
+              .writeVarint(archived.index())
+              .writeVarint(archived.timeMillis());
+      case Ping ping ->
           writer
               .writeEnum(Tag.PING)
               .writeLong(ping.timestamp())
@@ -226,8 +232,13 @@ case Ping ping ->
       case RELAYED ->
           new Relayed(reader.readVarintAsInt(), reader.readVarintAsInt(), reader.readBytes());
       case ROUND_TRIP -> new RoundTrip(reader.readVarint());
-      case ARCHIVED -> new Archived(reader.readVarintAsInt(), reader.readVarint(), reader.readVarint(), reader.readVarint());
-case PING -> new Ping(reader.readLong(), reader.readVarint());
+      case ARCHIVED ->
+          new Archived(
+              reader.readVarintAsInt(),
+              reader.readVarint(),
+              reader.readVarint(),
+              reader.readVarint());
+      case PING -> new Ping(reader.readLong(), reader.readVarint());
       case PONG -> new Pong(reader.readLong(), reader.readLong());
       case SNAPSHOT_OFFER -> readOffer(reader);
       case PLACEMENT_UPDATE -> new PlacementUpdate(reader.readBytes());

@@ -1,6 +1,5 @@
 package dev.dockslip.engine.replication;
 
-
 import dev.dockslip.engine.archive.LogArchive;
 import dev.dockslip.engine.archive.LogUploader;
 import dev.dockslip.engine.archive.UploadSource;
@@ -15,6 +14,7 @@ import dev.dockslip.storage.state.PartitionStore;
 import dev.dockslip.storage.state.SnapshotReader;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+
 /**
  * One replica's part in the archive. Every replica retains the entries that the archive lacks,
  * since it may lead next. The leader uploads them, and tells the others how far it has come.
@@ -41,8 +41,8 @@ final class ReplicaArchiver implements UploadSource {
   private long uploaderTimelineId;
   private long archivedIndex;
 
-/** Whether the current uploader has reported {@link #archivedIndex}. */
-private boolean isProgressConfirmed;
+  /** Whether the current uploader has reported {@link #archivedIndex}. */
+  private boolean isProgressConfirmed;
 
   /** The archive has every entry that was committed before this time. */
   private long archivedTimeMillis;
@@ -76,8 +76,6 @@ private boolean isProgressConfirmed;
   long getRetainedIndex() {
     return archive == null ? Long.MAX_VALUE : archivedIndex;
   }
-
-  
 
   /** Returns whether a node that shuts down has nothing left that it could upload. */
   boolean isDrained() {
@@ -128,7 +126,7 @@ private boolean isProgressConfirmed;
     if (uploader != null) {
       uploader.close();
       uploader = null;
-isProgressConfirmed = false;
+      isProgressConfirmed = false;
     }
   }
 
@@ -187,11 +185,9 @@ isProgressConfirmed = false;
   @Override
   public void onArchived(long index, long timeMillis) {
     isProgressConfirmed = true;
-setProgress(index, timeMillis);
+    setProgress(index, timeMillis);
     sendNotices();
   }
-
-  
 
   private boolean isUploaderCurrent() {
     return raft.isLeader()
@@ -244,7 +240,8 @@ setProgress(index, timeMillis);
     long lastIndex = raft.getCommitIndex();
     if (lastIndex > afterIndex) {
       backlogBytes +=
-          log.sumEntryBytes(afterIndex, lastIndex) + (lastIndex - afterIndex) * ENTRY_OVERHEAD_BYTES;
+          log.sumEntryBytes(afterIndex, lastIndex)
+              + (lastIndex - afterIndex) * ENTRY_OVERHEAD_BYTES;
       countedIndex = lastIndex;
     }
   }

@@ -61,6 +61,6 @@ public interface ReplicaListener {
     return false;
   }
 
-/** Delivers the state of the uploads to the leader, every heartbeat interval. */
-default void onArchiveStatus(Response.ArchiveStatus status) {}
+  /** Delivers the state of the uploads to the leader, every heartbeat interval. */
+  default void onArchiveStatus(Response.ArchiveStatus status) {}
 }

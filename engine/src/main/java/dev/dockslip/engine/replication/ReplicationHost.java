@@ -70,7 +70,9 @@ public final class ReplicationHost {
       LogStore logStore,
       StateStore stateStore,
       MemoryBudgets memoryBudgets,
-      Executor backgroundExecutor, @Nullable LogArchive archive, Consumer<Throwable> fatalErrorHandler) {}
+      Executor backgroundExecutor,
+      @Nullable LogArchive archive,
+      Consumer<Throwable> fatalErrorHandler) {}
 
   private final HostContext host;
   private final HostListener listener;

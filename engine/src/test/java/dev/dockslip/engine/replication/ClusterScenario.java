@@ -150,7 +150,7 @@ abstract class ClusterScenario {
                   new MemoryBudgets(1 << 30),
                   task -> clock.schedule(backgroundDelayMillis * FakeClock.MILLISECOND, task),
                   /* archive= */ null,
-cause -> fatalErrorHandler.accept(cause)),
+                  cause -> fatalErrorHandler.accept(cause)),
               this);
       listeners.clear();
       host.start();

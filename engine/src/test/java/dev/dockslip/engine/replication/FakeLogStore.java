@@ -196,11 +196,11 @@ final class FakeLogStore implements LogStore {
     }
 
     @Override
-public long sumEntryBytes(long afterIndex, long lastIndex) {
-return Entry.sumSizes(List.copyOf(entries.subMap(afterIndex + 1, lastIndex + 1).values()));
-}
+    public long sumEntryBytes(long afterIndex, long lastIndex) {
+      return Entry.sumSizes(List.copyOf(entries.subMap(afterIndex + 1, lastIndex + 1).values()));
+    }
 
-@Override
+    @Override
     public List<Entry> getMembershipEntries() {
       return entries.values().stream()
           .filter(entry -> entry.type() == Entry.Type.MEMBERSHIP && entry.index() > getBaseIndex())

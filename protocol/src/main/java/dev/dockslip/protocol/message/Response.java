@@ -219,19 +219,22 @@ public sealed interface Response extends Message {
       long timerLagMillis,
       long callAgeMillis,
       String inputRefusal,
-      List<SubscriptionLag> subscriptions, ArchiveStatus archive) implements Response {}
+      List<SubscriptionLag> subscriptions,
+      ArchiveStatus archive)
+      implements Response {}
 
-/**
- * How far a partition's archive is behind.
- *
- * @param enabled false if the leader has no archive, and the partition therefore no backup
- * @param lagMillis the archive has everything that was committed longer ago than this
- * @param backlogBytes the committed log that the archive lacks
- * @param problem why uploads fail, or empty
- */
-record ArchiveStatus(boolean enabled, long lagMillis, long backlogBytes, long maxBacklogBytes, String problem) {
-public static final ArchiveStatus DISABLED = new ArchiveStatus(false, 0, 0, Long.MAX_VALUE, "");
-}
+  /**
+   * How far a partition's archive is behind.
+   *
+   * @param enabled false if the leader has no archive, and the partition therefore no backup
+   * @param lagMillis the archive has everything that was committed longer ago than this
+   * @param backlogBytes the committed log that the archive lacks
+   * @param problem why uploads fail, or empty
+   */
+  record ArchiveStatus(
+      boolean enabled, long lagMillis, long backlogBytes, long maxBacklogBytes, String problem) {
+    public static final ArchiveStatus DISABLED = new ArchiveStatus(false, 0, 0, Long.MAX_VALUE, "");
+  }
 
   /** The number of emits that a subscription has not acknowledged on a partition. */
   record SubscriptionLag(String output, String subscription, long emitCount) {}

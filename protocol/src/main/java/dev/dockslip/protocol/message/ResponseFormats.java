@@ -143,7 +143,8 @@ final class ResponseFormats {
                       .writeVarint(response.timerLagMillis())
                       .writeVarint(response.callAgeMillis())
                       .writeString(response.inputRefusal())
-                      .writeList(response.subscriptions(), ResponseFormats::writeLag).writeRaw(encodeArchiveStatus(response.archive())),
+                      .writeList(response.subscriptions(), ResponseFormats::writeLag)
+                      .writeRaw(encodeArchiveStatus(response.archive())),
               reader ->
                   new Response.PartitionStatus(
                       reader.readVarint(),
@@ -151,7 +152,8 @@ final class ResponseFormats {
                       reader.readVarint(),
                       reader.readVarint(),
                       reader.readString(),
-                      reader.readList(ResponseFormats::readLag), readArchiveStatus(reader))),
+                      reader.readList(ResponseFormats::readLag),
+                      readArchiveStatus(reader))),
           new MessageFormat<>(
               139,
               Response.Members.class,
@@ -335,11 +337,22 @@ final class ResponseFormats {
     return new Response.Claimed(reader.readVarint(), reader.readVarint(), reader.readLong());
   }
 
-private static byte[] encodeArchiveStatus(Response.ArchiveStatus status) {
-return new ByteWriter().writeBoolean(status.enabled()).writeVarint(status.lagMillis()).writeVarint(status.backlogBytes()).writeVarint(status.maxBacklogBytes()).writeString(status.problem()).toByteArray();
-}
+  private static byte[] encodeArchiveStatus(Response.ArchiveStatus status) {
+    return new ByteWriter()
+        .writeBoolean(status.enabled())
+        .writeVarint(status.lagMillis())
+        .writeVarint(status.backlogBytes())
+        .writeVarint(status.maxBacklogBytes())
+        .writeString(status.problem())
+        .toByteArray();
+  }
 
-private static Response.ArchiveStatus readArchiveStatus(ByteReader reader) {
-return new Response.ArchiveStatus(reader.readBoolean(), reader.readVarint(), reader.readVarint(), reader.readVarint(), reader.readString());
-}
+  private static Response.ArchiveStatus readArchiveStatus(ByteReader reader) {
+    return new Response.ArchiveStatus(
+        reader.readBoolean(),
+        reader.readVarint(),
+        reader.readVarint(),
+        reader.readVarint(),
+        reader.readString());
+  }
 }

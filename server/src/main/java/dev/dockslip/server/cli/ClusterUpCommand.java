@@ -66,10 +66,13 @@ final class ClusterUpCommand implements Runnable {
               + ").")
   @Nullable Integer requestedBasePort;
 
-  @Option(names = "--archive", paramLabel = "URI", description = "Where the nodes upload the backup: a directory, or s3://BUCKET/PREFIX.")
-@Nullable String archive;
+  @Option(
+      names = "--archive",
+      paramLabel = "URI",
+      description = "Where the nodes upload the backup: a directory, or s3://BUCKET/PREFIX.")
+  @Nullable String archive;
 
-@Option(
+  @Option(
       names = "--property",
       paramLabel = "NAME=VALUE",
       description = "An application property. Repeatable.")
@@ -115,7 +118,9 @@ final class ClusterUpCommand implements Runnable {
     }
     properties.forEach(builder::applicationProperty);
     settings.forEach(builder::setting);
-if (archive != null) { builder.archive(archive); }
+    if (archive != null) {
+      builder.archive(archive);
+    }
 
     // The options are validated before a running cluster is stopped.
     LocalCluster cluster = builder.create();

@@ -1,8 +1,8 @@
 package dev.dockslip.server.cli;
 
-import dev.dockslip.server.config.ArchiveSettings;
 import static java.util.Objects.requireNonNull;
 
+import dev.dockslip.server.config.ArchiveSettings;
 import dev.dockslip.server.config.SettingsFile;
 import dev.dockslip.server.security.TokenTable;
 import dev.dockslip.server.setup.SetupDirectory;
@@ -97,10 +97,14 @@ final class SetupCommands {
             "On the nodes, the parent of the data directory node-ID (default: ${DEFAULT-VALUE}).")
     Path dataDirectory = Path.of("/var/lib/dockslip");
 
-    @Option(names = "--archive", paramLabel = "URI", description = "Where the nodes upload the backup: s3://BUCKET/PREFIX, or a directory that all of them share.")
-@Nullable String archive;
+    @Option(
+        names = "--archive",
+        paramLabel = "URI",
+        description =
+            "Where the nodes upload the backup: s3://BUCKET/PREFIX, or a directory that all of them share.")
+    @Nullable String archive;
 
-@Option(
+    @Option(
         names = "--setting",
         paramLabel = "NAME=VALUE",
         description = "A further setting of every node. Repeatable.")
@@ -111,8 +115,10 @@ final class SetupCommands {
       if (jar != null) {
         settings.put("application.jar", jar.toAbsolutePath().toString());
       }
-      if (archive != null) { settings.put("archive.uri", ArchiveSettings.parseLocation(archive, Path.of(""))); }
-setup.createCluster(getNodes(), dataDirectory.toAbsolutePath(), settings);
+      if (archive != null) {
+        settings.put("archive.uri", ArchiveSettings.parseLocation(archive, Path.of("")));
+      }
+      setup.createCluster(getNodes(), dataDirectory.toAbsolutePath(), settings);
       output.printf(
           """
           Wrote the files of %d nodes to %s. Keep the subdirectory authority off the nodes.
@@ -123,7 +129,10 @@ setup.createCluster(getNodes(), dataDirectory.toAbsolutePath(), settings);
             dockslip status --client-config %s
           """,
           hosts.size(), directory, setup.getClientFile("admin"));
-if (!settings.containsKey("archive.uri")) { output.println("NO BACKUP: the nodes have no archive.uri, which --archive sets. See docs/backup.md."); }
+      if (!settings.containsKey("archive.uri")) {
+        output.println(
+            "NO BACKUP: the nodes have no archive.uri, which --archive sets. See docs/backup.md.");
+      }
     }
   }
 

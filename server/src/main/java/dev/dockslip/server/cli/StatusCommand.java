@@ -1,6 +1,7 @@
 package dev.dockslip.server.cli;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.client.ClusterStatus;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.protocol.Placement;
@@ -83,7 +84,7 @@ final class StatusCommand extends AdminCommand {
       }
     }
     lines.addAll(describeArchive(partitions));
-lines.add("Oldest overdue timer: %d ms".formatted(result.oldestOverdueTimerMillis()));
+    lines.add("Oldest overdue timer: %d ms".formatted(result.oldestOverdueTimerMillis()));
     result
         .hotKeys()
         .forEach(
@@ -113,21 +114,39 @@ lines.add("Oldest overdue timer: %d ms".formatted(result.oldestOverdueTimerMilli
   }
 
   private static List<String> describeArchive(List<PartitionReport> partitions) {
-Map<Integer, Response.ArchiveStatus> statuses = new TreeMap<>();
-for (PartitionReport partition : partitions) {
-if (partition.status() != null) { statuses.put(partition.id(), partition.status().archive()); }
-}
-List<Integer> disabledIds = statuses.keySet().stream().filter(id -> !requireNonNull(statuses.get(id)).enabled()).toList();
-List<String> lines = new ArrayList<>();
-if (!disabledIds.isEmpty()) {
-lines.add(disabledIds.size() == statuses.size() ? "NO BACKUP: the nodes have no archive.uri" : "NO BACKUP of partitions %s: their leaders have no archive.uri".formatted(disabledIds));
-}
-statuses.values().stream().filter(Response.ArchiveStatus::enabled).mapToLong(Response.ArchiveStatus::lagMillis).max().ifPresent(lagMillis -> lines.add("Archive lag: %d ms".formatted(lagMillis)));
-statuses.forEach((id, status) -> { if (!status.problem().isEmpty()) { lines.add("Partition %d is not being archived: %s".formatted(id, status.problem())); } });
-return lines;
-}
+    Map<Integer, Response.ArchiveStatus> statuses = new TreeMap<>();
+    for (PartitionReport partition : partitions) {
+      if (partition.status() != null) {
+        statuses.put(partition.id(), partition.status().archive());
+      }
+    }
+    List<Integer> disabledIds =
+        statuses.keySet().stream()
+            .filter(id -> !requireNonNull(statuses.get(id)).enabled())
+            .toList();
+    List<String> lines = new ArrayList<>();
+    if (!disabledIds.isEmpty()) {
+      lines.add(
+          disabledIds.size() == statuses.size()
+              ? "NO BACKUP: the nodes have no archive.uri"
+              : "NO BACKUP of partitions %s: their leaders have no archive.uri"
+                  .formatted(disabledIds));
+    }
+    statuses.values().stream()
+        .filter(Response.ArchiveStatus::enabled)
+        .mapToLong(Response.ArchiveStatus::lagMillis)
+        .max()
+        .ifPresent(lagMillis -> lines.add("Archive lag: %d ms".formatted(lagMillis)));
+    statuses.forEach(
+        (id, status) -> {
+          if (!status.problem().isEmpty()) {
+            lines.add("Partition %d is not being archived: %s".formatted(id, status.problem()));
+          }
+        });
+    return lines;
+  }
 
-private static String describeSubscription(Response.SubscriptionLag lag) {
+  private static String describeSubscription(Response.SubscriptionLag lag) {
     return lag.subscription().isEmpty()
         ? "Output " + lag.output() + " (no subscription)"
         : "Subscription " + lag.output() + "/" + lag.subscription();

@@ -1,14 +1,14 @@
 package dev.dockslip.server.cluster;
 
-import dev.dockslip.storage.disk.DurableFiles;
-import dev.dockslip.server.config.ArchiveSettings;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.server.DockslipServer;
+import dev.dockslip.server.config.ArchiveSettings;
 import dev.dockslip.server.config.ConfigurationException;
 import dev.dockslip.server.config.ServerConfiguration;
 import dev.dockslip.server.config.SettingsFile;
+import dev.dockslip.storage.disk.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -79,8 +79,10 @@ final class ClusterDirectory {
         settingsByNode.values().stream()
             .map(settings -> ServerConfiguration.parse(settings, options.directory))
             .toList();
-    if (options.settings.containsKey("archive.uri")) { createArchiveDirectory(requireNonNull(configurations.getFirst().archive())); }
-if (existing == null) {
+    if (options.settings.containsKey("archive.uri")) {
+      createArchiveDirectory(requireNonNull(configurations.getFirst().archive()));
+    }
+    if (existing == null) {
       configurations.forEach(ClusterDirectory::bootstrapNode);
     } else {
       checkSamePartitions(existing.placement(), configurations.getFirst().placement());
@@ -180,9 +182,14 @@ if (existing == null) {
     }
   }
 
-private static void createArchiveDirectory(ArchiveSettings archive) {
-Path directory = archive.findDirectory();
-try { if (directory != null) { DurableFiles.createDirectories(directory); } }
-catch (IOException exception) { throw new UncheckedIOException("cannot create " + directory + ": " + exception, exception); }
-}
+  private static void createArchiveDirectory(ArchiveSettings archive) {
+    Path directory = archive.findDirectory();
+    try {
+      if (directory != null) {
+        DurableFiles.createDirectories(directory);
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException("cannot create " + directory + ": " + exception, exception);
+    }
+  }
 }

@@ -1,7 +1,7 @@
 package dev.dockslip.server.cluster;
 
-import dev.dockslip.server.config.ArchiveSettings;
 import dev.dockslip.api.ApplicationProvider;
+import dev.dockslip.server.config.ArchiveSettings;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -83,11 +83,11 @@ public final class LocalClusterBuilder {
   }
 
   /** Makes the nodes upload to {@code uri}. A directory is created if it is missing. */
-public LocalClusterBuilder archive(String uri) {
-return setting("archive.uri", ArchiveSettings.parseLocation(uri, Path.of("")));
-}
+  public LocalClusterBuilder archive(String uri) {
+    return setting("archive.uri", ArchiveSettings.parseLocation(uri, Path.of("")));
+  }
 
-/** Sets one setting of every node's configuration file. */
+  /** Sets one setting of every node's configuration file. */
   public LocalClusterBuilder setting(String name, String value) {
     settings.put(name, value);
     return this;

@@ -13,6 +13,7 @@ import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Where and how a node archives its partitions.
  *
@@ -26,7 +27,8 @@ public record ArchiveSettings(
     S3ObjectStore.@Nullable Credentials credentials,
     UploadSettings uploads) {
   private static final Pattern S3_LOCATION =
-      Pattern.compile("s3://([a-z0-9][a-z0-9.-]{1,61}[a-z0-9])((?:/[-\\w.=]+)*)/?", Pattern.CASE_INSENSITIVE);
+      Pattern.compile(
+          "s3://([a-z0-9][a-z0-9.-]{1,61}[a-z0-9])((?:/[-\\w.=]+)*)/?", Pattern.CASE_INSENSITIVE);
   private static final Pattern SCHEME = Pattern.compile("([a-zA-Z][a-zA-Z0-9+.-]+):.*");
   private static final long MIN_BACKLOG_BYTES = 1 << 20;
 

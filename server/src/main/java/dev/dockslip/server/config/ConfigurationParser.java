@@ -80,7 +80,7 @@ final class ConfigurationParser {
                 reader.readBytes(
                     "state.cache-size", MEBIBYTE, memoryDefaults.getBlockCacheBytes())),
             ArchiveSettings.parseSettings(reader, baseDirectory),
-reader.readBytes("limits.min-free-disk", 0, DEFAULT_MIN_FREE_DISK_BYTES),
+            reader.readBytes("limits.min-free-disk", 0, DEFAULT_MIN_FREE_DISK_BYTES),
             reader.readBytes("limits.row-index", 1, memoryDefaults.getRowIndexBytes()),
             reader
                 .readOptional(

@@ -33,7 +33,8 @@ public record ServerConfiguration(
     ApplicationSource application,
     NodeSettings nodeSettings,
     WriteAheadLog.Settings logSettings,
-    StateStoreSettings stateSettings, @Nullable ArchiveSettings archive,
+    StateStoreSettings stateSettings,
+    @Nullable ArchiveSettings archive,
     long minFreeDiskBytes,
     long maxRowIndexBytes,
     int workerThreadCount) {
@@ -42,10 +43,12 @@ public record ServerConfiguration(
     if (security == null) {
       listenAddresses.checkLoopback();
     }
-Path archiveDirectory = archive == null ? null : archive.findDirectory();
-if (archiveDirectory != null && archiveDirectory.startsWith(dataDirectory)) {
-throw new ConfigurationException("setting archive.uri = %s: the directory is inside node.data-directory, and would be lost with it".formatted(archiveDirectory));
-}
+    Path archiveDirectory = archive == null ? null : archive.findDirectory();
+    if (archiveDirectory != null && archiveDirectory.startsWith(dataDirectory)) {
+      throw new ConfigurationException(
+          "setting archive.uri = %s: the directory is inside node.data-directory, and would be lost with it"
+              .formatted(archiveDirectory));
+    }
   }
 
   /** Reads {@code file}, with the overrides in this process's environment. */

@@ -186,10 +186,22 @@ public final class NodeMetrics implements AutoCloseable {
         "The age of the oldest call that is still being sent",
         engine,
         sample -> sample.status().callAgeMillis() / 1e3);
-    addPartitionGauge("archive.enabled", "1 if the partition is archived, and 0 if it has no backup", engine, sample -> toNumber(sample.status().archive().enabled()));
-addPartitionGauge("archive.lag.seconds", "How long ago the archive last had everything that was committed", engine, sample -> sample.status().archive().lagMillis() / 1e3);
-addPartitionGauge("archive.backlog.bytes", "The committed log that the archive lacks, as archive.max-backlog counts it", engine, sample -> (double) sample.status().archive().backlogBytes());
-addPartitionGauge(
+    addPartitionGauge(
+        "archive.enabled",
+        "1 if the partition is archived, and 0 if it has no backup",
+        engine,
+        sample -> toNumber(sample.status().archive().enabled()));
+    addPartitionGauge(
+        "archive.lag.seconds",
+        "How long ago the archive last had everything that was committed",
+        engine,
+        sample -> sample.status().archive().lagMillis() / 1e3);
+    addPartitionGauge(
+        "archive.backlog.bytes",
+        "The committed log that the archive lacks, as archive.max-backlog counts it",
+        engine,
+        sample -> (double) sample.status().archive().backlogBytes());
+    addPartitionGauge(
         "paused.keys",
         "Keys that wait for an operator",
         engine,

@@ -1,13 +1,15 @@
 package dev.dockslip.server.config;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 class ArchiveSettingsTest {
   private static final Path BASE_DIRECTORY = Path.of("/etc/dockslip");
 
@@ -25,7 +27,8 @@ class ArchiveSettingsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"https://bucket.example.com", "s3://", "s3:/bucket", "s3://bucket//a", "file:a"})
+  @ValueSource(
+      strings = {"https://bucket.example.com", "s3://", "s3:/bucket", "s3://bucket//a", "file:a"})
   void otherUriIsRefused(String uri) {
     assertThatThrownBy(() -> parseSettings(Map.of("archive.uri", uri)))
         .hasMessageStartingWith("setting archive.uri = " + uri);
@@ -36,7 +39,9 @@ class ArchiveSettingsTest {
     assertThatThrownBy(() -> parseSettings(Map.of("archive.s3.region", "eu-west-1")))
         .hasMessageContaining("archive.uri is missing");
     assertThatThrownBy(
-            () -> parseSettings(Map.of("archive.uri", "s3://bucket", "archive.s3.access-key-id", "a")))
+            () ->
+                parseSettings(
+                    Map.of("archive.uri", "s3://bucket", "archive.s3.access-key-id", "a")))
         .hasMessageContaining("must be given together");
   }
 

@@ -18,10 +18,13 @@ public interface PartitionLog {
   /** Returns the term of {@code index}, which lies between the base and last index, inclusive. */
   long getTerm(long index);
 
-  /** Returns the stored size of the retained entries after {@code afterIndex}, up to {@code lastIndex}. */
-long sumEntryBytes(long afterIndex, long lastIndex);
+  /**
+   * Returns the stored size of the retained entries after {@code afterIndex}, up to {@code
+   * lastIndex}.
+   */
+  long sumEntryBytes(long afterIndex, long lastIndex);
 
-/** Returns the retained entries of type {@code MEMBERSHIP}, in index order. */
+  /** Returns the retained entries of type {@code MEMBERSHIP}, in index order. */
   List<Entry> getMembershipEntries();
 
   /**

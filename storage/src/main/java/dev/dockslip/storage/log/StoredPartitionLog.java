@@ -42,11 +42,11 @@ final class StoredPartitionLog implements PartitionLog {
   }
 
   @Override
-public long sumEntryBytes(long afterIndex, long lastIndex) {
-return partitionIndex.sumEncodedBytes(afterIndex, lastIndex);
-}
+  public long sumEntryBytes(long afterIndex, long lastIndex) {
+    return partitionIndex.sumEncodedBytes(afterIndex, lastIndex);
+  }
 
-@Override
+  @Override
   public List<Entry> getMembershipEntries() {
     return partitionIndex.getMembershipEntries();
   }

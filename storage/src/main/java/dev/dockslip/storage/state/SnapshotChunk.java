@@ -1,9 +1,9 @@
 package dev.dockslip.storage.state;
 
-import java.util.function.BiConsumer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.zip.CRC32C;
 
 /**
@@ -19,11 +19,11 @@ public record SnapshotChunk(Checkpoint checkpoint, int index, boolean last, List
   private static final int OVERHEAD_BYTES = 2 + 2 * Integer.BYTES;
 
   /** Passes the key and value of each row of the encoded {@code chunk} to {@code visitor}. */
-public static void visitRows(byte[] chunk, BiConsumer<byte[], byte[]> visitor) {
-decode(chunk).rows.forEach(row -> visitor.accept(row.key(), row.value()));
-}
+  public static void visitRows(byte[] chunk, BiConsumer<byte[], byte[]> visitor) {
+    decode(chunk).rows.forEach(row -> visitor.accept(row.key(), row.value()));
+  }
 
-static int getEncodedBytes(Row row) {
+  static int getEncodedBytes(Row row) {
     return 2 * Integer.BYTES + row.key().length + row.value().length;
   }
 

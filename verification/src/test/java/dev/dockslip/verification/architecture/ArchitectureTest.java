@@ -63,7 +63,7 @@ class ArchitectureTest {
     "engine,   api protocol raft storage",
     "testkit,  api protocol raft storage engine",
     "archive,  protocol raft storage engine",
-"server,   api protocol storage engine archive testkit client",
+    "server,   api protocol storage engine archive testkit client",
     "kafka,    api protocol client server",
     "examples, api protocol client"
   })

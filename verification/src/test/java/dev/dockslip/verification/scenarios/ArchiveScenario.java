@@ -4,6 +4,7 @@ import dev.dockslip.archive.Archive;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.verification.simulation.kernel.SimulatedArchive;
 import dev.dockslip.verification.simulation.kernel.SimulatedObjectStore;
+
 /** A cluster that uploads to a simulated store. */
 abstract class ArchiveScenario extends SimulatedScenario {
   final SimulatedObjectStore store;

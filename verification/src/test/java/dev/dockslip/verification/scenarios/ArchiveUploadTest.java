@@ -1,5 +1,7 @@
 package dev.dockslip.verification.scenarios;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.dockslip.archive.ArchiveStream;
 import dev.dockslip.archive.LogPoint;
 import dev.dockslip.archive.Segment;
@@ -7,8 +9,10 @@ import dev.dockslip.archive.SegmentHeader;
 import dev.dockslip.archive.SegmentRange;
 import dev.dockslip.archive.upload.UploadSettings;
 import dev.dockslip.client.Outcome;
+import dev.dockslip.engine.replication.PartitionStatus;
 import dev.dockslip.raft.Entry;
 import dev.dockslip.verification.simulation.kernel.SimulatedArchive;
+import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -16,9 +20,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.dockslip.engine.replication.PartitionStatus;
-import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 
 class ArchiveUploadTest extends ArchiveScenario {
   /** More than twice the log's retention. */
@@ -82,7 +83,8 @@ class ArchiveUploadTest extends ArchiveScenario {
     }
     long retentionBytes = cluster.getConfiguration().logSettings().retentionBytes();
     assertThat(cluster.getNodes())
-        .allSatisfy(node -> assertThat(node.getStorage().getLogBytes()).isLessThan(3 * retentionBytes));
+        .allSatisfy(
+            node -> assertThat(node.getStorage().getLogBytes()).isLessThan(3 * retentionBytes));
   }
 
   @Test
@@ -124,7 +126,7 @@ class ArchiveUploadTest extends ArchiveScenario {
     processEvent("key", "last");
 
     assertThat(readArchiveStatus().enabled()).isTrue();
-runFor(Duration.ofSeconds(10));
+    runFor(Duration.ofSeconds(10));
     assertThat(getArchive().findLastEntry(0, 0).index()).isEqualTo(getCommitIndex());
     assertThat(getStream().findCheckpoint(getCommitIndex()).checkpoint().index()).isPositive();
   }
@@ -160,12 +162,14 @@ runFor(Duration.ofSeconds(10));
     runFor(Duration.ofSeconds(2));
     Segment last = getStream().readLastSegment();
     LogPoint end = last.computeEndPoint();
-    Entry other = new Entry(end.entry().index() + 1, end.entry().term(), Entry.Type.NO_OP, new byte[0]);
+    Entry other =
+        new Entry(end.entry().index() + 1, end.entry().term(), Entry.Type.NO_OP, new byte[0]);
     store.setAvailable(false);
     processEvent("key", "event");
     store.setAvailable(true);
     getStream()
-        .writeSegment(new Segment(new SegmentHeader(end.entry(), end.summary(), 0, 0), List.of(other)));
+        .writeSegment(
+            new Segment(new SegmentHeader(end.entry(), end.summary(), 0, 0), List.of(other)));
 
     findLeader().losePower();
     processEvent("key", "event");

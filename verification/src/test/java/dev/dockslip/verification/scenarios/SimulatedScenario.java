@@ -1,7 +1,5 @@
 package dev.dockslip.verification.scenarios;
 
-import dev.dockslip.verification.simulation.kernel.SimulatedArchive;
-import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.api.Application;
@@ -27,6 +25,7 @@ import dev.dockslip.engine.NodeSettings;
 import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
+import dev.dockslip.verification.simulation.kernel.SimulatedArchive;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import dev.dockslip.verification.simulation.kernel.SimulatedCluster;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
@@ -39,6 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Production nodes and a production client in virtual time. A test sets the fields that it needs,
@@ -73,7 +73,7 @@ abstract class SimulatedScenario {
   ServicePolicy paymentPolicy = ServicePolicy.DEFAULT;
   ServicePolicy textPolicy = ServicePolicy.DEFAULT;
   boolean startsConsumer = true;
-@Nullable SimulatedArchive archive;
+  @Nullable SimulatedArchive archive;
 
   /** The handler's code. Replacing it while the cluster runs models a deployment. */
   BiConsumer<Context, String> eventHandler = SimulatedScenario::countAndEmit;
@@ -145,7 +145,9 @@ abstract class SimulatedScenario {
         new SimulatedCluster(
             simulator,
             createConfiguration().withJoiningNodes(joiningNodeCount).withNodeSettings(nodeSettings),
-            application.build(), services, archive);
+            application.build(),
+            services,
+            archive);
     nodeConfigurer.run();
     waitUntilReady();
     client = connectClient(new SimulatedClient(cluster, CLIENT_HOST));

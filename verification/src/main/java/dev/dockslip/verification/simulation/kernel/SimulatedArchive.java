@@ -9,6 +9,7 @@ import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+
 /** The store to which the nodes of a simulated cluster upload, and their settings for it. */
 public record SimulatedArchive(SimulatedObjectStore store, UploadSettings settings) {
   /** Returns an empty archive with small objects, so that a short run has several checkpoints. */
@@ -20,7 +21,10 @@ public record SimulatedArchive(SimulatedObjectStore store, UploadSettings settin
   }
 
   LogArchive createNodeArchive(
-      UUID clusterId, SimulatedProcess process, LongSupplier wallClockNanos, RandomGenerator random) {
+      UUID clusterId,
+      SimulatedProcess process,
+      LongSupplier wallClockNanos,
+      RandomGenerator random) {
     Executor executor = process.createThreadPool(store::drawLatencyNanos);
     return new NodeArchive(
         new Archive(store, clusterId),

@@ -1,6 +1,5 @@
 package dev.dockslip.verification.simulation.kernel;
 
-import org.jspecify.annotations.Nullable;
 import dev.dockslip.api.Application;
 import dev.dockslip.engine.spi.HandlerRun;
 import dev.dockslip.engine.spi.ServiceTransport;
@@ -16,6 +15,7 @@ import java.util.Queue;
 import java.util.UUID;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A bootstrapped cluster of production nodes, each on a simulated host of its own. */
 public final class SimulatedCluster {
@@ -24,7 +24,7 @@ public final class SimulatedCluster {
   private final Application application;
   private final ServiceTransport services;
   private final @Nullable SimulatedArchive archive;
-private final SimulatedNetwork network;
+  private final SimulatedNetwork network;
   private final Placement placement;
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final Queue<Consumer<SimulatedNode>> handlerRunListeners = new ArrayDeque<>();
@@ -36,13 +36,18 @@ private final SimulatedNetwork network;
       ClusterConfiguration configuration,
       Application application,
       ServiceTransport services) {
-this(simulator, configuration, application, services, /* archive= */ null);
-}
+    this(simulator, configuration, application, services, /* archive= */ null);
+  }
 
-/** Like the other constructor, with nodes that upload to {@code archive} unless that is null. */
-public SimulatedCluster(Simulator simulator, ClusterConfiguration configuration, Application application, ServiceTransport services, @Nullable SimulatedArchive archive) {
-this.simulator = simulator;
-this.archive = archive;
+  /** Like the other constructor, with nodes that upload to {@code archive} unless that is null. */
+  public SimulatedCluster(
+      Simulator simulator,
+      ClusterConfiguration configuration,
+      Application application,
+      ServiceTransport services,
+      @Nullable SimulatedArchive archive) {
+    this.simulator = simulator;
+    this.archive = archive;
     this.configuration = configuration;
     this.application = application;
     this.services = services;
@@ -117,10 +122,10 @@ this.archive = archive;
   }
 
   public @Nullable SimulatedArchive getArchive() {
-return archive;
-}
+    return archive;
+  }
 
-public SimulatedNetwork getNetwork() {
+  public SimulatedNetwork getNetwork() {
     return network;
   }
 

@@ -45,7 +45,7 @@ public final class SimulatedNode {
   private int startCount;
   private long maxStoppedPlacementVersion;
   private Application application;
-private @Nullable SimulatedArchive archive;
+  private @Nullable SimulatedArchive archive;
   private int maxFormatVersion = FormatVersions.MAX;
   private long clockOffsetNanos;
   private long maxRowBytes = Long.MAX_VALUE;
@@ -58,7 +58,7 @@ private @Nullable SimulatedArchive archive;
   SimulatedNode(SimulatedCluster cluster, Placement.Member member) {
     this.cluster = cluster;
     application = cluster.getApplication();
-archive = cluster.getArchive();
+    archive = cluster.getArchive();
     this.simulator = cluster.getSimulator();
     this.member = member;
     this.storage = NodeStorage.createEmpty(simulator);
@@ -169,11 +169,11 @@ archive = cluster.getArchive();
   }
 
   /** Sets the archive that the node uses from its next start on, or none. */
-public void setArchive(@Nullable SimulatedArchive newArchive) {
-archive = newArchive;
-}
+  public void setArchive(@Nullable SimulatedArchive newArchive) {
+    archive = newArchive;
+  }
 
-/** See {@link NodeEnvironment#maxRowBytes}. */
+  /** See {@link NodeEnvironment#maxRowBytes}. */
   public void setMaxRowBytes(long byteCount) {
     maxRowBytes = byteCount;
   }
@@ -348,7 +348,14 @@ archive = newArchive;
                         traceContext,
                         result -> process.execute(() -> callback.accept(result))),
             () -> EnumSet.copyOf(shortages),
-            () -> maxRowBytes, archive == null ? null : archive.createNodeArchive(cluster.getPlacement().clusterId(), process, () -> simulator.getEpochNanos() + clockOffsetNanos, simulator.getRandom().split()),
+            () -> maxRowBytes,
+            archive == null
+                ? null
+                : archive.createNodeArchive(
+                    cluster.getPlacement().clusterId(),
+                    process,
+                    () -> simulator.getEpochNanos() + clockOffsetNanos,
+                    simulator.getRandom().split()),
             this::handleError);
     Placement founding = cluster.getPlacement();
     boolean isFounder = founding.members().contains(member);

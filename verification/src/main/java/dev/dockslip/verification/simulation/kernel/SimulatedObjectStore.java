@@ -8,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+
 /** An object store in memory, with outages, failed requests and latency. */
 public final class SimulatedObjectStore implements ObjectStore {
   private static final double MIN_LATENCY_MILLIS = 1;
@@ -74,7 +75,10 @@ public final class SimulatedObjectStore implements ObjectStore {
   @Override
   public List<String> listObjects(String directory, String startAfter, int limit)
       throws IOException {
-    return listNames(directory, startAfter).filter(name -> !name.contains("/")).limit(limit).toList();
+    return listNames(directory, startAfter)
+        .filter(name -> !name.contains("/"))
+        .limit(limit)
+        .toList();
   }
 
   @Override
