@@ -90,16 +90,10 @@ sealed interface PeerMessage {
   record Application(byte[] payload) implements PeerMessage {}
 
   /** An {@link Application} message that a third node forwards, because the direct link is down. */
-  record Relayed(int senderId, int receiverId, byte[] payload) implements PeerMessage {
-    /** The first cluster format whose nodes decode this message. */
-    static final int MIN_FORMAT_VERSION = 3;
-  }
+  record Relayed(int senderId, int receiverId, byte[] payload) implements PeerMessage {}
 
   /** Precedes a ping if the sender's pings take long, so that the receiver extends its leases. */
-  record RoundTrip(long nanos) implements PeerMessage {
-    /** The first cluster format whose nodes decode this message. */
-    static final int MIN_FORMAT_VERSION = 3;
-  }
+  record RoundTrip(long nanos) implements PeerMessage {}
 
   /** The leader of {@code term} has archived the log up to {@code index} and {@code timeMillis}. */
   record Archived(int partition, long term, long index, long timeMillis) implements PeerMessage {}
