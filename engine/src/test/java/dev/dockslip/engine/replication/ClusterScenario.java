@@ -148,6 +148,7 @@ abstract class ClusterScenario {
                   stateStore,
                   new MemoryBudgets(1 << 30),
                   task -> clock.schedule(backgroundDelayMillis * FakeClock.MILLISECOND, task),
+                  /* archive= */ null,
                   cause -> fatalErrorHandler.accept(cause)),
               this);
       listeners.clear();
