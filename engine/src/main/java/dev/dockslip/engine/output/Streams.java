@@ -42,7 +42,7 @@ public final class Streams implements EmitStream.Listener {
         .scan(prefix, prefix, (key, _) -> storedNames.add(Table.readFields(key).readString()));
     for (String name : storedNames) {
       if (isOutbox(name)) {
-        getOutboxById(Long.parseLong(name.substring(OUTBOX_PREFIX.length())));
+        getOutboxById(getOutboxId(name));
       } else {
         // An output that the application has dropped stays readable until it is drained.
         outputs.computeIfAbsent(name, _ -> loadOutput(name, List.of()));
@@ -81,6 +81,10 @@ public final class Streams implements EmitStream.Listener {
 
   public static boolean isOutbox(String streamName) {
     return streamName.startsWith(OUTBOX_PREFIX);
+  }
+
+  public static long getOutboxId(String streamName) {
+    return Long.parseLong(streamName.substring(OUTBOX_PREFIX.length()));
   }
 
   public EmitStream getOutput(String name) {
