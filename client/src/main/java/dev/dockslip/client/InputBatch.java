@@ -1,5 +1,6 @@
 package dev.dockslip.client;
 
+import dev.dockslip.protocol.message.PositionToken;
 import dev.dockslip.protocol.message.Input;
 import dev.dockslip.protocol.message.Request;
 import java.util.ArrayList;
@@ -55,7 +56,8 @@ final class InputBatch {
       ProducerIdentity identity,
       long settledPosition,
       long answeredPosition,
-      boolean allowsRefusedInputs) {
+      boolean allowsRefusedInputs,
+ PositionToken token) {
     inFlight = true;
     unrefusedAttemptCount++;
     List<Input> wireInputs = new ArrayList<>(inputs.size());
@@ -71,7 +73,8 @@ final class InputBatch {
         answeredPosition,
         allowsRefusedInputs,
         wireInputs,
-        identity.getBatchInstanceId());
+        identity.getBatchInstanceId(),
+ token);
   }
 
   void recordRefusal() {

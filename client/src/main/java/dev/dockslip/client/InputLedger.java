@@ -20,10 +20,11 @@ final class InputLedger {
   /** A new leader reads each outcome from its disk, while other producers' inputs wait. */
   private static final int MAX_QUERY_INPUT_COUNT = 256;
 
-  /** An input that a full inbox has refused. */
+  /** An input that was not applied, because of a full inbox or of a used position. */
   record Refusal(long position, Outcome outcome) {}
 
   private final boolean awaitsProcessing;
+  private final InheritedPositions inherited;
   private final LongConsumer releaseBytes;
   private final Consumer<Refusal> refusalListener;
 
@@ -47,9 +48,11 @@ final class InputLedger {
 
   InputLedger(
       ProducerSettings.Acknowledgement acknowledgement,
+      InheritedPositions inherited,
       LongConsumer releaseBytes,
       Consumer<Refusal> refusalListener) {
     awaitsProcessing = acknowledgement == ProducerSettings.Acknowledgement.PROCESSED;
+    this.inherited = inherited;
     this.releaseBytes = releaseBytes;
     this.refusalListener = refusalListener;
   }
@@ -250,6 +253,13 @@ final class InputLedger {
 
   /** Returns the bytes that {@code input} no longer needs. */
   private int completeSent(PendingInput input, Outcome outcome) {
+    if (outcome.status() == Outcome.Status.CONFLICT
+        || outcome.status() == Outcome.Status.POSITION_USED) {
+      refusalListener.accept(new Refusal(input.getPosition(), outcome));
+    } else if (outcome.isDurable() && input.getPosition() <= inherited.settledPosition()) {
+      input.complete(inherited.getSettledOutcome(input.getPosition()));
+      return input.getCost();
+    }
     Outcome earlyOutcome = input.getEarlyOutcome();
     if (outcome.status() == Outcome.Status.ACCEPTED && earlyOutcome != null) {
       input.complete(earlyOutcome);
@@ -292,8 +302,12 @@ final class InputLedger {
 
   private void completeAborted(List<PendingInput> inputs, Outcome unacceptedOutcome) {
     for (PendingInput input : inputs) {
-      input.complete(
-          input.getPosition() <= acceptedPosition ? Outcome.ACCEPTED : unacceptedOutcome);
+      if (input.getPosition() <= inherited.usedPosition()) {
+        input.complete(Outcome.POSITION_USED);
+      } else {
+        input.complete(
+            input.getPosition() <= acceptedPosition ? Outcome.ACCEPTED : unacceptedOutcome);
+      }
     }
   }
 }

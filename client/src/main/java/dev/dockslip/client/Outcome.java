@@ -17,6 +17,10 @@ public record Outcome(Status status, byte @Nullable [] reply, @Nullable String e
   static final Outcome ACCEPTED = new Outcome(Status.ACCEPTED, null, null);
   static final Outcome PROCESSED = new Outcome(Status.PROCESSED, null, null);
 
+  static final Outcome POSITION_USED =
+      new Outcome(
+          Status.POSITION_USED, null, "the position was used, and the events were not compared");
+
   /** What is known of an input. */
   public enum Status {
     /** No attempt was applied, and none can be. Submitting it again is safe. */
@@ -28,12 +32,19 @@ public record Outcome(Status status, byte @Nullable [] reply, @Nullable String e
     /** The invocation's record is on a majority of disks. */
     PROCESSED,
     /** Consumed without effect: sent to the dead letters, or purged by an operator. */
-    FAILED
+    FAILED,
+    /** Not applied, because the producer's name has used the position for another event or none. */
+    CONFLICT,
+    /**
+     * Not applied, because the producer's name has used the position, and the events could not be
+     * compared. This event is durable only if it is the one that was submitted then.
+     */
+    POSITION_USED
   }
 
   /** Returns whether the cluster is known to hold the input. */
   public boolean isDurable() {
-    return status != Status.NOT_APPLIED && status != Status.UNKNOWN;
+    return status == Status.ACCEPTED || status == Status.PROCESSED || status == Status.FAILED;
   }
 
   /** Decodes the reply, if there is one. */
@@ -55,6 +66,13 @@ public record Outcome(Status status, byte @Nullable [] reply, @Nullable String e
       case REPLIED -> new Outcome(Status.PROCESSED, result.detail(), null);
       case FAILED -> new Outcome(Status.FAILED, null, new String(result.detail(), UTF_8));
       case REFUSED -> new Outcome(Status.NOT_APPLIED, null, "the key's inbox is full");
+      case CONFLICT ->
+          new Outcome(
+              Status.CONFLICT,
+              null,
+              "position %d was used for another event; a new source needs a new producer name"
+                  .formatted(result.position()));
+      case POSITION_USED -> POSITION_USED;
     };
   }
 }

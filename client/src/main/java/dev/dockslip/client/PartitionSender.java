@@ -1,5 +1,6 @@
 package dev.dockslip.client;
 
+import dev.dockslip.protocol.message.PositionToken;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.InputResult;
 import dev.dockslip.protocol.message.Request;
@@ -80,6 +81,9 @@ final class PartitionSender implements Route.Observer {
   /** The highest settled position that the partition is known to have. */
   private long storedSettledPosition;
 
+  /** The version of the latest token that the partition is known to have. */
+  private long storedTokenVersion;
+
   /** Set from a refusal until the resend. */
   private boolean backingOff;
 
@@ -95,14 +99,12 @@ final class PartitionSender implements Route.Observer {
     ProducerIdentity identity = session.getIdentity();
     Response.ProducerState inherited = identity.partitionStates().get(route.getPartition());
     storedSettledPosition = inherited == null ? 0 : inherited.settledPosition();
-    queue =
-        new ProducerBuffer.PartitionQueue(
-            this::sendBatches,
-            Math.max(identity.resumePosition(), storedSettledPosition),
-            inherited == null ? 0 : inherited.lastRefusedPosition());
+    storedTokenVersion = inherited == null ? 0 : inherited.token().version();
+    queue = new ProducerBuffer.PartitionQueue(this::sendBatches);
     ledger =
         new InputLedger(
             session.getSettings().acknowledgement(),
+            identity.getInheritedPositions(route.getPartition()),
             byteCount -> buffer.releaseBytes(queue, byteCount),
             this::handleRefusal);
     backoff = Backoff.createForOverload(loop.getRandom());
@@ -125,9 +127,10 @@ final class PartitionSender implements Route.Observer {
         getPositionBefore(ledger.findOldestAccepted()), getPositionBefore(findOldestUnaccepted()));
   }
 
-  /** Makes one attempt to store the session's settled position, if the partition lacks it. */
+  /** Makes one attempt to store the session's settled position and token, if they are new. */
   void sendSettledPosition() {
-    if (storedSettledPosition < session.getSettledPosition() && route.isConnected()) {
+    if ((storedSettledPosition < session.getSettledPosition()
+            || storedTokenVersion < session.getToken().version()) && route.isConnected()) {
       Request.Produce request =
           session.createPositionUpdate(route.getPartition(), /* previousPosition= */ 0);
       route.send(request, response -> recordStoredPosition(request, response));
@@ -327,7 +330,8 @@ final class PartitionSender implements Route.Observer {
             session.getIdentity(),
             session.getSettledPosition(),
             ledger.getAnsweredPosition(),
-            session.allowsRefusedInputs());
+            session.allowsRefusedInputs(),
+            storedTokenVersion < session.getToken().version() ? session.getToken() : PositionToken.NONE);
     route.send(request, response -> handleResponse(batch, request, previousAccepted, response));
   }
 
@@ -365,11 +369,14 @@ final class PartitionSender implements Route.Observer {
   private void recordStoredPosition(Request.Produce request, Response response) {
     if (response instanceof Response.Produced) {
       storedSettledPosition = Math.max(storedSettledPosition, request.settledPosition());
+      storedTokenVersion = Math.max(storedTokenVersion, request.token().version());
     }
   }
 
   private void handleRefusal(InputLedger.Refusal refusal) {
-    pipeliningTimeNanos = loop.getNanoTime() + SERIAL_SENDING_NANOS;
+    if (refusal.outcome().status() == Outcome.Status.NOT_APPLIED) {
+      pipeliningTimeNanos = loop.getNanoTime() + SERIAL_SENDING_NANOS;
+    }
     session.recordRefusal(refusal.position(), refusal.outcome());
   }
 

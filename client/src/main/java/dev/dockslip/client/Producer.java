@@ -1,5 +1,7 @@
 package dev.dockslip.client;
 
+import dev.dockslip.protocol.Limits;
+import dev.dockslip.protocol.message.PositionToken;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.api.KeyType;
@@ -22,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  * <p>An input for a key with a full inbox completes as not applied, the next flush or close reports
  * it, and the producer continues. A named producer with source positions waits for that inbox
  * instead.
+ *
+ * <p>An input whose position the name has used is compared with the earlier event, by a checksum of
+ * its key type, key and payload. If they differ, it completes as {@code CONFLICT}, and the next
+ * flush or close reports it. If the checksum is not kept, it completes as {@code POSITION_USED}.
  */
 public final class Producer implements AutoCloseable {
   private final Router router;
@@ -60,6 +66,15 @@ public final class Producer implements AutoCloseable {
    */
   public OptionalLong findResumePositionOfBackup() {
     return session.getIdentity().findResumePositionOfBackup();
+  }
+
+  /**
+   * Returns the latest token that earlier instances have {@linkplain #advancePosition(long, byte[])
+   * stored}. Its position may be below the resume position, and after a recovery also above it.
+   */
+  public Optional<byte[]> findToken() {
+    PositionToken token = session.getIdentity().getInheritedToken();
+    return token.version() == 0 ? Optional.empty() : Optional.of(token.value().clone());
   }
 
   /** Returns this instance's epoch. Each opening of a name adds 1, or more after a recovery. */
@@ -151,10 +166,30 @@ public final class Producer implements AutoCloseable {
    * <p>The future fails if the producer does, if it is fenced, or after the delivery timeout.
    */
   public CompletableFuture<Void> advancePosition(long position) {
+    return storePosition(position, /* token= */ null);
+  }
+
+  /**
+   * Like {@link #advancePosition(long)}, and stores {@code token} with the position, for {@link
+   * #findToken}. A token can identify the source, or the record at the position. Every partition
+   * that takes an input after the future has completed stores the token too, and a name's first
+   * token is stored on all.
+   *
+   * @param token at most 1,024 bytes
+   */
+  public CompletableFuture<Void> advancePosition(long position, byte[] token) {
+    Limits.checkSize("token", token.length, PositionToken.MAX_VALUE_BYTES);
+    return storePosition(position, token.clone());
+  }
+
+  private CompletableFuture<Void> storePosition(long position, byte @Nullable [] token) {
     buffer.skipPositions(position);
     return flushAsync()
         .thenCompose(
-            flushed -> router.getLoop().<Void>startOperation(session::storeSettledPosition));
+            flushed ->
+                router
+                    .getLoop()
+                    .<Void>startOperation(result -> session.storeSettledPosition(token, result)));
   }
 
   /**
@@ -205,7 +240,7 @@ public final class Producer implements AutoCloseable {
 
   /**
    * Completes once every input submitted so far is durable and has its outcome. Fails if the
-   * producer does, or if a full inbox has refused an input since the previous flush.
+   * producer does, or if an input since the previous flush met a full inbox or a conflict.
    */
   public CompletableFuture<Void> flushAsync() {
     long position = buffer.getLastPosition();

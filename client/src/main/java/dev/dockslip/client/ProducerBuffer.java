@@ -36,26 +36,8 @@ final class ProducerBuffer {
     /** The cost of all the partition's inputs, whether queued, in flight or accepted. */
     private long usedBytes;
 
-    /** Earlier instances settled the inputs up to here, so their outcomes may be deleted. */
-    private final long settledPosition;
-
-    /** The highest position of earlier instances that the partition refused, or 0. */
-    private final long lastRefusedPosition;
-
-    PartitionQueue(Runnable wakeUpTask, long settledPosition, long lastRefusedPosition) {
+    PartitionQueue(Runnable wakeUpTask) {
       this.wakeUpTask = wakeUpTask;
-      this.settledPosition = settledPosition;
-      this.lastRefusedPosition = lastRefusedPosition;
-    }
-
-    private Outcome getSettledOutcome(long position) {
-      return position > lastRefusedPosition
-          ? Outcome.ACCEPTED
-          : new Outcome(
-              Outcome.Status.UNKNOWN,
-              null,
-              "an earlier instance used position %d, and full inboxes refused some of its inputs up to position %d"
-                  .formatted(position, lastRefusedPosition));
     }
   }
 
@@ -101,9 +83,6 @@ final class ProducerBuffer {
         throw new DockslipException(refusal);
       }
       lastPosition = choosePosition(submission);
-      if (lastPosition <= queue.settledPosition) {
-        return CompletableFuture.completedFuture(queue.getSettledOutcome(lastPosition));
-      }
       Input input =
           new Input(
               lastPosition,

@@ -1,5 +1,7 @@
 package dev.dockslip.client;
 
+import java.util.Comparator;
+import dev.dockslip.protocol.message.PositionToken;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response.ProducerState;
 import java.util.HashMap;
@@ -74,6 +76,24 @@ record ProducerIdentity(
   long getSettledPosition(int partition) {
     ProducerState state = partitionStates.get(partition);
     return Math.max(resumePosition, state == null ? 0 : state.settledPosition());
+  }
+
+  InheritedPositions getInheritedPositions(int partition) {
+    ProducerState state = partitionStates.get(partition);
+    return state == null
+        ? InheritedPositions.NONE
+        : new InheritedPositions(
+            Math.max(resumePosition, getConsumedPosition(state)),
+            getSettledPosition(partition),
+            state.lastRefusedPosition());
+  }
+
+  /** Returns the latest token that any partition has. */
+  PositionToken getInheritedToken() {
+    return partitionStates.values().stream()
+        .map(ProducerState::token)
+        .max(Comparator.comparingLong(PositionToken::version))
+        .orElse(PositionToken.NONE);
   }
 
   boolean hasRecoveredPartition() {

@@ -74,7 +74,7 @@ final class ProducerOpening {
                     opened.settledPosition(),
                     /* settledEpoch= */ 0,
                     /* firstEpoch= */ 0,
-                    /* lastRefusedPosition= */ 0)),
+                    /* lastRefusedPosition= */ 0, dev.dockslip.protocol.message.PositionToken.NONE)),
         cause -> {
           if (cause.getReason() == DockslipException.Reason.CONFLICT) {
             openConditionally(partition, name, epoch);
@@ -87,7 +87,7 @@ final class ProducerOpening {
   private void openConditionally(int partition, String name, long epoch) {
     openConditionally(
         new Request.OpenNamedProducer(
-            partition, name, epoch, /* previousEpoch= */ 0, instanceId, settings.retainsReplies()),
+            partition, name, epoch, /* previousEpoch= */ 0, instanceId, settings.retainsReplies(), settings.comparesJson()),
         router.getRequestTimeout());
   }
 
@@ -111,7 +111,7 @@ final class ProducerOpening {
                     request.epoch(),
                     /* previousEpoch= */ state.epoch(),
                     instanceId,
-                    settings.retainsReplies()),
+                    settings.retainsReplies(), settings.comparesJson()),
                 timeout.minusNanos(router.getLoop().getNanoTime() - startTimeNanos));
           }
         },

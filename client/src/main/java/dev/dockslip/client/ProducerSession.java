@@ -1,5 +1,6 @@
 package dev.dockslip.client;
 
+import dev.dockslip.protocol.message.PositionToken;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.protocol.message.Request;
@@ -38,6 +39,8 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
   /** The highest settled position that the cluster is known to have. */
   private long storedPosition;
 
+  private PositionToken token;
+  private boolean hasLoggedUsedPosition;
   private long lastBroadcastTimeNanos;
   private boolean closing;
   private @Nullable DockslipException failure;
@@ -53,6 +56,7 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
     this.buffer = buffer;
     settledPosition = identity.resumePosition();
     storedPosition = settledPosition;
+    token = identity.getInheritedToken();
     lastBroadcastTimeNanos = router.getLoop().getNanoTime();
   }
 
@@ -90,6 +94,10 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
     return settledPosition;
   }
 
+  PositionToken getToken() {
+    return token;
+  }
+
   /**
    * Returns a batch without inputs that stores the settled position on {@code partition}, which
    * refuses it if it has not accepted {@code previousPosition}.
@@ -104,7 +112,8 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
         /* answeredPosition= */ 0,
         /* allowsRefusedInputs= */ false,
         List.of(),
-        identity.getBatchInstanceId());
+        identity.getBatchInstanceId(),
+ token);
   }
 
   /** A resume position covers every earlier event of its source, so none may be left out. */
@@ -114,6 +123,17 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
 
   /** Has the first flush that covers {@code position} report its refusal. */
   void recordRefusal(long position, Outcome outcome) {
+    // A correct resend has this status too, so it must not fail a flush.
+    if (outcome.status() == Outcome.Status.POSITION_USED) {
+      if (!hasLoggedUsedPosition) {
+        hasLoggedUsedPosition = true;
+        LOGGER.warn(
+            "Producer '{}' resends position {}, whose checksum is not kept; such inputs are not applied",
+            identity.name(),
+            position);
+      }
+      return;
+    }
     RefusedInputs refusals =
         flushes.stream()
             .filter(flush -> flush.position() >= position)
@@ -123,7 +143,7 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
     if (refusals.isEmpty()) {
       LOGGER.warn("Inputs of producer '{}' are not applied: {}", identity.name(), outcome.error());
     }
-    refusals.addInput(position, outcome.error());
+    refusals.addInput(position, outcome);
   }
 
   void awaitSettled(long position, CompletableFuture<Void> result) {
@@ -135,11 +155,16 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
     }
   }
 
-  void storeSettledPosition(CompletableFuture<Void> result) {
+  /** Stores the settled position, and replaces the token unless {@code tokenValue} is null. */
+  void storeSettledPosition(byte @Nullable [] tokenValue, CompletableFuture<Void> result) {
     // A source may start at any position, so a recovery must not lower its first one to 0.
     boolean isFirstPosition = storedPosition == 0 && settledPosition > 0;
+    boolean isFirstToken = tokenValue != null && token.version() == 0;
+    if (tokenValue != null) {
+      token = new PositionToken(token.version() + 1, tokenValue);
+    }
     sendSettledPosition(
-        isFirstPosition || needsAllPartitions(),
+        isFirstPosition || isFirstToken || needsAllPartitions(),
         settings.deliveryTimeout(),
         () -> result.complete(null),
         result::completeExceptionally);
@@ -256,7 +281,8 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
       position = Math.min(position, sender.getSettledPosition());
     }
     settledPosition = Math.max(settledPosition, position);
-    while (!flushes.isEmpty() && flushes.element().position() <= settledPosition) {
+    // Resent inputs below the inherited settled position need their outcomes too.
+    while (!flushes.isEmpty() && flushes.element().position() <= position) {
       completeFlush(flushes.remove());
     }
   }

@@ -14,13 +14,15 @@ import org.jspecify.annotations.Nullable;
  * @param deliveryTimeout how long an input may take from submission to its outcome
  * @param maxBufferedBytes the memory for inputs that have no outcome yet
  * @param retainsReplies see {@link #withRetainedReplies}
+ * @param comparesJson see {@link #withJsonComparison}
  */
 public record ProducerSettings(
     @Nullable String name,
     Acknowledgement acknowledgement,
     Duration deliveryTimeout,
     long maxBufferedBytes,
-    boolean retainsReplies) {
+    boolean retainsReplies,
+ boolean comparesJson) {
   /** Well below the day after which a partition forgets an anonymous producer. */
   private static final Duration MAX_DELIVERY_TIMEOUT = Duration.ofHours(12);
 
@@ -52,7 +54,7 @@ public record ProducerSettings(
       Acknowledgement acknowledgement,
       Duration deliveryTimeout,
       long maxBufferedBytes) {
-    this(name, acknowledgement, deliveryTimeout, maxBufferedBytes, /* retainsReplies= */ false);
+    this(name, acknowledgement, deliveryTimeout, maxBufferedBytes, /* retainsReplies= */ false, /* comparesJson= */ false);
   }
 
   /** Returns the defaults for a producer that can resume after its own restart. */
@@ -66,15 +68,15 @@ public record ProducerSettings(
   }
 
   public ProducerSettings withAcknowledgement(Acknowledgement level) {
-    return new ProducerSettings(name, level, deliveryTimeout, maxBufferedBytes, retainsReplies);
+    return new ProducerSettings(name, level, deliveryTimeout, maxBufferedBytes, retainsReplies, comparesJson);
   }
 
   public ProducerSettings withDeliveryTimeout(Duration timeout) {
-    return new ProducerSettings(name, acknowledgement, timeout, maxBufferedBytes, retainsReplies);
+    return new ProducerSettings(name, acknowledgement, timeout, maxBufferedBytes, retainsReplies, comparesJson);
   }
 
   public ProducerSettings withMaxBufferedBytes(long byteCount) {
-    return new ProducerSettings(name, acknowledgement, deliveryTimeout, byteCount, retainsReplies);
+    return new ProducerSettings(name, acknowledgement, deliveryTimeout, byteCount, retainsReplies, comparesJson);
   }
 
   /**
@@ -82,7 +84,16 @@ public record ProducerSettings(
    * position has passed them, for {@link Producer#readEarlierReplies}.
    */
   public ProducerSettings withRetainedReplies() {
-    return new ProducerSettings(name, acknowledgement, deliveryTimeout, maxBufferedBytes, true);
+    return new ProducerSettings(name, acknowledgement, deliveryTimeout, maxBufferedBytes, true, comparesJson);
+  }
+
+  /**
+   * Lets a resent JSON event differ from the one that this instance has submitted, in whitespace,
+   * member order, escapes and number notation. The partition's leader then parses each event once
+   * more. By default, the bytes must be equal.
+   */
+  public ProducerSettings withJsonComparison() {
+    return new ProducerSettings(name, acknowledgement, deliveryTimeout, maxBufferedBytes, retainsReplies, true);
   }
 
   private static ProducerSettings createDefaults(@Nullable String name) {

@@ -2,17 +2,20 @@ package dev.dockslip.client;
 
 import org.jspecify.annotations.Nullable;
 
-/** A summary of inputs that full inboxes have refused, for one flush to report. */
+/** A summary of inputs that were refused for a full inbox or a conflict, for one flush to report. */
 final class RefusedInputs {
   private long count;
   private long minPosition = Long.MAX_VALUE;
   private long maxPosition;
   private @Nullable String firstError;
+  private boolean hasConflict;
 
-  void addInput(long position, @Nullable String error) {
+  void addInput(long position, Outcome outcome) {
     if (count++ == 0) {
-      firstError = error;
+      firstError = outcome.error();
+      hasConflict = false;
     }
+    hasConflict |= outcome.status() == Outcome.Status.CONFLICT;
     minPosition = Math.min(minPosition, position);
     maxPosition = Math.max(maxPosition, position);
   }
@@ -30,6 +33,7 @@ final class RefusedInputs {
     if (minPosition <= position) {
       taken.count = count;
       taken.firstError = firstError;
+      taken.hasConflict = hasConflict;
     }
     if (maxPosition <= position) {
       count = 0;
@@ -40,7 +44,7 @@ final class RefusedInputs {
 
   DockslipException createException(String producerName) {
     return new DockslipException(
-        DockslipException.Reason.OVERLOADED,
+        hasConflict ? DockslipException.Reason.CONFLICT : DockslipException.Reason.OVERLOADED,
         "%d inputs of producer '%s' were not applied, the first because %s"
             .formatted(count, producerName, firstError));
   }

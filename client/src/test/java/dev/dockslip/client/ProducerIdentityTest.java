@@ -1,5 +1,6 @@
 package dev.dockslip.client;
 
+import dev.dockslip.protocol.message.PositionToken;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.protocol.message.Response.ProducerState;
@@ -48,7 +49,7 @@ class ProducerIdentityTest {
         settledPosition,
         /* settledEpoch= */ 1,
         firstEpoch,
-        /* lastRefusedPosition= */ 0);
+        /* lastRefusedPosition= */ 0, PositionToken.NONE);
   }
 
   private static ProducerIdentity createIdentity(ProducerState... partitionStates) {

@@ -168,7 +168,7 @@ class ProducerOutcomeTest extends ProducerFixture {
     var later = submitInput(producer, createSubmission(0, 1).withPosition(31));
     client.close();
 
-    assertThat(getStatus(earlier)).isEqualTo(ACCEPTED);
+    assertThat(getStatus(earlier)).isEqualTo(Outcome.Status.POSITION_USED);
     assertThat(getStatus(later)).isEqualTo(NOT_APPLIED);
   }
 

@@ -106,9 +106,10 @@ class ProducerSendingTest extends ProducerFixture {
                     EPOCH, partition == 0 ? 30 : 12, partition == 0 ? 8 : 10));
     assertThat(producer.getResumePosition()).isEqualTo(10);
 
-    assertThat(getStatus(submitInput(producer, createSubmission(0, 1).withPosition(10))))
-        .isEqualTo(ACCEPTED);
-    assertThat(takeBatches()).isEmpty();
+    var settled = submitInput(producer, createSubmission(0, 1).withPosition(10));
+    assertThat(settled).isNotDone();
+    takeBatch(10L).respond(new Response.Produced(List.of()));
+    assertThat(getStatus(settled)).isEqualTo(ACCEPTED);
     var duplicate = submitInput(producer, createSubmission(0, 1).withPosition(20));
     takeBatch(20L)
         .respond(

@@ -1,5 +1,6 @@
 package dev.dockslip.engine.input;
 
+import dev.dockslip.protocol.message.PositionToken;
 import dev.dockslip.engine.invocation.Execution;
 import dev.dockslip.engine.invocation.InvocationStarter;
 import dev.dockslip.engine.invocation.Trigger;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the inputs of producers' batches one at a time, in arrival order. A producer's position
- * advances in the same log entry that holds the input, so a position alone identifies duplicates.
+ * advances in the same log entry that holds the input, so a position identifies duplicates.
  */
 public final class InputAdmission {
   /** The spilled inputs of such a request do not wait for those of producers that are behind. */
@@ -180,19 +181,20 @@ public final class InputAdmission {
     KeyId keyId = head.keyIds().get(inputIndex);
     Input input = inputs.get(inputIndex++);
     arrivals.removeOldestInput();
-    if (input.position() <= producer.lastPosition) {
-      boolean isQuery = input.position() <= ((Request.Produce) head.request()).previousPosition();
-      producers.reportDuplicate(producer, keyId, input.position(), isQuery);
+    Request.Produce batch = (Request.Produce) head.request();
+    if (input.position() <= producer.getUsedPosition(batch)) {
+      boolean isQuery = input.position() <= batch.previousPosition();
+      producers.reportDuplicate(producer, keyId, input, isQuery);
       return null;
     }
-    producer.lastPosition = input.position();
+    producers.consumePosition(producer, input);
     long arrivalTime =
         Math.min(head.arrivalTime(), arrivals.getAnnouncements().removeAdmittedInputs(producer));
     KeyRow row = keys.load(keyId);
     Trigger.Event event =
         new Trigger.Event(producer.id, input.position(), input.payload(), input.traceContext());
     if ((inboxQuota.isFull(row) || producers.hasRefusedInBatch(keyId))
-        && ((Request.Produce) head.request()).allowsRefusedInputs()) {
+        && batch.allowsRefusedInputs()) {
       producers.reportRefused(keyId, event);
       return null;
     }
@@ -349,15 +351,16 @@ public final class InputAdmission {
 
   private boolean isRepeat(Request.Produce batch, Session session) {
     return batch.inputs().isEmpty()
-        || batch.inputs().getLast().position() <= getLastPosition(batch, session);
+        || batch.inputs().getLast().position() <= getUsedPosition(batch, session);
   }
 
-  private long getLastPosition(Request.Produce batch, Session session) {
-    return producers.getProducer(ProducerRow.createId(batch.producer(), session)).lastPosition;
+  private long getUsedPosition(Request.Produce batch, Session session) {
+    return producers.getProducer(ProducerRow.createId(batch.producer(), session)).getUsedPosition(batch);
   }
 
   private void checkInputs(Request.Produce batch) {
     Limits.checkKey("producer name", batch.producer());
+    Limits.checkSize("token", batch.token().value().length, PositionToken.MAX_VALUE_BYTES);
     Input previous = null;
     for (Input input : batch.inputs()) {
       long previousPosition = previous == null ? 0 : previous.position();
@@ -382,9 +385,9 @@ public final class InputAdmission {
   }
 
   private Stream<KeyRow> loadKeysOfNewInputs(Request.Produce batch, Session session) {
-    long lastPosition = getLastPosition(batch, session);
+    long usedPosition = getUsedPosition(batch, session);
     return batch.inputs().stream()
-        .filter(input -> input.position() > lastPosition)
+        .filter(input -> input.position() > usedPosition)
         .map(input -> new KeyId(input.keyType(), input.key()))
         .distinct()
         .map(keys::load);

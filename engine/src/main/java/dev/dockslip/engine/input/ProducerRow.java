@@ -1,5 +1,7 @@
 package dev.dockslip.engine.input;
 
+import dev.dockslip.protocol.message.Request;
+import java.util.Arrays;
 import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.protocol.ByteReader;
@@ -17,6 +19,11 @@ public final class ProducerRow {
 
   /** The {@link #recoveryId} of a row that format 2 wrote. */
   static final long UNKNOWN_RECOVERY_ID = -1;
+
+  /** Precedes the row version. It is an overlong varint, so no row of formats 1 to 3 starts so. */
+  private static final byte[] VERSION_MARKER = {(byte) 0x80, 0};
+
+  private static final int ROW_VERSION = 1;
 
   private static final long REPLY_RETENTION_MILLIS = Duration.ofMinutes(10).toMillis();
 
@@ -62,6 +69,12 @@ public final class ProducerRow {
 
   private long releaseTime;
 
+  /** Whether the checksums of this epoch's inputs ignore JSON formatting. */
+  boolean comparesJson;
+
+  /** Null unless this is a named producer that has sent a batch at format 4. */
+  @Nullable ChecksumRanges checksumRanges;
+
   /** The end of the last gap of lost messages that this leader has logged. Not stored. */
   long reportedGapPosition;
 
@@ -87,6 +100,7 @@ public final class ProducerRow {
     this.maxDetailBytes = maxDetailBytes;
     if (value != null) {
       ByteReader reader = new ByteReader(value);
+      int rowVersion = readRowVersion(reader);
       epoch = reader.readVarint();
       instanceId = reader.readLong();
       isEphemeral = reader.readBoolean();
@@ -105,7 +119,21 @@ public final class ProducerRow {
         nextReleasedPosition = reader.readVarint();
         releaseTime = reader.readVarint();
       }
+      if (rowVersion >= 1) {
+        comparesJson = reader.readBoolean();
+        checksumRanges = reader.readBoolean() ? new ChecksumRanges(reader) : null;
+      }
     }
+  }
+
+  /** Returns 0 for a row of formats 1 to 3. */
+  private static int readRowVersion(ByteReader reader) {
+    int length = VERSION_MARKER.length;
+    if (!Arrays.equals(reader.getBuffer(), 0, length, VERSION_MARKER, 0, length)) {
+      return 0;
+    }
+    reader.skip(length);
+    return reader.readByte();
   }
 
   /** Returns the id of a producer. Clients and outboxes have separate namespaces. */
@@ -128,6 +156,21 @@ public final class ProducerRow {
 
   public static String getName(String id) {
     return id.substring(CLIENT_PREFIX.length());
+  }
+
+  /** Returns whether earlier instances may have used this producer's positions. */
+  boolean isNamed() {
+    return !isEphemeral && !isOutbox(id);
+  }
+
+  /**
+   * Returns the position up to which no input of {@code batch} is new. A settled position is used
+   * even if its input went to another partition.
+   */
+  long getUsedPosition(Request.Produce batch) {
+    return isNamed()
+        ? Math.max(lastPosition, Math.max(settledPosition, batch.settledPosition()))
+        : lastPosition;
   }
 
   /** Returns whether outcomes that the producer no longer needs may still be stored. */
@@ -205,6 +248,8 @@ public final class ProducerRow {
   byte[] encode() {
     ByteWriter writer =
         new ByteWriter()
+            .writeRaw(VERSION_MARKER)
+            .writeByte(ROW_VERSION)
             .writeVarint(epoch)
             .writeLong(instanceId)
             .writeBoolean(isEphemeral)
@@ -223,6 +268,10 @@ public final class ProducerRow {
           .writeVarint(releasedPosition)
           .writeVarint(nextReleasedPosition)
           .writeVarint(releaseTime);
+    }
+    writer.writeBoolean(comparesJson).writeBoolean(checksumRanges != null);
+    if (checksumRanges != null) {
+      checksumRanges.writeTo(writer);
     }
     return writer.toByteArray();
   }

@@ -1,5 +1,9 @@
 package dev.dockslip.engine.input;
 
+import dev.dockslip.protocol.message.PositionToken;
+import dev.dockslip.protocol.message.Input;
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.ByteReader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -41,16 +45,17 @@ public final class ProducerTable implements InputOutcomes {
   private static final Logger LOGGER = LoggerFactory.getLogger(ProducerTable.class);
 
   /** The approximate heap size of a cached producer. */
-  private static final int CACHED_PRODUCER_BYTES = 320;
+  private static final int CACHED_PRODUCER_BYTES = 384;
 
   /** An upper bound on the encoding of a producer's row, apart from its id. */
-  private static final int ROW_OVERHEAD_BYTES = 136;
+  private static final int ROW_OVERHEAD_BYTES = 192;
 
   private static final long EPHEMERAL_LIFETIME_MILLIS = Duration.ofDays(1).toMillis();
 
   private final LeaderContext context;
   private final Journal journal;
   private final InputResultRows results;
+  private final InputChecksumRows checksums;
   private final MemoryAccount cacheMemory;
   private final LinkedHashMap<String, ProducerRow> cache =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
@@ -75,6 +80,7 @@ public final class ProducerTable implements InputOutcomes {
     this.context = context;
     this.journal = context.journal();
     results = new InputResultRows(journal);
+    checksums = new InputChecksumRows(journal);
     cacheMemory = context.host().openAccount(MemoryUse.CACHED_PRODUCERS);
   }
 
@@ -149,6 +155,7 @@ public final class ProducerTable implements InputOutcomes {
               request.instanceId(),
               /* ephemeral= */ false));
       producer.setRetainsReplies(request.retainsReplies());
+      producer.comparesJson = request.comparesJson();
       if (isFirstSinceRecovery) {
         producer.firstEpoch = producer.epoch;
       }
@@ -160,7 +167,8 @@ public final class ProducerTable implements InputOutcomes {
         producer.settledPosition,
         producer.settledEpoch,
         producer.firstEpoch,
-        producer.lastRefusedPosition);
+        producer.lastRefusedPosition,
+        readToken(producer));
   }
 
   /** Checks that a batch comes from the producer's current instance and leaves no gap. */
@@ -213,26 +221,50 @@ public final class ProducerTable implements InputOutcomes {
       producer.settledPosition = batch.settledPosition();
       producer.settledEpoch = producer.epoch;
     }
+    if (producer.isNamed()) {
+      storeToken(producer, batch.token());
+      if (producer.checksumRanges == null) {
+        producer.checksumRanges = new ChecksumRanges(producer.lastPosition);
+      }
+    }
     scheduleResultDeletion(producer);
     markChanged(producer);
     batchProducer = producer;
     return producer;
   }
 
+  /** Consumes the position of a new input of the batch in progress. */
+  void consumePosition(ProducerRow producer, Input input) {
+    producer.lastPosition = input.position();
+    if (producer.isNamed()) {
+      checksums.addInput(producer, input);
+    }
+  }
+
   void endBatch(ProducerRow producer) {
+    checksums.endBatch(producer);
     markChanged(producer);
     batchProducer = null;
     refusingKeys.clear();
   }
 
   /**
-   * Adds the current outcome of an input that was sent again to the batch's results.
+   * Adds the outcome of an input with a used position to the batch's results: the current one, if
+   * the position is known to hold the same event.
    *
    * @param isQuery whether the client repeats the batch while its answers complete inputs. It would
-   *     stop if a notification completed them first
+   *     stop if a notification completed them first. A query has no payloads to compare
    */
-  void reportDuplicate(ProducerRow producer, KeyId keyId, long position, boolean isQuery) {
-    InputResult result = results.findResult(producer, position);
+  void reportDuplicate(ProducerRow producer, KeyId keyId, Input input, boolean isQuery) {
+    InputResult.Status mismatch =
+        producer.isNamed() && !isQuery ? checksums.compareInput(producer, input) : null;
+    // The next batch names this position as its previous one, even if it was settled elsewhere.
+    producer.lastPosition = Math.max(producer.lastPosition, input.position());
+    if (mismatch != null) {
+      producer.addBatchResult(new InputResult(input.position(), mismatch, RowWriter.EMPTY_VALUE));
+      return;
+    }
+    InputResult result = results.findResult(producer, input.position());
     if (result != null) {
       if (isQuery) {
         producer.addBatchResultIfItFits(result);
@@ -310,6 +342,9 @@ public final class ProducerTable implements InputOutcomes {
 
   /** Writes the changed producers into the open log entry. */
   public void flush() {
+    if (batchProducer != null) {
+      checksums.writeRow(batchProducer);
+    }
     for (ProducerRow producer : changedProducers) {
       journal.put(createProducerKey(producer.id), producer.encode());
       List<InputResult> lateResults = producer.takeLateResults();
@@ -366,6 +401,21 @@ public final class ProducerTable implements InputOutcomes {
           "producer '%s' sent a batch before it knew that a full inbox had refused position %d"
               .formatted(batch.producer(), producer.lastRefusedPosition));
     }
+  }
+
+  private PositionToken readToken(ProducerRow producer) {
+    byte[] value = journal.get(createTokenKey(producer));
+    return value == null ? PositionToken.NONE : PositionToken.read(new ByteReader(value));
+  }
+
+  private void storeToken(ProducerRow producer, PositionToken token) {
+    if (token.version() > 0 && token.version() > readToken(producer).version()) {
+      journal.put(createTokenKey(producer), token.writeTo(new ByteWriter()));
+    }
+  }
+
+  private static byte[] createTokenKey(ProducerRow producer) {
+    return Table.PRODUCER_TOKEN.startKey().writeString(producer.id).toByteArray();
   }
 
   private static void checkName(String name) {

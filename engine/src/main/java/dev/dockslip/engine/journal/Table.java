@@ -24,6 +24,10 @@ public enum Table {
   PRODUCER(7),
   /** Producer, position: the outcome of an input, unless it was processed without a reply. */
   INPUT_RESULT(8),
+  /** Producer, range, last position: the checksums of consecutive inputs of a named producer. */
+  INPUT_CHECKSUMS(30),
+  /** Producer: the token that it has stored with its position. */
+  PRODUCER_TOKEN(31),
   /** Stream: the sequence numbers and subscriptions of an output or outbox. */
   STREAM(9),
   /** Stream, first sequence: consecutive emits of one log entry. */

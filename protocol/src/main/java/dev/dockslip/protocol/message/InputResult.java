@@ -16,6 +16,10 @@ public record InputResult(long position, Status status, byte[] detail) {
     /** Consumed by a failure record. */
     FAILED,
     /** Not applied, because its key's inbox was full. Its position is consumed. */
-    REFUSED
+    REFUSED,
+    /** Not applied, because its position was used for another event or for none. Never stored. */
+    CONFLICT,
+    /** Not applied, because its position was used, and its checksum is not kept. Never stored. */
+    POSITION_USED
   }
 }

@@ -56,7 +56,7 @@ final class ProduceFormat {
     if (produce.instanceId() != 0) {
       writer.writeLong(produce.instanceId());
     }
-    writer.writeVarint(produce.inputs().size());
+    produce.token().writeTo(writer).writeVarint(produce.inputs().size());
     List<String> keyTypes = new ArrayList<>();
     long position = produce.previousPosition();
     for (Input input : produce.inputs()) {
@@ -86,6 +86,7 @@ final class ProduceFormat {
       throw new MalformedDataException("a batch has the unknown flags " + flags);
     }
     long instanceId = (flags & HAS_INSTANCE_ID) != 0 ? reader.readLong() : 0;
+    PositionToken token = PositionToken.read(reader);
     List<Input> inputs = reader.readList(new InputReader(previousPosition)::readInput);
     return new Request.Produce(
         partition,
@@ -96,7 +97,8 @@ final class ProduceFormat {
         answeredPosition,
         (flags & ALLOWS_REFUSED_INPUTS) != 0,
         inputs,
-        instanceId);
+        instanceId,
+        token);
   }
 
   /** The decoding state that the inputs of one batch share. */

@@ -96,6 +96,7 @@ public sealed interface Request extends Message {
    * @param previousEpoch with {@code epoch} 0, an epoch is allocated only if this is the current
    *     one, so that a delayed request cannot fence a later instance
    * @param retainsReplies whether settled outcomes are kept for at least 10 minutes
+   * @param comparesJson whether the checksums of this instance's inputs ignore JSON formatting
    */
   record OpenNamedProducer(
       int partition,
@@ -103,7 +104,8 @@ public sealed interface Request extends Message {
       long epoch,
       long previousEpoch,
       long instanceId,
-      boolean retainsReplies)
+      boolean retainsReplies,
+      boolean comparesJson)
       implements ToPartition {
     /** The first cluster format whose nodes decode this request. */
     public static final int MIN_FORMAT_VERSION = 3;
@@ -124,7 +126,8 @@ public sealed interface Request extends Message {
 
   /**
    * Submits inputs, in position order. Positions that the partition has already accepted are not
-   * applied again, and their current outcome is reported. Answered by {@link Response.Produced}.
+   * applied again. Their current outcome is reported, unless a named producer's checksums do not
+   * show that they held the same events. Answered by {@link Response.Produced}.
    *
    * @param previousPosition the position of the input sent to this partition before the first of
    *     {@code inputs}; the batch is refused unless that one has been accepted
@@ -136,6 +139,7 @@ public sealed interface Request extends Message {
    *     one, instead of the whole batch
    * @param instanceId that of the opening, or 0 for no check. Any other value needs format 3. A
    *     cluster that was founded again repeats epochs, but not this id
+   * @param token replaces the producer's stored token, if its version is higher
    */
   record Produce(
       int partition,
@@ -146,7 +150,8 @@ public sealed interface Request extends Message {
       long answeredPosition,
       boolean allowsRefusedInputs,
       List<Input> inputs,
-      long instanceId)
+      long instanceId,
+      PositionToken token)
       implements ToPartition {
     /** Creates a batch of whichever instance has {@code epoch}. */
     public Produce(
@@ -167,7 +172,8 @@ public sealed interface Request extends Message {
           answeredPosition,
           allowsRefusedInputs,
           inputs,
-          /* instanceId= */ 0);
+          /* instanceId= */ 0,
+ PositionToken.NONE);
     }
 
     /** Creates a batch that is accepted or refused as a whole. */

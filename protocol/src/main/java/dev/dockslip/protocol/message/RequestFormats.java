@@ -74,7 +74,7 @@ final class RequestFormats {
                       .writeVarint(request.epoch())
                       .writeVarint(request.previousEpoch())
                       .writeLong(request.instanceId())
-                      .writeBoolean(request.retainsReplies()),
+                      .writeBoolean(request.retainsReplies()).writeBoolean(request.comparesJson()),
               reader ->
                   new Request.OpenNamedProducer(
                       reader.readVarintAsInt(),
@@ -82,6 +82,7 @@ final class RequestFormats {
                       reader.readVarint(),
                       reader.readVarint(),
                       reader.readLong(),
+                      reader.readBoolean(),
                       reader.readBoolean())),
           new MessageFormat<>(
               5, Request.Produce.class, ProduceFormat::writeFields, ProduceFormat::readFields),

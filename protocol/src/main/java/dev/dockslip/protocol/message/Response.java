@@ -67,6 +67,7 @@ public sealed interface Response extends Message {
    * @param firstEpoch the first epoch opened since the partition's last recovery, or 0 without one.
    *     The partition may have lost inputs that lower epochs reported as settled elsewhere
    * @param lastRefusedPosition the highest position that a full inbox has refused, or 0
+   * @param token the one with the highest version that a {@link Request.Produce} has carried
    */
   record ProducerState(
       boolean isOpen,
@@ -75,7 +76,8 @@ public sealed interface Response extends Message {
       long settledPosition,
       long settledEpoch,
       long firstEpoch,
-      long lastRefusedPosition)
+      long lastRefusedPosition,
+      PositionToken token)
       implements Response {}
 
   /**

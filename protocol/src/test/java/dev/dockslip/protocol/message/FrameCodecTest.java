@@ -89,7 +89,7 @@ class FrameCodecTest {
     byte[] bytes = FrameCodec.encode(new Frame(7, new Request.Produce(3, "p", 2, 5, 4, inputs)));
 
     assertThat(HexFormat.of().formatHex(bytes))
-        .isEqualTo("020507" + "030170020504050002" + "01000161016b010900" + "0200016c0000");
+        .isEqualTo("020507" + "0301700205040500000002" + "01000161016b010900" + "0200016c0000");
   }
 
   @Test

@@ -52,6 +52,7 @@ final class BatchRequest implements BodyHandler {
                 parseAcknowledgement(request.getParameter("acknowledgement", "processed")))
             .withDeliveryTimeout(DELIVERY_TIMEOUT)
             .withRetainedReplies()
+            .withJsonComparison()
             .withMaxBufferedBytes(Long.MAX_VALUE);
     previousPosition = request.getNumber("previous_position", 0, Long.MAX_VALUE, DENSE_POSITIONS);
     traceContext = request.findTraceContext();
@@ -84,16 +85,17 @@ final class BatchRequest implements BodyHandler {
     OpenProducers.Instance instance = joined != null ? joined : openInstance(memory);
     long joinedPosition = joined != null ? requiredPosition : 0;
     List<CompletableFuture<Outcome.Status>> outcomes = new ArrayList<>(lines.size());
+    BatchResults results =
+        new BatchResults(
+            lines, settings.acknowledgement() == ProducerSettings.Acknowledgement.PROCESSED, memory);
     return instance
         .submitInOrder(
             getLastPosition(lines),
-            producer ->
-                submitLines(
-                    producer,
-                    Math.max(producer.getResumePosition(), joinedPosition),
-                    lines,
-                    memory,
-                    outcomes))
+            producer -> {
+              results.setResumePosition(Math.max(producer.getResumePosition(), joinedPosition));
+              return checkUsedPositions(producer, lines, results);
+            },
+            producer -> submitNewLines(producer, lines, results, outcomes))
         .exceptionallyCompose(
             failure -> {
               instance.close();
@@ -110,40 +112,58 @@ final class BatchRequest implements BodyHandler {
             });
   }
 
+  /** Compares the lines up to the resume position, so that a conflict applies no other line. */
+  private CompletableFuture<Void> checkUsedPositions(
+      Producer producer, List<Line> lines, BatchResults results) {
+    checkNoGap(getRequiredPosition(lines), results.getResumePosition());
+    return CompletableFuture.allOf(
+            lines.stream()
+                .takeWhile(results::isDuplicate)
+                .map(line -> submitLine(producer, line, results))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenRun(results::checkNoConflict);
+  }
+
   /**
-   * Adds the future of each line to {@code outcomes}, and answers once the last position is stored.
+   * Adds the future of each line after the resume position to {@code outcomes}, and answers once
+   * the last position is stored.
    */
-  private CompletableFuture<ApiResponse> submitLines(
+  private CompletableFuture<ApiResponse> submitNewLines(
       Producer producer,
-      long resumePosition,
       List<Line> lines,
-      MemoryReservation memory,
+      BatchResults results,
       List<CompletableFuture<Outcome.Status>> outcomes) {
-    checkNoGap(getRequiredPosition(lines), resumePosition);
-    boolean awaitsProcessing =
-        settings.acknowledgement() == ProducerSettings.Acknowledgement.PROCESSED;
-    BatchResults results = new BatchResults(lines, resumePosition, awaitsProcessing, memory);
     for (Line line : lines) {
-      // These futures outlive the replies, which only results may keep.
-      outcomes.add(
-          producer
-              .submit(line.submission().withTraceContext(traceContext))
-              .thenApply(
-                  outcome -> {
-                    results.addOutcome(line, outcome);
-                    return outcome.status();
-                  }));
+      if (!results.isDuplicate(line)) {
+        outcomes.add(submitLine(producer, line, results));
+      }
     }
+    // The flush fails if the producer has, even if no line is new.
     CompletableFuture<Void> stored =
-        getLastPosition(lines) > resumePosition
-            ? producer.advancePosition(getLastPosition(lines))
-            : CompletableFuture.completedFuture(null);
+        outcomes.isEmpty() ? producer.flushAsync() : producer.advancePosition(getLastPosition(lines));
     return stored
+        .exceptionallyCompose(
+            failure -> {
+              results.checkNoConflict();
+              return CompletableFuture.failedFuture(failure);
+            })
         .thenCompose(_ -> readEarlierOutcomes(producer, lines, results))
         .thenApply(
             _ -> {
               outcomes.forEach(CompletableFuture::resultNow);
               return results.createResponse();
+            });
+  }
+
+  /** The returned future outlives the reply, which only {@code results} may keep. */
+  private CompletableFuture<Outcome.Status> submitLine(
+      Producer producer, Line line, BatchResults results) {
+    return producer
+        .submit(line.submission().withTraceContext(traceContext))
+        .thenApply(
+            outcome -> {
+              results.addOutcome(line, outcome);
+              return outcome.status();
             });
   }
 

@@ -1,5 +1,7 @@
 package dev.dockslip.server.api;
 
+import dev.dockslip.server.http.ProblemType;
+import dev.dockslip.server.http.Problem;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.dockslip.client.Outcome;
@@ -25,11 +27,14 @@ final class BatchResults {
   /** The most by which a result without its detail is longer than its line in the request. */
   private static final int EXCESS_BYTES_PER_LINE = 32;
 
+  private static final int MAX_LISTED_CONFLICT_COUNT = 1000;
+
   /** {@code results} omits events that reached the requested outcome silently. */
   private record BatchResult(
       Outcome.Status outcome,
       int eventCount,
       int duplicateCount,
+      int unverifiedCount,
       int failedCount,
       long resumePosition,
       List<RawValue> results) {}
@@ -43,7 +48,6 @@ final class BatchResults {
       @Nullable Boolean detailOmitted) {}
 
   private final List<Line> lines;
-  private final long resumePosition;
   private final boolean awaitsProcessing;
   private final MemoryReservation memory;
   private final SortedMap<Integer, RawValue> resultsByLine = new TreeMap<>();
@@ -51,25 +55,60 @@ final class BatchResults {
   /** A recent dead letter is reported twice, because its outcome is retained too. */
   private final BitSet failedLineNumbers = new BitSet();
 
+  private final BitSet conflictingLineNumbers = new BitSet();
+  private long resumePosition;
+  private int unverifiedCount;
   private boolean hasReservedBytes;
   private int maxReplyBytes = Integer.MAX_VALUE;
   private int duplicateCount;
   private boolean isProcessed = true;
 
   BatchResults(
-      List<Line> lines, long resumePosition, boolean awaitsProcessing, MemoryReservation memory) {
+      List<Line> lines, boolean awaitsProcessing, MemoryReservation memory) {
     this.lines = lines;
-    this.resumePosition = resumePosition;
     this.awaitsProcessing = awaitsProcessing;
     this.memory = memory;
+  }
+
+  long getResumePosition() {
+    return resumePosition;
+  }
+
+  /** Must precede the first outcome. */
+  void setResumePosition(long position) {
+    resumePosition = position;
+  }
+
+  boolean isDuplicate(Line line) {
+    return line.submission().position() <= resumePosition;
+  }
+
+  /** Throws if the position of a line was used for another event. */
+  void checkNoConflict() {
+    if (!conflictingLineNumbers.isEmpty()) {
+      int firstLine = conflictingLineNumbers.nextSetBit(0);
+      throw new Problem(
+              ProblemType.POSITION_CONFLICT,
+              "the producer has used the positions of %d lines for other events, first that of line %d; those lines are not applied, and a new source needs a new producer name"
+                  .formatted(conflictingLineNumbers.cardinality(), firstLine))
+          .addMember("line", firstLine)
+          .addMember(
+              "conflicting_lines",
+              conflictingLineNumbers.stream().limit(MAX_LISTED_CONFLICT_COUNT).toArray());
+    }
   }
 
   /** Takes in what the producer reports for {@code line}. */
   void addOutcome(Line line, Outcome outcome) {
     isProcessed &= outcome.status() != Outcome.Status.ACCEPTED && outcome.isDurable();
-    if (line.submission().position() <= resumePosition) {
+    if (isDuplicate(line)) {
       duplicateCount++;
-    } else {
+    }
+    if (outcome.status() == Outcome.Status.CONFLICT) {
+      conflictingLineNumbers.set(line.number());
+    } else if (outcome.status() == Outcome.Status.POSITION_USED) {
+      unverifiedCount++;
+    } else if (!isDuplicate(line)) {
       addResult(line, outcome);
     }
   }
@@ -98,11 +137,13 @@ final class BatchResults {
   }
 
   ApiResponse createResponse() {
+    Outcome.Status durableStatus = isProcessed ? Outcome.Status.PROCESSED : Outcome.Status.ACCEPTED;
     return ApiResponse.ofJson(
         new BatchResult(
-            isProcessed ? Outcome.Status.PROCESSED : Outcome.Status.ACCEPTED,
+            unverifiedCount > 0 ? Outcome.Status.POSITION_USED : durableStatus,
             lines.size(),
             duplicateCount,
+            unverifiedCount,
             failedLineNumbers.cardinality(),
             Math.max(resumePosition, lines.isEmpty() ? 0 : lines.getLast().submission().position()),
             List.copyOf(resultsByLine.values())));

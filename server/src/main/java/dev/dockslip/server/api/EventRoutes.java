@@ -168,6 +168,8 @@ final class EventRoutes {
       case NOT_APPLIED ->
           throw new Problem(ProblemType.UNAVAILABLE, requireNonNull(outcome.error()));
       case UNKNOWN -> throw new Problem(ProblemType.TIMEOUT, requireNonNull(outcome.error()));
+      case CONFLICT, POSITION_USED ->
+          throw new IllegalStateException("a single event has outcome " + outcome);
     };
   }
 }

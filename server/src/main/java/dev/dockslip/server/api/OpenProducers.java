@@ -101,16 +101,18 @@ final class OpenProducers {
     }
 
     /**
-     * Runs {@code submission} after those of the earlier batches, unless one of them has thrown.
+     * Runs {@code check} and then {@code submission}, after those of the earlier batches, unless
+     * one of them has failed.
      */
     <T> CompletableFuture<T> submitInOrder(
-        long batchLastPosition, Function<Producer, CompletableFuture<T>> submission) {
+        long batchLastPosition, Function<Producer, CompletableFuture<Void>> check, Function<Producer, CompletableFuture<T>> submission) {
       lastPosition = batchLastPosition;
       lastUseNanos = loop.getNanoTime();
       CompletableFuture<Producer> previous = readiness;
       CompletableFuture<Producer> next = new CompletableFuture<>();
       readiness = next;
       return previous
+          .thenCompose(producer -> check.apply(producer).thenApply(_ -> producer))
           .thenCompose(
               producer -> {
                 CompletableFuture<T> response = submission.apply(producer);

@@ -101,7 +101,9 @@ final class SubmitTally {
         }
       }
       case FAILED -> addFailure(lineNumber, outcome.error());
-      case UNKNOWN, NOT_APPLIED -> {}
+      // The running checksum in the highest position has verified the event.
+      case POSITION_USED -> addDuplicate(lineNumber, position);
+      case UNKNOWN, NOT_APPLIED, CONFLICT -> {}
     }
   }
 

@@ -14,6 +14,7 @@ public enum ProblemType {
   CONFLICT(409, "The target is not in the required state"),
   FENCED(409, "A later producer or consumer has taken over"),
   POSITION_GAP(409, "Earlier positions of the producer are missing"),
+  POSITION_CONFLICT(409, "The producer has used a position for a different event"),
   PREDECESSOR_MISSING(409, "The previous event has not been accepted"),
   CONTENT_TOO_LARGE(413, "The request exceeds a size limit"),
   UNSUPPORTED_MEDIA_TYPE(415, "The route does not support the content type"),

@@ -1,5 +1,6 @@
 package dev.dockslip.server.api;
 
+import dev.dockslip.client.ProducerSettings;
 import static dev.dockslip.server.Conditions.awaitResult;
 import static dev.dockslip.server.Conditions.waitUntil;
 import static dev.dockslip.server.Step.Action.CALL;
@@ -425,7 +426,7 @@ class HttpApiTest {
   }
 
   @Test
-  void batchRetriesAreDeduplicatedByPositionWhateverTheirLines() {
+  void batchRetriesAreDeduplicatedWhateverTheirBoundaries() {
     String first = createLine(1, "batch", RECORD.with("1"));
     String second = createLine(5, "batch", RECORD.with("5"));
     JsonNode result =
@@ -443,6 +444,64 @@ class HttpApiTest {
     assertThat(cluster.readHistory("batch")).containsExactly("1", "5", "6");
     assertThat(selectNode().submitBatch("producer=retry").getJson().get("resume_position").asInt())
         .isEqualTo(6);
+  }
+
+  @Test
+  void batchWithAnotherEventAtAUsedPositionAppliesNothing() {
+    String first = createLine(1, "reused", RECORD.with("1"));
+    selectNode()
+        .submitBatch("producer=reused", first, createLine(2, "reused", RECORD.with("2")))
+        .expectStatus(200);
+    String next = createLine(3, "reused", RECORD.with("3"));
+
+    for (String other :
+        List.of(
+            createLine(2, "reused", RECORD.with("other")),
+            createLine(2, "reused-elsewhere", RECORD.with("2")))) {
+      ApiClient.Answer refusal = selectNode().submitBatch("producer=reused", first, other, next);
+      refusal.expectProblem(409, "position-conflict", "not_applied");
+      assertThat(refusal.getJson().get("conflicting_lines").toString()).isEqualTo("[2]");
+    }
+
+    assertThat(cluster.readHistory("reused")).containsExactly("1", "2");
+    selectNode().submitBatch("producer=reused", next).expectStatus(200);
+  }
+
+  @Test
+  void batchWithAnotherEventAboveTheResumePositionIsAConflict() {
+    byte[] event = ApiClient.JSON.writeValueAsBytes(List.of(RECORD.with("first")));
+    // The instance stays open, so that its input is not settled.
+    awaitResult(
+        cluster
+            .client
+            .openProducer(ProducerSettings.named("unsettled"))
+            .submit(Submission.ofBytes("script", "unsettled", event).withPosition(1)));
+
+    ApiClient.Answer refusal =
+        selectNode()
+            .submitBatch("producer=unsettled", createLine(1, "unsettled", RECORD.with("other")));
+
+    assertThat(refusal.expectStatus(409).get("type").asString()).endsWith("position-conflict");
+    selectNode()
+        .submitBatch("producer=unsettled", createLine(1, "unsettled", RECORD.with("first")))
+        .expectStatus(200);
+    assertThat(cluster.readHistory("unsettled")).containsExactly("first");
+  }
+
+  @Test
+  void retriedBatchMayBeReformatted() {
+    String line = createLine(1, "reformatted", RECORD.with("value"));
+    selectNode().submitBatch("producer=reformatted", line).expectStatus(200);
+
+    JsonNode result =
+        selectNode()
+            .submitBatch(
+                "producer=reformatted", line.replace(":", " : ").replace("value", "v\\u0061lue"))
+            .expectStatus(200);
+
+    assertThat(result.get("outcome").asString()).isEqualTo("accepted");
+    assertThat(result.get("duplicate_count").asInt()).isEqualTo(1);
+    assertThat(cluster.readHistory("reformatted")).containsExactly("value");
   }
 
   @Test

@@ -67,6 +67,7 @@ record HttpAnswer(int status, JsonNode body) {
           case FAILED -> status == 422;
           case NOT_APPLIED -> status == 429 || status == 503 || isConflict;
           case UNKNOWN -> (isTransient() && status != 503) || isConflict;
+          case CONFLICT, POSITION_USED -> false;
         };
     if (!isDocumented) {
       throw new IllegalStateException("the status does not fit the outcome in " + this);
