@@ -11,7 +11,6 @@ import java.util.OptionalLong;
 /**
  * What a producer instance knows once it is open.
  *
- * @param sendsInstanceId whether the nodes can check the instance of each batch
  * @param resumePosition every partition has consumed its inputs up to here
  * @param partitionStates by partition, what earlier instances left; empty for an anonymous producer
  */
@@ -20,7 +19,6 @@ record ProducerIdentity(
     boolean anonymous,
     long epoch,
     long instanceId,
-    boolean sendsInstanceId,
     long resumePosition,
     Map<Integer, ProducerState> partitionStates) {
   /**
@@ -39,20 +37,9 @@ record ProducerIdentity(
     return position;
   }
 
-  ProducerIdentity withInstanceIdInBatches() {
-    return new ProducerIdentity(
-        name,
-        anonymous,
-        epoch,
-        instanceId,
-        /* sendsInstanceId= */ true,
-        resumePosition,
-        partitionStates);
-  }
-
   /** Returns {@link Request.Produce#instanceId}. */
   long getBatchInstanceId() {
-    return sendsInstanceId ? instanceId : 0;
+    return anonymous ? 0 : instanceId;
   }
 
   Request.OpenProducer createOpenRequest(int partition) {
@@ -94,10 +81,6 @@ record ProducerIdentity(
         .map(ProducerState::token)
         .max(Comparator.comparingLong(PositionToken::version))
         .orElse(PositionToken.NONE);
-  }
-
-  boolean hasRecoveredPartition() {
-    return partitionStates.values().stream().anyMatch(state -> state.firstEpoch() != 0);
   }
 
   boolean isFirstSinceRecovery() {
