@@ -1,7 +1,7 @@
 package dev.dockslip.client;
 
-import dev.dockslip.protocol.message.PositionToken;
 import dev.dockslip.protocol.message.Input;
+import dev.dockslip.protocol.message.PositionToken;
 import dev.dockslip.protocol.message.Request;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,7 +57,7 @@ final class InputBatch {
       long settledPosition,
       long answeredPosition,
       boolean allowsRefusedInputs,
- PositionToken token) {
+      PositionToken token) {
     inFlight = true;
     unrefusedAttemptCount++;
     List<Input> wireInputs = new ArrayList<>(inputs.size());
@@ -74,7 +74,7 @@ final class InputBatch {
         allowsRefusedInputs,
         wireInputs,
         identity.getBatchInstanceId(),
- token);
+        token);
   }
 
   void recordRefusal() {

@@ -1,8 +1,8 @@
 package dev.dockslip.client;
 
-import dev.dockslip.protocol.message.PositionToken;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.InputResult;
+import dev.dockslip.protocol.message.PositionToken;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
@@ -130,7 +130,8 @@ final class PartitionSender implements Route.Observer {
   /** Makes one attempt to store the session's settled position and token, if they are new. */
   void sendSettledPosition() {
     if ((storedSettledPosition < session.getSettledPosition()
-            || storedTokenVersion < session.getToken().version()) && route.isConnected()) {
+            || storedTokenVersion < session.getToken().version())
+        && route.isConnected()) {
       Request.Produce request =
           session.createPositionUpdate(route.getPartition(), /* previousPosition= */ 0);
       route.send(request, response -> recordStoredPosition(request, response));
@@ -331,7 +332,9 @@ final class PartitionSender implements Route.Observer {
             session.getSettledPosition(),
             ledger.getAnsweredPosition(),
             session.allowsRefusedInputs(),
-            storedTokenVersion < session.getToken().version() ? session.getToken() : PositionToken.NONE);
+            storedTokenVersion < session.getToken().version()
+                ? session.getToken()
+                : PositionToken.NONE);
     route.send(request, response -> handleResponse(batch, request, previousAccepted, response));
   }
 

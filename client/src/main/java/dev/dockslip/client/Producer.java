@@ -1,10 +1,10 @@
 package dev.dockslip.client;
 
-import dev.dockslip.protocol.Limits;
-import dev.dockslip.protocol.message.PositionToken;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.api.KeyType;
+import dev.dockslip.protocol.Limits;
+import dev.dockslip.protocol.message.PositionToken;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;

@@ -1,9 +1,9 @@
 package dev.dockslip.client;
 
-import java.util.Comparator;
 import dev.dockslip.protocol.message.PositionToken;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response.ProducerState;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;

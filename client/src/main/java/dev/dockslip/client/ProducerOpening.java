@@ -42,7 +42,13 @@ final class ProducerOpening {
   private void openPartition(int partition, String name, long epoch) {
     openConditionally(
         new Request.OpenNamedProducer(
-            partition, name, epoch, /* previousEpoch= */ 0, instanceId, settings.retainsReplies(), settings.comparesJson()),
+            partition,
+            name,
+            epoch,
+            /* previousEpoch= */ 0,
+            instanceId,
+            settings.retainsReplies(),
+            settings.comparesJson()),
         router.getRequestTimeout());
   }
 
@@ -67,7 +73,8 @@ final class ProducerOpening {
                         request.epoch(),
                         /* previousEpoch= */ state.epoch(),
                         instanceId,
-                        settings.retainsReplies(), settings.comparesJson()),
+                        settings.retainsReplies(),
+                        settings.comparesJson()),
                     timeout.minusNanos(router.getLoop().getNanoTime() - startTimeNanos));
               }
             },

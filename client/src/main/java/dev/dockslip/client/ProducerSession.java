@@ -1,8 +1,8 @@
 package dev.dockslip.client;
 
-import dev.dockslip.protocol.message.PositionToken;
 import static java.util.Objects.requireNonNull;
 
+import dev.dockslip.protocol.message.PositionToken;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
@@ -113,7 +113,7 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
         /* allowsRefusedInputs= */ false,
         List.of(),
         identity.getBatchInstanceId(),
- token);
+        token);
   }
 
   /** A resume position covers every earlier event of its source, so none may be left out. */

@@ -22,7 +22,7 @@ public record ProducerSettings(
     Duration deliveryTimeout,
     long maxBufferedBytes,
     boolean retainsReplies,
- boolean comparesJson) {
+    boolean comparesJson) {
   /** Well below the day after which a partition forgets an anonymous producer. */
   private static final Duration MAX_DELIVERY_TIMEOUT = Duration.ofHours(12);
 
@@ -54,7 +54,13 @@ public record ProducerSettings(
       Acknowledgement acknowledgement,
       Duration deliveryTimeout,
       long maxBufferedBytes) {
-    this(name, acknowledgement, deliveryTimeout, maxBufferedBytes, /* retainsReplies= */ false, /* comparesJson= */ false);
+    this(
+        name,
+        acknowledgement,
+        deliveryTimeout,
+        maxBufferedBytes,
+        /* retainsReplies= */ false,
+        /* comparesJson= */ false);
   }
 
   /** Returns the defaults for a producer that can resume after its own restart. */
@@ -68,15 +74,18 @@ public record ProducerSettings(
   }
 
   public ProducerSettings withAcknowledgement(Acknowledgement level) {
-    return new ProducerSettings(name, level, deliveryTimeout, maxBufferedBytes, retainsReplies, comparesJson);
+    return new ProducerSettings(
+        name, level, deliveryTimeout, maxBufferedBytes, retainsReplies, comparesJson);
   }
 
   public ProducerSettings withDeliveryTimeout(Duration timeout) {
-    return new ProducerSettings(name, acknowledgement, timeout, maxBufferedBytes, retainsReplies, comparesJson);
+    return new ProducerSettings(
+        name, acknowledgement, timeout, maxBufferedBytes, retainsReplies, comparesJson);
   }
 
   public ProducerSettings withMaxBufferedBytes(long byteCount) {
-    return new ProducerSettings(name, acknowledgement, deliveryTimeout, byteCount, retainsReplies, comparesJson);
+    return new ProducerSettings(
+        name, acknowledgement, deliveryTimeout, byteCount, retainsReplies, comparesJson);
   }
 
   /**
@@ -84,7 +93,8 @@ public record ProducerSettings(
    * position has passed them, for {@link Producer#readEarlierReplies}.
    */
   public ProducerSettings withRetainedReplies() {
-    return new ProducerSettings(name, acknowledgement, deliveryTimeout, maxBufferedBytes, true, comparesJson);
+    return new ProducerSettings(
+        name, acknowledgement, deliveryTimeout, maxBufferedBytes, true, comparesJson);
   }
 
   /**
@@ -93,7 +103,8 @@ public record ProducerSettings(
    * more. By default, the bytes must be equal.
    */
   public ProducerSettings withJsonComparison() {
-    return new ProducerSettings(name, acknowledgement, deliveryTimeout, maxBufferedBytes, retainsReplies, true);
+    return new ProducerSettings(
+        name, acknowledgement, deliveryTimeout, maxBufferedBytes, retainsReplies, true);
   }
 
   private static ProducerSettings createDefaults(@Nullable String name) {

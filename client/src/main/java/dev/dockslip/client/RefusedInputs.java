@@ -2,7 +2,9 @@ package dev.dockslip.client;
 
 import org.jspecify.annotations.Nullable;
 
-/** A summary of inputs that were refused for a full inbox or a conflict, for one flush to report. */
+/**
+ * A summary of inputs that were refused for a full inbox or a conflict, for one flush to report.
+ */
 final class RefusedInputs {
   private long count;
   private long minPosition = Long.MAX_VALUE;

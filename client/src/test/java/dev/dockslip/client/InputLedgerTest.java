@@ -11,7 +11,11 @@ import org.junit.jupiter.api.Test;
 
 class InputLedgerTest {
   private final InputLedger ledger =
-      new InputLedger(ProducerSettings.Acknowledgement.PROCESSED, InheritedPositions.NONE, byteCount -> {}, refusal -> {});
+      new InputLedger(
+          ProducerSettings.Acknowledgement.PROCESSED,
+          InheritedPositions.NONE,
+          byteCount -> {},
+          refusal -> {});
 
   @Test
   void queriesRepeatWhileTheirAnswersCompleteInputs() {

@@ -1,8 +1,8 @@
 package dev.dockslip.client;
 
-import dev.dockslip.protocol.message.PositionToken;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.protocol.message.PositionToken;
 import dev.dockslip.protocol.message.Response.ProducerState;
 import java.util.HashMap;
 import java.util.Map;
@@ -49,7 +49,8 @@ class ProducerIdentityTest {
         settledPosition,
         /* settledEpoch= */ 1,
         firstEpoch,
-        /* lastRefusedPosition= */ 0, PositionToken.NONE);
+        /* lastRefusedPosition= */ 0,
+        PositionToken.NONE);
   }
 
   private static ProducerIdentity createIdentity(ProducerState... partitionStates) {

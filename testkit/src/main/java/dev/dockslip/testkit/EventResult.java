@@ -38,7 +38,8 @@ public record EventResult(Status status, byte @Nullable [] reply, String error) 
     return switch (response.status()) {
       case ACCEPTED -> new EventResult(Status.WAITING, null, "");
       case PROCESSED -> new EventResult(Status.PROCESSED, null, "");
-      case REFUSED, CONFLICT, POSITION_USED -> throw new IllegalStateException("a single event has status " + response.status());
+      case REFUSED, CONFLICT, POSITION_USED ->
+          throw new IllegalStateException("a single event has status " + response.status());
       case REPLIED -> new EventResult(Status.PROCESSED, response.detail(), "");
       case FAILED -> new EventResult(Status.FAILED, null, new String(response.detail(), UTF_8));
     };

@@ -1,6 +1,5 @@
 package dev.dockslip.engine.input;
 
-import dev.dockslip.protocol.message.PositionToken;
 import dev.dockslip.engine.invocation.Execution;
 import dev.dockslip.engine.invocation.InvocationStarter;
 import dev.dockslip.engine.invocation.Trigger;
@@ -18,6 +17,7 @@ import dev.dockslip.engine.scheduler.QueueReserve;
 import dev.dockslip.protocol.Limits;
 import dev.dockslip.protocol.message.Input;
 import dev.dockslip.protocol.message.InputResult;
+import dev.dockslip.protocol.message.PositionToken;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.storage.state.RowCache;
@@ -355,7 +355,9 @@ public final class InputAdmission {
   }
 
   private long getUsedPosition(Request.Produce batch, Session session) {
-    return producers.getProducer(ProducerRow.createId(batch.producer(), session)).getUsedPosition(batch);
+    return producers
+        .getProducer(ProducerRow.createId(batch.producer(), session))
+        .getUsedPosition(batch);
   }
 
   private void checkInputs(Request.Produce batch) {

@@ -1,14 +1,14 @@
 package dev.dockslip.engine.input;
 
-import dev.dockslip.protocol.message.Request;
-import java.util.Arrays;
 import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.message.InputResult;
+import dev.dockslip.protocol.message.Request;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,5 @@
 package dev.dockslip.engine.input;
 
-import dev.dockslip.protocol.message.PositionToken;
-import dev.dockslip.protocol.message.Input;
-import dev.dockslip.protocol.ByteWriter;
-import dev.dockslip.protocol.ByteReader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -20,10 +16,14 @@ import dev.dockslip.engine.processor.Caller;
 import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.engine.processor.RequestException;
 import dev.dockslip.engine.replication.RecoveryIds;
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.Limits;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Frame;
+import dev.dockslip.protocol.message.Input;
 import dev.dockslip.protocol.message.InputResult;
+import dev.dockslip.protocol.message.PositionToken;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.time.Duration;

@@ -62,7 +62,8 @@ class InputChecksumTest {
   void storedChecksumsKeepTheirValues() {
     String payload = "{\"a\": [1.50, \"b\", null]}";
 
-    assertThat(InputChecksum.computeChecksum(createInput(payload), /* comparesJson= */ false)).isEqualTo(-1260067504);
+    assertThat(InputChecksum.computeChecksum(createInput(payload), /* comparesJson= */ false))
+        .isEqualTo(-1260067504);
     assertThat(computeJsonChecksum(payload)).isEqualTo(-1755829520);
   }
 

@@ -155,7 +155,7 @@ public sealed interface Request extends Message {
           allowsRefusedInputs,
           inputs,
           /* instanceId= */ 0,
- PositionToken.NONE);
+          PositionToken.NONE);
     }
 
     /** Creates a batch that is accepted or refused as a whole. */

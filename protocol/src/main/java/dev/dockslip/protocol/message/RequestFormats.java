@@ -74,7 +74,8 @@ final class RequestFormats {
                       .writeVarint(request.epoch())
                       .writeVarint(request.previousEpoch())
                       .writeLong(request.instanceId())
-                      .writeBoolean(request.retainsReplies()).writeBoolean(request.comparesJson()),
+                      .writeBoolean(request.retainsReplies())
+                      .writeBoolean(request.comparesJson()),
               reader ->
                   new Request.OpenNamedProducer(
                       reader.readVarintAsInt(),

@@ -62,14 +62,17 @@ final class ResponseFormats {
               150,
               Response.ProducerState.class,
               (response, writer) ->
-                  response.token().writeTo(writer
-                      .writeBoolean(response.isOpen())
-                      .writeVarint(response.epoch())
-                      .writeVarint(response.lastPosition())
-                      .writeVarint(response.settledPosition())
-                      .writeVarint(response.settledEpoch())
-                      .writeVarint(response.firstEpoch())
-                      .writeVarint(response.lastRefusedPosition())),
+                  response
+                      .token()
+                      .writeTo(
+                          writer
+                              .writeBoolean(response.isOpen())
+                              .writeVarint(response.epoch())
+                              .writeVarint(response.lastPosition())
+                              .writeVarint(response.settledPosition())
+                              .writeVarint(response.settledEpoch())
+                              .writeVarint(response.firstEpoch())
+                              .writeVarint(response.lastRefusedPosition())),
               reader ->
                   new Response.ProducerState(
                       reader.readBoolean(),
@@ -78,7 +81,8 @@ final class ResponseFormats {
                       reader.readVarint(),
                       reader.readVarint(),
                       reader.readVarint(),
-                      reader.readVarint(), PositionToken.read(reader))),
+                      reader.readVarint(),
+                      PositionToken.read(reader))),
           new MessageFormat<>(
               133,
               Response.Produced.class,

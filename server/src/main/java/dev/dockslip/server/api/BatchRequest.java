@@ -87,7 +87,9 @@ final class BatchRequest implements BodyHandler {
     List<CompletableFuture<Outcome.Status>> outcomes = new ArrayList<>(lines.size());
     BatchResults results =
         new BatchResults(
-            lines, settings.acknowledgement() == ProducerSettings.Acknowledgement.PROCESSED, memory);
+            lines,
+            settings.acknowledgement() == ProducerSettings.Acknowledgement.PROCESSED,
+            memory);
     return instance
         .submitInOrder(
             getLastPosition(lines),
@@ -140,7 +142,9 @@ final class BatchRequest implements BodyHandler {
     }
     // The flush fails if the producer has, even if no line is new.
     CompletableFuture<Void> stored =
-        outcomes.isEmpty() ? producer.flushAsync() : producer.advancePosition(getLastPosition(lines));
+        outcomes.isEmpty()
+            ? producer.flushAsync()
+            : producer.advancePosition(getLastPosition(lines));
     return stored
         .exceptionallyCompose(
             failure -> {

@@ -1,13 +1,13 @@
 package dev.dockslip.server.api;
 
-import dev.dockslip.server.http.ProblemType;
-import dev.dockslip.server.http.Problem;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.dockslip.client.Outcome;
 import dev.dockslip.server.http.ApiResponse;
 import dev.dockslip.server.http.Json;
 import dev.dockslip.server.http.MemoryReservation;
+import dev.dockslip.server.http.Problem;
+import dev.dockslip.server.http.ProblemType;
 import dev.dockslip.server.journal.PayloadJson;
 import dev.dockslip.server.ndjson.EventLineParser.Line;
 import java.util.BitSet;
@@ -63,8 +63,7 @@ final class BatchResults {
   private int duplicateCount;
   private boolean isProcessed = true;
 
-  BatchResults(
-      List<Line> lines, boolean awaitsProcessing, MemoryReservation memory) {
+  BatchResults(List<Line> lines, boolean awaitsProcessing, MemoryReservation memory) {
     this.lines = lines;
     this.awaitsProcessing = awaitsProcessing;
     this.memory = memory;

@@ -105,7 +105,9 @@ final class OpenProducers {
      * one of them has failed.
      */
     <T> CompletableFuture<T> submitInOrder(
-        long batchLastPosition, Function<Producer, CompletableFuture<Void>> check, Function<Producer, CompletableFuture<T>> submission) {
+        long batchLastPosition,
+        Function<Producer, CompletableFuture<Void>> check,
+        Function<Producer, CompletableFuture<T>> submission) {
       lastPosition = batchLastPosition;
       lastUseNanos = loop.getNanoTime();
       CompletableFuture<Producer> previous = readiness;

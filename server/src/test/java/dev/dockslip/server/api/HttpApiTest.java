@@ -1,6 +1,5 @@
 package dev.dockslip.server.api;
 
-import dev.dockslip.client.ProducerSettings;
 import static dev.dockslip.server.Conditions.awaitResult;
 import static dev.dockslip.server.Conditions.waitUntil;
 import static dev.dockslip.server.Step.Action.CALL;
@@ -18,6 +17,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
 import dev.dockslip.server.ScriptedCluster;
 import dev.dockslip.server.Step;

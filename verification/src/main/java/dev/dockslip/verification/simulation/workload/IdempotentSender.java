@@ -121,7 +121,8 @@ final class IdempotentSender {
             case REFUSED -> SubmittedEvent.Outcome.NOT_APPLIED;
             case PROCESSED, REPLIED -> SubmittedEvent.Outcome.PROCESSED;
             case FAILED -> SubmittedEvent.Outcome.FAILED;
-            case CONFLICT, POSITION_USED -> throw new AssertionError("a single event has status " + submitted.status());
+            case CONFLICT, POSITION_USED ->
+                throw new AssertionError("a single event has status " + submitted.status());
           },
           submitted.status() == InputResult.Status.REPLIED
               ? Payloads.computeDigest(Codec.json(String.class).decode(submitted.detail()))
