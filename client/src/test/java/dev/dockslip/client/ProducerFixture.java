@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.client.ScriptedCluster.Exchange;
 import dev.dockslip.protocol.message.Input;
 import dev.dockslip.protocol.message.InputResult;
+import dev.dockslip.protocol.message.PositionToken;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
@@ -41,7 +42,7 @@ abstract class ProducerFixture {
   static Response.ProducerState createOpenState(
       long epoch, long lastPosition, long settledPosition) {
     return new Response.ProducerState(
-        /* isOpen= */ true, epoch, lastPosition, settledPosition, 0, 0, 0);
+        /* isOpen= */ true, epoch, lastPosition, settledPosition, 0, 0, 0, PositionToken.NONE);
   }
 
   Submission createSubmission(int partition, int payloadBytes) {
