@@ -57,7 +57,6 @@ class LateCopyTest extends RecoveryScenario {
 
   /** Such a leader answers a query for the recovery point with its last entry. */
   @Test
-  @ExpectedFailure(bugs = "MIRROR-F2", message = "events in the copy")
   void newerCopyStaysIntactIfTheLeaderLacksTheRecoveryPoint() {
     startClusterAndCopy();
     recoverFromNode3(olderCopies);

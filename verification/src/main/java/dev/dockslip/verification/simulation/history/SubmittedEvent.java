@@ -14,7 +14,11 @@ public final class SubmittedEvent {
     /** Accepted, with no later outcome. */
     ACCEPTED,
     PROCESSED,
-    FAILED
+    FAILED,
+    /** Its position holds another event, which is durable. */
+    CONFLICT,
+    /** Its position holds this event or another one, which is durable. */
+    POSITION_USED
   }
 
   private final String producer;
@@ -70,7 +74,7 @@ public final class SubmittedEvent {
     return outcome;
   }
 
-  /** Returns when the producer first learned that the event is durable, or the maximum value. */
+  /** Returns when the producer first learned that the position is durable, or the maximum value. */
   public long getAcceptedNanos() {
     return acceptedNanos;
   }
