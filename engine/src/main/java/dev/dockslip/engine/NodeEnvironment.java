@@ -1,5 +1,6 @@
 package dev.dockslip.engine;
 
+import dev.dockslip.engine.archive.LogArchive;
 import dev.dockslip.engine.partition.PartitionEnvironment;
 import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.engine.spi.WorkerScheduler;
@@ -16,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything through which a node reaches the outside world.
@@ -28,6 +30,7 @@ import java.util.random.RandomGenerator;
  * @param maxRowBytes polled on the event loop; replaces {@link NodeSettings#maxDirtyBytes} while it
  *     is lower, because the disk or the heap has no room for that many rows
  * @param diskUsage polled on the event loop; empty if it has not been measured
+ * @param archive null if the node has none
  * @param fatalErrorHandler must stop the node; called on any thread
  */
 public record NodeEnvironment(
@@ -44,6 +47,7 @@ public record NodeEnvironment(
     Supplier<Set<Shortage>> shortages,
     LongSupplier maxRowBytes,
     Supplier<Optional<Response.DiskUsage>> diskUsage,
+    @Nullable LogArchive archive,
     Consumer<Throwable> fatalErrorHandler)
     implements PartitionEnvironment {
   /** Creates an environment that does not measure {@code diskUsage}. */
@@ -60,6 +64,7 @@ public record NodeEnvironment(
       ServiceTransport serviceTransport,
       Supplier<Set<Shortage>> shortages,
       LongSupplier maxRowBytes,
+      @Nullable LogArchive archive,
       Consumer<Throwable> fatalErrorHandler) {
     this(
         eventLoop,
@@ -75,6 +80,7 @@ public record NodeEnvironment(
         shortages,
         maxRowBytes,
         Optional::empty,
+        archive,
         fatalErrorHandler);
   }
 }

@@ -8,7 +8,10 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** An acknowledged event is in its key's history, with its content, and the outcome and reply that were reported. The position of a conflicting one holds another event. */
+/**
+ * An acknowledged event is in its key's history, with its content, and the outcome and reply that
+ * were reported. The position of a conflicting one holds another event.
+ */
 final class AcknowledgedInputsDurable implements Checker {
   @Override
   public void check(CompletedRun run, Consumer<String> violations) {

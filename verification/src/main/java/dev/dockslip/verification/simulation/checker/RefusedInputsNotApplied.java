@@ -1,10 +1,10 @@
 package dev.dockslip.verification.simulation.checker;
 
 import dev.dockslip.verification.simulation.application.Command;
-import java.util.stream.Collectors;
-import java.util.Set;
 import dev.dockslip.verification.simulation.history.SubmittedEvent;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** A submission that the client reported as not applied never commits. */
 final class RefusedInputsNotApplied implements Checker {

@@ -15,6 +15,7 @@ import java.util.Queue;
 import java.util.UUID;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A bootstrapped cluster of production nodes, each on a simulated host of its own. */
 public final class SimulatedCluster {
@@ -22,6 +23,7 @@ public final class SimulatedCluster {
   private final ClusterConfiguration configuration;
   private final Application application;
   private final ServiceTransport services;
+  private final @Nullable SimulatedArchive archive;
   private final SimulatedNetwork network;
   private final Placement placement;
   private final List<SimulatedNode> nodes = new ArrayList<>();
@@ -34,7 +36,18 @@ public final class SimulatedCluster {
       ClusterConfiguration configuration,
       Application application,
       ServiceTransport services) {
+    this(simulator, configuration, application, services, /* archive= */ null);
+  }
+
+  /** Like the other constructor, with nodes that upload to {@code archive} unless that is null. */
+  public SimulatedCluster(
+      Simulator simulator,
+      ClusterConfiguration configuration,
+      Application application,
+      ServiceTransport services,
+      @Nullable SimulatedArchive archive) {
     this.simulator = simulator;
+    this.archive = archive;
     this.configuration = configuration;
     this.application = application;
     this.services = services;
@@ -106,6 +119,10 @@ public final class SimulatedCluster {
 
   public ClusterConfiguration getConfiguration() {
     return configuration;
+  }
+
+  public @Nullable SimulatedArchive getArchive() {
+    return archive;
   }
 
   public SimulatedNetwork getNetwork() {
