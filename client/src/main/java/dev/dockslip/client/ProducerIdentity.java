@@ -1,7 +1,9 @@
 package dev.dockslip.client;
 
+import dev.dockslip.protocol.message.PositionToken;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response.ProducerState;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -61,6 +63,24 @@ record ProducerIdentity(
   long getSettledPosition(int partition) {
     ProducerState state = partitionStates.get(partition);
     return Math.max(resumePosition, state == null ? 0 : state.settledPosition());
+  }
+
+  InheritedPositions getInheritedPositions(int partition) {
+    ProducerState state = partitionStates.get(partition);
+    return state == null
+        ? InheritedPositions.NONE
+        : new InheritedPositions(
+            Math.max(resumePosition, getConsumedPosition(state)),
+            getSettledPosition(partition),
+            state.lastRefusedPosition());
+  }
+
+  /** Returns the latest token that any partition has. */
+  PositionToken getInheritedToken() {
+    return partitionStates.values().stream()
+        .map(ProducerState::token)
+        .max(Comparator.comparingLong(PositionToken::version))
+        .orElse(PositionToken.NONE);
   }
 
   boolean isFirstSinceRecovery() {

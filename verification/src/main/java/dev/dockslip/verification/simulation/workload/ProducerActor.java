@@ -152,7 +152,9 @@ final class ProducerActor {
       String streamName = hasSourcePositions ? name : name + "." + number;
       long position = (nextIndex + 1L) * POSITION_STRIDE;
       KeyId key = eventKeys.get(nextIndex);
-      Command command = new Command(streamName + ":" + position, number);
+      // Half of the resent events equal the earlier ones, and the others conflict with them.
+      long nonce = hasSourcePositions && nextIndex % 2 == 0 ? 0 : number;
+      Command command = new Command(streamName + ":" + position, nonce);
       var input =
           Submission.ofBytes(key.keyType(), key.key(), context.scripts().encodeEvent(command));
       Optional<CompletableFuture<Outcome>> future =
@@ -205,7 +207,7 @@ final class ProducerActor {
       if (isRefused) {
         simulator.incrementCounter("event.refused_by_inbox");
       }
-      if (outcome.isDurable() || isRefused) {
+      if (outcome.isDurable() || isRefused || outcome.status() == Outcome.Status.CONFLICT) {
         pendingCount--;
         submitEvents();
       } else {
