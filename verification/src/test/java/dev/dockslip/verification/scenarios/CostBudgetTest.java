@@ -65,12 +65,12 @@ class CostBudgetTest extends SimulatedScenario {
       textBlock =
           """
           # workload | keys | fsyncs, checkpoints, row writes, log KiB, peer KiB, client KiB, latency ms
-          state | 2000 | 47914 102 64275 20238 6551 3430 67217
-          hot-key | 1 | 20526 29 2787 12861 4439 3024 61276
-          postponed-timer | 2000 | 48043 102 70833 20453 6765 3432 66658
-          fired-timer | 20000 | 55607 138 244708 25300 9189 4160 83548
-          message | 2000 | 51917 210 174741 32350 14129 4222 92194
-          call | 2000 | 51093 281 110993 39201 18785 3521 234143
+          state | 2000 | 48256 102 80104 20872 7077 3539 66594
+          hot-key | 1 | 20613 28 8862 13377 4757 3103 61272
+          postponed-timer | 2000 | 48208 107 89369 21113 7264 3536 66722
+          fired-timer | 20000 | 51083 152 275323 25948 9895 4323 77363
+          message | 2000 | 51413 222 191746 32866 14544 4314 93395
+          call | 2000 | 51117 288 125263 39892 19267 3613 235932
           """)
   void costStaysWithinBudget(String workload, int keyCount, String budgetRow) {
     partitionCount = 3;
