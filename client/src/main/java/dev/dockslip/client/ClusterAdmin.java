@@ -4,7 +4,9 @@ import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.protocol.message.ServiceSample;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -36,6 +38,24 @@ public final class ClusterAdmin {
         Response.NodeStatus.class,
         STATUS_TIMEOUT,
         statuses -> ClusterStatus.create(router.getPlacement(), statuses, router::describeLink));
+  }
+
+  /** Returns each service's calls, added up over the nodes that answer within two seconds. */
+  public CompletableFuture<List<ServiceSample>> listServices() {
+    return queryNodes(
+        new Request.GetServices(),
+        Response.Services.class,
+        STATUS_TIMEOUT,
+        responses -> {
+          Map<String, ServiceSample> totals = new TreeMap<>();
+          for (Response.Services response : responses.values()) {
+            response
+                .services()
+                .forEach(
+                    sample -> totals.merge(sample.service(), sample, ServiceSample::addSample));
+          }
+          return List.copyOf(totals.values());
+        });
   }
 
   /**

@@ -124,9 +124,10 @@ public record ClusterStatus(
                 .filter(partition -> partition.assignment().replicas().contains(member.id()))
                 .count(),
         led.size(),
-        led.stream()
-            .mapToLong(partition -> requireNonNull(partition.status()).runsPerSecond())
-            .sum(),
+        Math.round(
+            led.stream()
+                .mapToDouble(partition -> requireNonNull(partition.status()).runsPerSecond())
+                .sum()),
         report == null ? List.of(linkStates.apply(member.id())) : report.waitReasons());
   }
 }

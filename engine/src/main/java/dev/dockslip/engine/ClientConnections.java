@@ -1,6 +1,7 @@
 package dev.dockslip.engine;
 
 import dev.dockslip.api.Application;
+import dev.dockslip.engine.call.CallScheduler;
 import dev.dockslip.engine.control.ControlPlane;
 import dev.dockslip.engine.processor.Caller;
 import dev.dockslip.protocol.MalformedDataException;
@@ -26,6 +27,7 @@ final class ClientConnections implements ConnectionListener {
   private final LocalPartitions partitions;
   private final ControlPlane controlPlane;
   private final Previews previews;
+  private final CallScheduler callScheduler;
   private final Map<Connection, ClientSession> sessions = new LinkedHashMap<>();
 
   ClientConnections(
@@ -33,7 +35,9 @@ final class ClientConnections implements ConnectionListener {
       Application application,
       LocalPartitions partitions,
       ControlPlane controlPlane,
+      CallScheduler callScheduler,
       Previews previews) {
+    this.callScheduler = callScheduler;
     this.nodeId = nodeId;
     this.application = application;
     this.partitions = partitions;
@@ -80,6 +84,8 @@ final class ClientConnections implements ConnectionListener {
         case Request.GetNodeStatus _ -> caller.respond(controlPlane.getStatus());
         case Request.ChangeMemberState command ->
             controlPlane.setMemberState(command, caller::respond);
+        case Request.GetServices _ ->
+            caller.respond(new Response.Services(callScheduler.sampleServices()));
         case Request.GetMetadata _ -> caller.respond(getMetadata());
         case Request.WatchPreviews watch ->
             caller.respond(

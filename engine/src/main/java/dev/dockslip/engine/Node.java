@@ -9,7 +9,6 @@ import dev.dockslip.engine.control.ControlPlane;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.engine.limit.MemoryBudgets;
 import dev.dockslip.engine.metrics.EngineMetrics;
-import dev.dockslip.engine.metrics.ServiceSample;
 import dev.dockslip.engine.partition.NodeServices;
 import dev.dockslip.engine.partition.Partition;
 import dev.dockslip.engine.replication.HostListener;
@@ -19,6 +18,7 @@ import dev.dockslip.engine.replication.ReplicationHost;
 import dev.dockslip.engine.replication.SerialExecutor;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.protocol.message.ServiceSample;
 import dev.dockslip.protocol.transport.ConnectionListener;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -120,7 +120,9 @@ public final class Node {
     shutdown = new GracefulShutdown(nodeId, replication, environment.eventLoop(), callScheduler);
     previews = new Previews(environment.eventLoop());
     shortages = new ShortageReports(nodeId, environment, replication::sendToNode);
-    clients = new ClientConnections(nodeId, application, partitions, controlPlane, previews);
+    clients =
+        new ClientConnections(
+            nodeId, application, partitions, controlPlane, callScheduler, previews);
     peers =
         new PeerMessages(replication, partitions, controlPlane, callScheduler, shortages, shutdown);
     checkpointExecutor =

@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.api.Application;
 import dev.dockslip.engine.metrics.EngineMetrics;
-import dev.dockslip.engine.metrics.ServiceSample;
 import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.protocol.message.PermitMessage;
+import dev.dockslip.protocol.message.ServiceSample;
 import dev.dockslip.protocol.transport.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -80,8 +80,12 @@ final class ServiceLimiter {
     return consecutiveFailureCount >= overallLimit.maxSlotCount;
   }
 
+  boolean hasLastAttemptFailed() {
+    return consecutiveFailureCount > 0;
+  }
+
   boolean hasRecentFailure(long nowNanos) {
-    return consecutiveFailureCount > 0 && nowNanos - lastFailureNanos < MAX_FAILURE_AGE_NANOS;
+    return hasLastAttemptFailed() && nowNanos - lastFailureNanos < MAX_FAILURE_AGE_NANOS;
   }
 
   /** Returns whether new calls, too, are limited to probes. */

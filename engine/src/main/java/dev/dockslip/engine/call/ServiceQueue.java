@@ -5,11 +5,11 @@ import dev.dockslip.api.CallResult;
 import dev.dockslip.engine.invocation.CallRequest;
 import dev.dockslip.engine.metrics.BacklogPacer;
 import dev.dockslip.engine.metrics.EngineMetrics;
-import dev.dockslip.engine.metrics.ServiceSample;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.spi.ResponseReceiver;
 import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.protocol.message.PermitMessage;
+import dev.dockslip.protocol.message.ServiceSample;
 import dev.dockslip.protocol.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -240,9 +240,9 @@ final class ServiceQueue {
         ambiguousCount,
         sentAttempts.size(),
         countWaitingCalls(),
+        hasCalls() && limiter.hasLastAttemptFailed(),
         limiter.isCircuitOpen()
-            && (sentAttempts.size() + countWaitingCalls() > 0
-                || limiter.hasRecentFailure(eventLoop.getNanoTime())));
+            && (hasCalls() || limiter.hasRecentFailure(eventLoop.getNanoTime())));
   }
 
   /** An at-most-once attempt cannot be repeated, so a stall postpones its timeout once. */

@@ -66,7 +66,7 @@ final class ReportTable {
             status.term() == previous.status().term() ? previous.termStartNanos() : nowNanos;
         double weight = nowNanos - termStartNanos < LOAD_WARM_UP_NANOS ? 0 : LOAD_SMOOTHING;
         double runsPerSecond =
-            weight * (double) status.runsPerSecond() + (1 - weight) * previous.runsPerSecond();
+            weight * status.runsPerSecond() + (1 - weight) * previous.runsPerSecond();
         groups.put(
             status.group(),
             new GroupReport(nodeId, status, nowNanos, termStartNanos, runsPerSecond));

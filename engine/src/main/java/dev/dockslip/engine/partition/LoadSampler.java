@@ -8,11 +8,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Estimates a partition's rate of handler runs, and its hottest keys, from one run in about 32. The
- * other runs cost one decrement. Keys are counted by the Misra-Gries algorithm, in bounded space.
- * It also averages the commit latency.
+ * Counts a partition's handler runs, and estimates its hottest keys from one run in about 32. Keys
+ * are counted by the Misra-Gries algorithm, in bounded space. It also averages the commit latency.
  */
 public final class LoadSampler {
   private static final int MEAN_STRIDE = 32;
@@ -28,7 +28,8 @@ public final class LoadSampler {
   private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** The load during the last complete window. */
-  public record Load(long runsPerSecond, long commitLatencyMicros, List<Response.HotKey> hotKeys) {
+  public record Load(
+      double runsPerSecond, long commitLatencyMicros, List<Response.HotKey> hotKeys) {
     public static final Load NONE = new Load(0, 0, List.of());
   }
 
@@ -36,9 +37,9 @@ public final class LoadSampler {
   private final SplittableRandom random = new SplittableRandom(0);
 
   private final Map<List<String>, Integer> sampleCounts = new LinkedHashMap<>();
-  private int stride = MEAN_STRIDE;
-  private int runsUntilSample = stride;
-  private long runCount;
+  private final AtomicLong totalRunCount = new AtomicLong();
+  private int runsUntilSample = MEAN_STRIDE;
+  private long windowStartRunCount;
   private long commitCount;
   private long totalCommitNanos;
   private long windowStartNanos;
@@ -50,6 +51,7 @@ public final class LoadSampler {
 
   /** Counts a run. Called by one worker thread at a time. */
   void countRun(HandlerRun run) {
+    totalRunCount.setRelease(totalRunCount.getPlain() + 1);
     if (--runsUntilSample == 0) {
       addSample(List.of(run.getKeyType(), run.getKey()));
     }
@@ -74,9 +76,7 @@ public final class LoadSampler {
   }
 
   private synchronized void addSample(List<String> key) {
-    runCount += stride;
-    stride = random.nextInt(1, 2 * MEAN_STRIDE);
-    runsUntilSample = stride;
+    runsUntilSample = random.nextInt(1, 2 * MEAN_STRIDE);
     sampleCounts.merge(key, 1, Integer::sum);
     if (sampleCounts.size() > MAX_COUNTED_KEYS) {
       sampleCounts.replaceAll((_, count) -> count - 1);
@@ -97,14 +97,15 @@ public final class LoadSampler {
                         entry.getKey().getLast(),
                         Math.round(entry.getValue() / seconds * MEAN_STRIDE)))
             .toList();
+    long runCount = totalRunCount.get() - windowStartRunCount;
     long commitLatencyMicros =
         commitCount == 0 || runCount < MIN_LATENCY_RUN_COUNT
             ? 0
             : TimeUnit.NANOSECONDS.toMicros(totalCommitNanos / commitCount);
-    load = new Load(Math.round((double) runCount / seconds), commitLatencyMicros, hotKeys);
+    load = new Load((double) runCount / seconds, commitLatencyMicros, hotKeys);
     commitCount = 0;
     totalCommitNanos = 0;
-    runCount = 0;
+    windowStartRunCount += runCount;
     sampleCounts.clear();
   }
 }

@@ -495,7 +495,7 @@ final class ControllerTest {
                       .filter(id -> !group.joining().contains(id) || !isSlowLearner.test(id))
                       .toList(),
                   0,
-                  runsPerSecond.applyAsLong(group.id()),
+                  (double) runsPerSecond.applyAsLong(group.id()),
                   commitLatencyMicros.applyAsInt(leaderId, group.id()),
                   List.of(),
                   false));

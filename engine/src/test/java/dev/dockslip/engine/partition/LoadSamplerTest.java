@@ -36,6 +36,14 @@ final class LoadSamplerTest {
     assertThat(endWindow().commitLatencyMicros()).isZero();
   }
 
+  @Test
+  void countsEveryRunOfANearlyIdlePartition() {
+    commitBatch(3, 50);
+    assertThat(endWindow().runsPerSecond()).isEqualTo(1.5);
+
+    assertThat(endWindow().runsPerSecond()).isZero();
+  }
+
   private void commitBatch(int runCount, long latencyMillis) {
     for (int index = 0; index < runCount; index++) {
       sampler.countRun(RUN);

@@ -43,6 +43,17 @@ final class ControlFormats {
               (response, writer) -> writer.writeVarint(response.version()),
               reader -> new Response.PlacementChanged(reader.readVarint())),
           new MessageFormat<>(
+              110,
+              Request.GetServices.class,
+              (request, writer) -> {},
+              reader -> new Request.GetServices()),
+          new MessageFormat<>(
+              235,
+              Response.Services.class,
+              (response, writer) ->
+                  writer.writeList(response.services(), ControlFormats::writeService),
+              reader -> new Response.Services(reader.readList(ControlFormats::readService))),
+          new MessageFormat<>(
               199,
               Response.DiskUsage.class,
               (usage, writer) ->
@@ -71,6 +82,30 @@ final class ControlFormats {
         reader.readList(ByteReader::readString));
   }
 
+  private static void writeService(ServiceSample sample, ByteWriter writer) {
+    writer
+        .writeString(sample.service())
+        .writeVarint(sample.responseCount())
+        .writeVarint(sample.refusalCount())
+        .writeVarint(sample.ambiguousCount())
+        .writeVarint(sample.inFlightCount())
+        .writeVarint(sample.waitingCount())
+        .writeBoolean(sample.isFailing())
+        .writeBoolean(sample.isCircuitOpen());
+  }
+
+  private static ServiceSample readService(ByteReader reader) {
+    return new ServiceSample(
+        reader.readString(),
+        reader.readVarint(),
+        reader.readVarint(),
+        reader.readVarint(),
+        reader.readVarintAsInt(),
+        reader.readVarintAsInt(),
+        reader.readBoolean(),
+        reader.readBoolean());
+  }
+
   private static void writeGroupStatus(Response.GroupStatus status, ByteWriter writer) {
     writer
         .writeVarint(status.group())
@@ -80,7 +115,7 @@ final class ControlFormats {
     PlacementFormat.writeNodeIds(status.inSyncReplicas(), writer);
     writer
         .writeVarint(status.maxLagEntries())
-        .writeVarint(status.runsPerSecond())
+        .writeLong(Double.doubleToLongBits(status.runsPerSecond()))
         .writeVarint(status.commitLatencyMicros())
         .writeList(
             status.hotKeys(),
@@ -100,7 +135,7 @@ final class ControlFormats {
         reader.readBoolean(),
         PlacementFormat.readNodeIds(reader),
         reader.readVarint(),
-        reader.readVarint(),
+        Double.longBitsToDouble(reader.readLong()),
         reader.readVarint(),
         reader.readList(
             source ->

@@ -31,6 +31,9 @@ public sealed interface Request extends Message {
   /** Answered at once by {@link Response.NodeStatus}. */
   record GetNodeStatus() implements Request {}
 
+  /** Answered at once by {@link Response.Services}. */
+  record GetServices() implements Request {}
+
   /**
    * Drains, reactivates or removes a node. The leader of the control group answers with {@link
    * Response.CommandResult}, which has the placement's version, and any other node with {@code
@@ -77,8 +80,7 @@ public sealed interface Request extends Message {
       implements ToPartition {}
 
   /**
-   * Replaces {@link OpenProducer} for a named producer, from cluster format 3 on. Answered by
-   * {@link Response.ProducerState}.
+   * Replaces {@link OpenProducer} for a named producer. Answered by {@link Response.ProducerState}.
    *
    * @param previousEpoch with {@code epoch} 0, an epoch is allocated only if this is the current
    *     one, so that a delayed request cannot fence a later instance
@@ -95,8 +97,8 @@ public sealed interface Request extends Message {
 
   /**
    * Names inputs that wait in a producer's buffer, in position order. For the order with timers,
-   * they count as having arrived now. Answered by {@link Response.Done}, from cluster format 3 on.
-   * The leader keeps them in memory, until its term or the connection ends.
+   * they count as having arrived now. Answered by {@link Response.Done}. The leader keeps them in
+   * memory, until its term or the connection ends.
    */
   record AnnounceInputs(int partition, String producer, long epoch, List<AnnouncedInput> inputs)
       implements ToPartition {
@@ -326,7 +328,7 @@ public sealed interface Request extends Message {
 
   /**
    * Lists the inputs of a named producer that are dead letters, from {@code firstPosition} to
-   * {@code lastPosition}. Answered by {@link Response.FailedInputs}, from cluster format 3 on.
+   * {@code lastPosition}. Answered by {@link Response.FailedInputs}.
    *
    * @param listsReplies whether to list the stored outcomes instead: replies, failures, and the
    *     inputs that still wait. Their first page is small, and may be empty

@@ -291,8 +291,7 @@ public sealed interface Response extends Message {
   }
 
   /**
-   * The space on a node's volume. From format version 3 on, it precedes each {@link NodeStatus} to
-   * the controller.
+   * The space on a node's volume. It precedes each {@link NodeStatus} to the controller.
    *
    * @param availableBytes the free space above {@code limits.min-free-disk}, or 0
    * @param dataBytes the size of the node's log and state store
@@ -318,11 +317,14 @@ public sealed interface Response extends Message {
       boolean settled,
       List<Integer> inSyncReplicas,
       long maxLagEntries,
-      long runsPerSecond,
+      double runsPerSecond,
       long commitLatencyMicros,
       List<HotKey> hotKeys,
       boolean callsSuspended) {}
 
   /** A key's recent rate of handler runs, estimated from a sample. */
   record HotKey(String keyType, String key, long runsPerSecond) {}
+
+  /** The calls of a node, for each service of its application. */
+  record Services(List<ServiceSample> services) implements Response {}
 }

@@ -81,6 +81,17 @@ final class StatusCommand extends AdminCommand {
         lines.add("Input is refused: " + partition.status().inputRefusal());
       }
     }
+    result.services().stream()
+        .filter(service -> service.isFailing() || service.isCircuitOpen())
+        .forEach(
+            service ->
+                lines.add(
+                    "Service %s is failing: %d calls in flight, at least %d waiting"
+                        .formatted(
+                            service.service(), service.inFlightCount(), service.waitingCount())));
+    if (!result.serving()) {
+      lines.add("Totals omit the partitions that do not serve.");
+    }
     lines.add("Oldest overdue timer: %d ms".formatted(result.oldestOverdueTimerMillis()));
     result
         .hotKeys()
@@ -130,7 +141,7 @@ final class StatusCommand extends AdminCommand {
             status.timerLagMillis(),
             replication == null ? "-" : replication.inSyncReplicas().size(),
             replication == null ? "-" : replication.maxLagEntries(),
-            replication == null ? "-" : replication.runsPerSecond());
+            replication == null ? "-" : Math.round(replication.runsPerSecond()));
   }
 
   private static List<?> createNodeRow(ClusterStatus.NodeState node) {

@@ -43,6 +43,7 @@ final class ClientAuthorizer implements ConnectionListener {
           entry(Request.ListOpenCalls.class, Role.CONSUME),
           entry(Request.GetPartitionStatus.class, Role.CONSUME),
           entry(Request.GetNodeStatus.class, Role.CONSUME),
+          entry(Request.GetServices.class, Role.CONSUME),
           entry(Request.ReadJournal.class, Role.CONSUME),
           entry(Request.ListRecentKeys.class, Role.CONSUME),
           entry(Request.JoinSubscription.class, Role.CONSUME),

@@ -7,6 +7,7 @@ import dev.dockslip.client.ClusterStatus;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.protocol.message.ServiceSample;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +34,7 @@ public record ClusterReport(
     List<Integer> movingPartitions,
     List<Integer> partitionsWithCallsSuspended,
     List<Response.HotKey> hotKeys,
+    List<ServiceSample> services,
     long oldestOverdueTimerMillis) {
   /** How long a report waits for a partition that had no leader when the nodes answered. */
   private static final int ELECTION_TIMEOUT_SECONDS = 5;
@@ -50,6 +52,7 @@ public record ClusterReport(
 
   /** Asks every node, and then every partition's leader. */
   public static CompletableFuture<ClusterReport> readReport(DockslipClient client) {
+    CompletableFuture<List<ServiceSample>> services = client.getClusterAdmin().listServices();
     return client
         .getClusterAdmin()
         .getStatus()
@@ -60,17 +63,22 @@ public record ClusterReport(
                       .map(group -> readPartition(client.getAdmin(), group))
                       .toList();
               return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
-                  .thenApply(
-                      _ ->
+                  .thenCombine(
+                      services,
+                      (_, samples) ->
                           createReport(
                               client.getPlacement().clusterId(),
                               cluster,
+                              samples,
                               reads.stream().map(CompletableFuture::resultNow).toList()));
             });
   }
 
   private static ClusterReport createReport(
-      UUID clusterId, ClusterStatus cluster, List<PartitionReport> partitions) {
+      UUID clusterId,
+      ClusterStatus cluster,
+      List<ServiceSample> services,
+      List<PartitionReport> partitions) {
     ClusterStatus.GroupState controlGroup = cluster.groups().getLast();
     return new ClusterReport(
         clusterId,
@@ -88,6 +96,7 @@ public record ClusterReport(
         listIds(cluster, group -> group.assignment().isMoving()),
         listIds(cluster, group -> group.status() != null && group.status().callsSuspended()),
         cluster.hotKeys(),
+        services,
         partitions.stream()
             .mapToLong(
                 partition -> partition.status() == null ? 0 : partition.status().timerLagMillis())

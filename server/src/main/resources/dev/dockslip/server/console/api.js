@@ -41,29 +41,6 @@ export function parseJson(text) {
   );
 }
 
-/** Prometheus escapes only backslashes, quotes and line feeds in a label's value. */
-function parseLabels(text) {
-  return Object.fromEntries(
-    [...text.matchAll(/(\w+)="((?:\\.|[^"\\])*)"/g)].map(([, label, value]) => [
-      label,
-      value.replace(/\\(.)/g, (_, escaped) => (escaped === "n" ? "\n" : escaped)),
-    ]),
-  );
-}
-
-/** Returns the samples of the node's metrics that have a service label, by service and name. */
-export async function fetchServiceMetrics() {
-  const text = await sendRequest("GET", "/metrics");
-  const services = new Map();
-  for (const [, name, labels, value] of text.matchAll(/(?<=^|\n)dockslip_(\w+)\{([^\n]*)\} (\S+)(?=\n|$)/g)) {
-    const { service, result } = parseLabels(labels);
-    if (service !== undefined) {
-      services.set(service, { ...services.get(service), [result ?? name]: Number(value) });
-    }
-  }
-  return services;
-}
-
 export function formatKeyPath(keyType, key) {
   // Browsers remove dot segments even if they are percent-encoded, which would select another key.
   if (key === "." || key === "..") {

@@ -1,6 +1,6 @@
 // The cluster's health and load. Each source is polled by itself, so a slow one delays no other.
 
-import { fetchJson, fetchServiceMetrics } from "./api.js";
+import { fetchJson } from "./api.js";
 import { LiveChart } from "./chart.js";
 import {
   createBadge, createBox, createElement, createKeyLink, createNote, createPanel, createTable, setContent, startPolling,
@@ -29,7 +29,7 @@ export function createOverviewPage(signal) {
   const charts = createBox("charts", [runChart, timerChart, lagChart, backlogChart].map((chart) => chart.element));
   let serviceSamples = [];
 
-  const clusterError = startPolling(signal, [health, nodes, hotKeys, subscriptions, partitions, charts], async () => {
+  const clusterError = startPolling(signal, [health, nodes, services, hotKeys, subscriptions, partitions, charts], async () => {
     const cluster = await fetchJson("/v1/cluster");
     const statuses = cluster.partitions.flatMap((partition) => partition.status ?? []);
     const lags = statuses.flatMap((status) => status.subscriptions);
@@ -41,16 +41,13 @@ export function createOverviewPage(signal) {
     backlogChart.addSample(getIfComplete(sumValues(statuses, (status) => status.backlog_bytes)));
     setContent(health, createHealthBadges(cluster));
     setContent(nodes, createNodeTable(cluster.nodes));
+    const now = performance.now();
+    serviceSamples = [...serviceSamples, { time: now, totals: cluster.services }].filter(({ time }) => now - time <= SERVICE_WINDOW_MILLIS);
+    setContent(services, createServiceTable(cluster.services, serviceSamples[0].totals));
     setContent(hotKeys, createHotKeyTable(cluster.hot_keys));
     setContent(subscriptions, cluster.serving ? createSubscriptionTable(lags) : createNote("Not all partitions answered."));
     setContent(partitions, createPartitionTable(cluster.partitions));
   }, () => setContent(health, createBox("row", createBadge("Health unknown", "muted"))));
-  const serviceError = startPolling(signal, [services], async () => {
-    const metrics = await fetchServiceMetrics();
-    const now = performance.now();
-    serviceSamples = [...serviceSamples, { time: now, metrics }].filter(({ time }) => now - time <= SERVICE_WINDOW_MILLIS);
-    setContent(services, createServiceTable(metrics, serviceSamples[0].metrics));
-  });
   const pausedKeyError = startPolling(signal, [pausedKeys], async () => {
     const { entries, has_more } = await fetchJson("/v1/paused-keys");
     const badge = createBadge(`Paused keys: ${entries.length}${has_more ? "+" : ""}`, entries.length ? "warning" : "muted");
@@ -64,7 +61,7 @@ export function createOverviewPage(signal) {
     createBox(
       "columns",
       createPanel("nodes", "Nodes", nodes),
-      createPanel("services", ["Services ", createNote("as called from this node")], serviceError, services),
+      createPanel("services", "Services", services),
       createPanel("hot-keys", "Hot keys", hotKeys),
       createPanel("subscriptions", "Subscriptions", subscriptions),
     ),
@@ -78,6 +75,7 @@ function createHealthBadges(cluster) {
     ["Unavailable partitions", cluster.partitions.filter((partition) => !partition.status).length, "bad"],
     ["Partitions that refuse input", countPartitions((status) => status.input_refusal), "bad"],
     ["Partitions with late timers", countPartitions((status) => status.timer_lag_millis > MAX_TIMER_LAG_MILLIS), "bad"],
+    ["Failing services", cluster.services.filter((service) => service.is_failing).length, "bad"],
     ["Unreachable nodes", cluster.nodes.filter((node) => !node.reachable).length, "warning"],
     ["Control groups without a leader", Number(cluster.controller_id === 0), "warning"],
     ["Under-replicated partitions", cluster.under_replicated_partitions.filter((id) => id !== CONTROL_GROUP_ID).length, "warning"],
@@ -109,28 +107,29 @@ function createHotKeyTable(hotKeys) {
 }
 
 function createServiceTable(services, earlierServices) {
-  const createStateBadge = ([name, service]) => {
-    if (service.circuit_open) {
+  const createStateBadge = (service) => {
+    if (service.is_circuit_open) {
       return createBadge("circuit open", "bad");
     }
-    const hasIncreased = (metric) => service[metric] > earlierServices.get(name)?.[metric];
-    if (hasIncreased("ambiguous")) {
+    const earlier = earlierServices.find((sample) => sample.service === service.service);
+    const hasIncreased = (field) => service[field] > earlier?.[field];
+    if (service.is_failing || hasIncreased("ambiguous_count")) {
       return createBadge("retrying", "warning");
     }
-    if (hasIncreased("response") || hasIncreased("refusal")) {
+    if (hasIncreased("response_count") || hasIncreased("refusal_count")) {
       return createBadge("answering", "good");
     }
-    return createBadge(service.calls_in_flight + service.calls_waiting > 0 ? "waiting" : "idle", "muted");
+    return createBadge(service.in_flight_count + service.waiting_count > 0 ? "waiting" : "idle", "muted");
   };
-  const createColumn = (heading, metric) => [heading, ([, service]) => formatCount(service[metric]), "number"];
-  return createTable([...services], "No services.", [
-    ["Service", ([name]) => name],
+  const createColumn = (heading, field) => [heading, (service) => formatCount(service[field]), "number"];
+  return createTable(services, "No services.", [
+    ["Service", (service) => service.service],
     ["State", createStateBadge],
-    createColumn("In flight", "calls_in_flight"),
-    createColumn("Waiting", "calls_waiting"),
-    createColumn("Answered", "response"),
-    createColumn("Refused", "refusal"),
-    createColumn("Retried", "ambiguous"),
+    createColumn("In flight", "in_flight_count"),
+    createColumn("Waiting (at least)", "waiting_count"),
+    createColumn("Answered", "response_count"),
+    createColumn("Refused", "refusal_count"),
+    createColumn("Retried", "ambiguous_count"),
   ]);
 }
 

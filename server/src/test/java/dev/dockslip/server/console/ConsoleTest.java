@@ -1,6 +1,5 @@
 package dev.dockslip.server.console;
 
-import static dev.dockslip.server.Conditions.awaitResult;
 import static dev.dockslip.server.Conditions.waitUntil;
 import static dev.dockslip.server.Step.Action.CALL;
 import static dev.dockslip.server.Step.Action.EMIT;
@@ -12,9 +11,7 @@ import static dev.dockslip.server.Step.Action.SET_TIMER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.server.Conditions;
-import dev.dockslip.server.ScriptedApplication;
 import dev.dockslip.server.ScriptedCluster;
-import dev.dockslip.server.api.ApiClient;
 import dev.dockslip.server.cluster.LocalNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -115,8 +112,9 @@ class ConsoleTest {
   }
 
   @Test
-  void serviceStateFollowsRecentAttempts() {
-    openPage(cluster.findLeader("caller"), "");
+  void serviceStateFollowsTheRecentAttemptsOfOtherNodes() {
+    LocalNode leader = cluster.findLeader("caller");
+    openPage(cluster.nodes.getNode(leader.getId() % 3 + 1), "");
     browser.waitForText("#services", "remote idle", "short-window idle");
 
     cluster.runScript("caller", CALL.with("request"));
@@ -125,31 +123,10 @@ class ConsoleTest {
     cluster.service.makeUnavailable("outage");
     var call = cluster.submitScript("caller", CALL.with("outage"));
     browser.waitForText("#services", "remote retrying");
+    browser.waitForText("#health", "Failing services: 1");
     cluster.service.makeAvailable("outage");
     assertThat(ScriptedCluster.awaitReply(call)).containsExactly("re: outage");
-  }
-
-  @Test
-  void servicesAreListedWhileASubscriptionHasATabInItsName() {
-    String name = "tab\tname";
-    awaitResult(
-        cluster.client.getManualConsumer(ScriptedApplication.NOTES, name).claimPartition(0));
-    try {
-      LocalNode leader = cluster.nodes.getNode(awaitResult(cluster.admin.findLeaderId(0)));
-      waitUntil(
-          "a node's metrics have the subscription",
-          () ->
-              cluster.nodes.getNodes().stream()
-                  .anyMatch(
-                      node ->
-                          new ApiClient(node.getHttpUrl()).get("/metrics").text().contains(name)));
-
-      openPage(leader, "");
-
-      browser.waitForText("#services", "remote", "short-window");
-    } finally {
-      awaitResult(cluster.admin.deleteSubscription(ScriptedApplication.NOTES.name(), name));
-    }
+    browser.waitForText("#health", "Healthy");
   }
 
   @Test
