@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.engine.control.ClusterSettings;
 import dev.dockslip.protocol.Placement.MemberState;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -35,7 +34,6 @@ class DegradedDiskTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "RACKS-F1", message = "the partition has a leader")
   void drainBesideALowDiskSurvivesTheLossOfItsZone() {
     assertDrainSurvivesZoneLoss(/* isDiskSpaceLow= */ true);
   }
