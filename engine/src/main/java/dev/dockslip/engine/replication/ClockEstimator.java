@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The interval of a peer that is down stays evidence until any clock jumps. It so still outvotes
  * a wrong clock, whose whole error would otherwise be stored in timers and deadlines.
+ *
+ * <p>Meanwhile, the clocks of nodes outside the group are witnesses, and vote with the replicas.
  */
 final class ClockEstimator {
   /** A peer's interval expires when no pong has confirmed it for this long. */
@@ -22,6 +24,9 @@ final class ClockEstimator {
 
   /** An interval widens by one part in this many of its age: NTP slews by at most 500 ppm. */
   private static final long DRIFT_DIVISOR = 1_000;
+
+  /** The lateness that a timer may have on a healthy cluster. */
+  private static final long MIN_REPORTED_UNCERTAINTY_NANOS = 5_000_000_000L;
 
   private record Interval(long minOffset, long maxOffset, long sampleTime) {
     Interval widenByDrift(long ageNanos) {
@@ -66,6 +71,46 @@ final class ClockEstimator {
    * samples.
    */
   @Nullable ClockBounds estimateBounds(List<Integer> replicaIds, long now) {
+    ClockBounds bounds = estimateFromReplicas(replicaIds, now);
+    if (bounds == null || hasRecentSamples(replicaIds, now)) {
+      return bounds;
+    }
+    List<Interval> intervals =
+        intervalsByNodeId.values().stream()
+            .filter(interval -> !interval.isExpiredAt(now))
+            .map(interval -> interval.widenTo(now))
+            .toList();
+    ClockBounds narrowed =
+        intersectBounds(bounds, selectBounds(intervals, intervals.size() / 2 + 1));
+    // Witnesses only choose among the times that the replicas allow.
+    return narrowed.earliestOffsetNanos() <= narrowed.latestOffsetNanos() ? narrowed : bounds;
+  }
+
+  boolean hasRecentSamples(List<Integer> nodeIds, long now) {
+    return nodeIds.stream()
+        .map(intervalsByNodeId::get)
+        .allMatch(interval -> interval != null && !interval.isExpiredAt(now));
+  }
+
+  /**
+   * Describes the clocks of {@code replicaIds} if they leave the time uncertain, or returns null.
+   */
+  @Nullable String describeDisagreement(List<Integer> replicaIds, long now) {
+    ClockBounds bounds = estimateBounds(replicaIds, now);
+    long uncertaintyNanos =
+        bounds == null ? 0 : bounds.latestOffsetNanos() - bounds.earliestOffsetNanos();
+    return uncertaintyNanos < MIN_REPORTED_UNCERTAINTY_NANOS
+        ? null
+        : "the clocks of nodes %s leave the time uncertain by %d s, so new timers are late and calls expire early; repair the wrong clock, or start another node"
+            .formatted(
+                replicaIds.stream()
+                    .filter(id -> hasRecentSamples(List.of(id), now))
+                    .sorted()
+                    .toList(),
+                Math.round(uncertaintyNanos / 1e9));
+  }
+
+  private @Nullable ClockBounds estimateFromReplicas(List<Integer> replicaIds, long now) {
     int majority = replicaIds.size() / 2 + 1;
     List<Interval> intervals =
         replicaIds.stream()
@@ -93,9 +138,13 @@ final class ClockEstimator {
         selectBounds(
             intervals.stream().map(interval -> interval.widenByDrift(maxAgeNanos)).toList(),
             majority);
+    return intersectBounds(bounds, pastBounds);
+  }
+
+  private static ClockBounds intersectBounds(ClockBounds first, ClockBounds second) {
     return new ClockBounds(
-        Math.max(bounds.earliestOffsetNanos(), pastBounds.earliestOffsetNanos()),
-        Math.min(bounds.latestOffsetNanos(), pastBounds.latestOffsetNanos()));
+        Math.max(first.earliestOffsetNanos(), second.earliestOffsetNanos()),
+        Math.min(first.latestOffsetNanos(), second.latestOffsetNanos()));
   }
 
   private static ClockBounds selectBounds(List<Interval> intervals, int majority) {

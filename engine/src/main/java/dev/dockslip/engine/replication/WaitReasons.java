@@ -88,7 +88,9 @@ final class WaitReasons {
     if (!replica.isCaughtUp()) {
       return "catching up with the leader";
     }
-    return replica.hasReplayedLog() ? null : "replaying the log";
+    return replica.hasReplayedLog()
+        ? host.clockEstimator.describeDisagreement(group.replicas(), host.loop.getNanoTime())
+        : "replaying the log";
   }
 
   private static String describeVoters(BlockingVoters voters) {

@@ -32,6 +32,23 @@ final class ClockEstimatorTest {
   }
 
   @Test
+  void witnessDecidesOnlyWhileAReplicaIsSilent() {
+    addExactSamples(0, 0, MINUTE, 2 * MINUTE, 0);
+    assertThat(estimator.estimateBounds(REPLICAS, 0)).isEqualTo(new ClockBounds(MINUTE, MINUTE));
+
+    assertThat(estimator.estimateBounds(List.of(1, 2, 9), 0)).isEqualTo(new ClockBounds(0, MINUTE));
+    estimator.addSample(3, 0, 0, 0);
+    assertThat(estimator.estimateBounds(List.of(1, 2, 9), 0)).isEqualTo(new ClockBounds(0, 0));
+  }
+
+  @Test
+  void witnessesDoNotOutvoteReplicasThatAgree() {
+    addExactSamples(0, 0, 0, MINUTE, MINUTE, MINUTE);
+
+    assertThat(estimator.estimateBounds(List.of(1, 2, 9), 0)).isEqualTo(new ClockBounds(0, 0));
+  }
+
+  @Test
   void stalledPeerStillOutvotesClockThatIsAhead() {
     addExactSamples(0, 0, MINUTE, 0);
     addExactSamples(2 * SECOND, 0, MINUTE);

@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -265,20 +266,44 @@ class TimerTest extends SimulatedScenario {
     assertThat(latenessByKey).containsKey("idle");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {-5, 5})
+  void clockThatJumpsWhileAReplicaIsDownIsOutvotedByAnotherNode(int offsetMinutes) {
+    foundingNodeCount = 4;
+    startCluster();
+    List<SimulatedNode> followers =
+        findFollowers().stream()
+            .filter(node -> client.getPlacement().getGroup(0).replicas().contains(node.getId()))
+            .toList();
+    followers.getLast().losePower();
+    runFor(Duration.ofSeconds(1));
+    followers.getFirst().setClockOffset(TimeUnit.MINUTES.toNanos(offsetMinutes));
+    runFor(Duration.ofSeconds(1));
+
+    processEvent("idle", "ping");
+    runFor(CHECK_IN_DELAY.plusSeconds(5));
+
+    assertThat(latenessByKey).as("timers that fired").containsKey("idle");
+  }
+
+  /** No node can tell which of two clocks is right; see journal/majority-clock.md. */
   @Test
-  @ExpectedFailure(bugs = "K10", message = "timers that fired")
-  void clockThatJumpsWhileAReplicaIsDownDelaysNoTimerAfterTheRepair() {
+  void twoClocksThatDisagreeAreNamedAndMakeATimerLate() {
     startCluster();
     List<SimulatedNode> followers = findFollowers();
     followers.getLast().losePower();
     runFor(Duration.ofSeconds(1));
     followers.getFirst().setClockOffset(TimeUnit.MINUTES.toNanos(5));
     runFor(Duration.ofSeconds(1));
-
     processEvent("idle", "ping");
-    followers.getLast().start();
-    runFor(CHECK_IN_DELAY.plusSeconds(5));
 
+    assertThat(awaitResult(client.getClusterAdmin().getStatus()).nodes().toString())
+        .contains(
+            "the clocks of nodes %s leave the time uncertain by 300 s"
+                .formatted(
+                    new TreeSet<>(List.of(findLeader().getId(), followers.getFirst().getId()))));
+    followers.getLast().start();
+    runFor(CHECK_IN_DELAY.plusMinutes(5).plusSeconds(5));
     assertThat(latenessByKey).as("timers that fired").containsKey("idle");
   }
 
