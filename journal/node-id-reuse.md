@@ -21,3 +21,19 @@ one stops instead.
 
 The test found a second fault. Founders list each other's addresses, and those override reported ones, so they never reached
 a founder's replacement. They also gave clients the old address.
+
+## A duplicate with the same addresses (O4)
+
+Scaling the Kubernetes example started a pod with another pod's files. Both advertised one address, so the placement had
+nothing to compare. Each connection of the duplicate replaced the member's, and peers then told the member that its disk was
+rolled back: it lost its vote 140 times in a minute.
+
+| option | verdict |
+| --- | --- |
+| Peers hold a new boot's connection until their own link reaches the same boot | Adds a round trip to every restart, and needs a rule for one-way partitions |
+| Try a TCP connection to one's own address before binding it | A proxy accepts it although no node is behind it |
+| **Dial one's own peer address with a random process id** | Chosen. Only the process that the address leads to may keep the id |
+
+The first probe precedes all links, so the member is not disturbed. It is repeated every 5 s, for a duplicate that started
+while the member was down. A network that drops connections to one's own address delays a start by 1 s, and has no protection.
+The example now mounts files by the pod's name, so an unplanned pod has none.

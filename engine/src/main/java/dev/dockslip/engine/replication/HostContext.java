@@ -35,6 +35,7 @@ final class HostContext {
   final ProposalBatcher proposals;
   final NodeMetadata metadata;
   final BootHistory bootHistory;
+  final AddressProbe addressProbe;
   final ExtendedLeaseMarker extendedLeaseMarker;
   final QueueingLimit queueingLimit = new QueueingLimit();
   final ClockEstimator clockEstimator = new ClockEstimator();
@@ -110,6 +111,9 @@ final class HostContext {
         stored == null || foundingQuorum != null
             ? Placement.createEmpty(configuredPlacement.clusterId(), List.of())
             : stored;
+    addressProbe =
+        new AddressProbe(
+            this, requireNonNull(configuredPlacement.findMember(nodeId)).peerAddress());
     this.bootHistory =
         new BootHistory(
             metadata,

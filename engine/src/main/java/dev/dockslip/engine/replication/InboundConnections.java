@@ -39,8 +39,7 @@ final class InboundConnections {
       throw messages.getFirst().createUnexpectedError();
     }
     PeerConnections.checkCertifiedNodeId(connection, hello.senderId());
-    if (hello.senderId() == host.nodeId
-        || (hello.receiverId() != host.nodeId && hello.receiverId() != Hello.ANY_RECEIVER)
+    if ((hello.receiverId() != host.nodeId && hello.receiverId() != Hello.ANY_RECEIVER)
         || !hello.clusterId().equals(host.placement.clusterId())) {
       throw new MalformedDataException(
           "node %d of cluster %s expected node %d, but reached node %d of cluster %s"
@@ -53,6 +52,11 @@ final class InboundConnections {
     }
     if (!host.isStarted) {
       return null;
+    }
+    if (hello.senderId() == host.nodeId) {
+      return hello.receiverId() == host.nodeId
+          ? host.addressProbe.answerProbe(connection, hello)
+          : null;
     }
     if (host.isRemoved(hello.senderId())) {
       // It may not know of its removal yet.

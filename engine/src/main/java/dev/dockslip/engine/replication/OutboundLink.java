@@ -91,7 +91,11 @@ final class OutboundLink implements PeerConnections.Handler {
     if (connection != null && !connectedAddress.equals(host.getPeerAddress(peerId))) {
       host.connections.close(connection);
     }
-    if (connection == null && host.isReplicationPeer(peerId)) {
+    connectIfNeeded();
+  }
+
+  void connectIfNeeded() {
+    if (connection == null && (host.isReplicationPeer(peerId) || !pendingMessages.isEmpty())) {
       connect();
     }
   }
@@ -176,6 +180,15 @@ final class OutboundLink implements PeerConnections.Handler {
       pendingMessages.add(message);
       backlogBytes += byteCount;
       connectIfDue();
+    }
+  }
+
+  /** Keeps the sample of the peer's clock recent, for as long as this is called at each tick. */
+  void sampleClock() {
+    if (!isEstablished()) {
+      connectIfDue();
+    } else if (ticksSincePing >= PING_INTERVAL_TICKS) {
+      sendPing();
     }
   }
 
@@ -280,6 +293,9 @@ final class OutboundLink implements PeerConnections.Handler {
   }
 
   private void connect() {
+    if (!host.addressProbe.hasProbed()) {
+      return;
+    }
     state = State.AWAITING_HELLO_RESPONSE;
     connectingTicks = Math.max(1, connectingTicks);
     silentTicks = 0;

@@ -27,6 +27,11 @@ final class PlacementFetcher implements PeerConnections.Handler {
       return null;
     }
     connection.send(PeerMessage.encodeFrame(new PlacementUpdate(host.placement)));
+    return closeLater(host, connection);
+  }
+
+  /** Returns a handler that keeps {@code connection} open until its response has arrived. */
+  static PeerConnections.Handler closeLater(HostContext host, Connection connection) {
     return new PlacementFetcher(host, _ -> connection);
   }
 

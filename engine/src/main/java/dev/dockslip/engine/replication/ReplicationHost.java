@@ -9,6 +9,8 @@ import dev.dockslip.protocol.transport.Network;
 import dev.dockslip.raft.Timeouts;
 import dev.dockslip.storage.log.LogStore;
 import dev.dockslip.storage.state.StateStore;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,6 +18,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,6 +74,9 @@ public final class ReplicationHost {
       Executor backgroundExecutor,
       Consumer<Throwable> fatalErrorHandler) {}
 
+  /** With two replicas, this makes an odd number of clocks. */
+  private static final int CLOCK_WITNESS_COUNT = 3;
+
   private final HostContext host;
   private final HostListener listener;
   private final LocalReplicas localReplicas;
@@ -119,6 +125,7 @@ public final class ReplicationHost {
   /** Opens the local replicas, which blocks, connects to their peers and starts the heartbeats. */
   public void start() {
     host.isStarted = true;
+    host.addressProbe.sendProbe();
     openReplicas();
     host.loop.execute(this::tick);
   }
@@ -349,6 +356,7 @@ public final class ReplicationHost {
     host.extendedLeaseMarker.tick();
     inboundConnections.tick();
     host.outboundLinks.values().forEach(OutboundLink::tick);
+    sampleWitnessClocks(now);
     for (PartitionReplica replica : host.replicas.values()) {
       replica.tick(host.loop.getNanoTime(), isDiskStalled);
     }
@@ -374,6 +382,28 @@ public final class ReplicationHost {
     }
     tickCount++;
     host.scheduleFlush();
+  }
+
+  /** Replaces the clock of a silent replica before another one can jump. */
+  private void sampleWitnessClocks(long now) {
+    if (host.localGroups.stream()
+        .allMatch(group -> host.clockEstimator.hasRecentSamples(group.replicas(), now))) {
+      return;
+    }
+    List<Integer> memberIds =
+        host.placement.members().stream()
+            .filter(member -> !member.dead() && !host.isRemoved(member.id()))
+            .map(Placement.Member::id)
+            .filter(id -> id != host.nodeId && !host.isReplicationPeer(id))
+            .collect(Collectors.toCollection(ArrayList::new));
+    // Spreads the witnesses of different nodes over the cluster.
+    Collections.rotate(memberIds, -host.nodeId);
+    int reachableCount = 0;
+    for (int index = 0; index < memberIds.size() && reachableCount < CLOCK_WITNESS_COUNT; index++) {
+      OutboundLink link = host.getOutboundLink(memberIds.get(index));
+      link.sampleClock();
+      reachableCount += link.isUnreachable() ? 0 : 1;
+    }
   }
 
   private void warnIfWaiting() {

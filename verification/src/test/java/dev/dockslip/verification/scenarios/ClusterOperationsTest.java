@@ -25,6 +25,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restarts, membership changes and operator commands in a degraded cluster. */
 class ClusterOperationsTest extends SimulatedScenario {
@@ -119,6 +121,44 @@ class ClusterOperationsTest extends SimulatedScenario {
 
     assertThat(copy.isRunning()).as("the copy runs").isFalse();
     assertThat(original.isRunning()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void processWithAMembersAddressesStopsBeforeThatMemberLosesItsVote(boolean hasCopiedData) {
+    startCluster();
+    runFor(CONVERGENCE_TIME);
+    SimulatedNode original = cluster.getNodes().get(1);
+    SimulatedNode duplicate = cluster.createDuplicate(original.getId(), "duplicate");
+    if (hasCopiedData) {
+      duplicate.replaceStorage(original.getStorage().copyFiles());
+    }
+    duplicate.expectFailure(error -> error.toString().contains("another running process"));
+
+    duplicate.start();
+
+    for (int step = 0; step < 500; step++) {
+      runFor(Duration.ofMillis(10));
+      assertThat(original.isReady()).as("the member is ready").isTrue();
+    }
+    assertThat(duplicate.isRunning()).as("the duplicate runs").isFalse();
+  }
+
+  @Test
+  void duplicateThatStartedWhileTheMemberWasDownStopsWhenItReturns() {
+    startCluster();
+    SimulatedNode original = cluster.getNodes().get(1);
+    original.kill();
+    SimulatedNode duplicate = cluster.createDuplicate(original.getId(), "duplicate");
+    duplicate.expectFailure(error -> error.toString().contains("another running process"));
+    duplicate.start();
+    runFor(Duration.ofSeconds(10));
+
+    original.start();
+
+    waitUntil("the duplicate has stopped", () -> !duplicate.isRunning());
+    waitUntilReady();
+    processEvent("key", "event");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.dockslip.verification.simulation.kernel;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.api.Application;
 import dev.dockslip.engine.spi.HandlerRun;
 import dev.dockslip.engine.spi.ServiceTransport;
@@ -87,6 +89,14 @@ public final class SimulatedCluster {
     SimulatedNode node = new SimulatedNode(this, createMember(nodeId, host));
     node.start();
     return node;
+  }
+
+  /**
+   * Returns a stopped node on {@code host} with the id and advertised addresses of {@code nodeId}.
+   */
+  public SimulatedNode createDuplicate(int nodeId, String host) {
+    return new SimulatedNode(
+        this, requireNonNull(placement.findMember(nodeId)), createMember(nodeId, host));
   }
 
   /** Returns a line for each node, with the status of its replicas. */

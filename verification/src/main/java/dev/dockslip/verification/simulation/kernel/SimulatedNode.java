@@ -39,6 +39,10 @@ public final class SimulatedNode {
   private final SimulatedCluster cluster;
   private final Simulator simulator;
   private final Placement.Member member;
+
+  /** The addresses on which the node listens, which differ from those of a duplicated member. */
+  private final Placement.Member listener;
+
   private NodeStorage storage;
   private @Nullable SimulatedProcess process;
   private @Nullable Node node;
@@ -55,6 +59,11 @@ public final class SimulatedNode {
   private Predicate<Throwable> expectedFailure = _ -> false;
 
   SimulatedNode(SimulatedCluster cluster, Placement.Member member) {
+    this(cluster, member, member);
+  }
+
+  SimulatedNode(SimulatedCluster cluster, Placement.Member member, Placement.Member listener) {
+    this.listener = listener;
     this.cluster = cluster;
     application = cluster.getApplication();
     this.simulator = cluster.getSimulator();
@@ -203,7 +212,7 @@ public final class SimulatedNode {
   }
 
   public String getHost() {
-    return member.peerAddress().substring(0, member.peerAddress().lastIndexOf(':'));
+    return listener.peerAddress().substring(0, listener.peerAddress().lastIndexOf(':'));
   }
 
   public String getClientAddress() {
@@ -365,9 +374,12 @@ public final class SimulatedNode {
     node = newNode;
     newNode.start();
     network.listen(
-        member.peerAddress(), process, newNode.getPeerListener(), ReplicationHost::formatPeerFrame);
+        listener.peerAddress(),
+        process,
+        newNode.getPeerListener(),
+        ReplicationHost::formatPeerFrame);
     network.listen(
-        member.clientAddress(),
+        listener.clientAddress(),
         process,
         newNode.getClientListener(),
         frame -> FrameCodec.decode(frame).toString());
