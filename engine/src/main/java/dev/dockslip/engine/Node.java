@@ -97,6 +97,7 @@ public final class Node {
                 environment.stateStore(),
                 memoryBudgets,
                 environment.backgroundExecutor(),
+                environment.archive(),
                 environment.fatalErrorHandler()),
             new ReplicationListener());
 

@@ -1,5 +1,6 @@
 package dev.dockslip.engine.replication;
 
+import dev.dockslip.engine.archive.LogArchive;
 import dev.dockslip.engine.limit.MemoryBudgets;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.transport.Connection;
@@ -72,6 +73,7 @@ public final class ReplicationHost {
       StateStore stateStore,
       MemoryBudgets memoryBudgets,
       Executor backgroundExecutor,
+      @Nullable LogArchive archive,
       Consumer<Throwable> fatalErrorHandler) {}
 
   /** With two replicas, this makes an odd number of clocks. */

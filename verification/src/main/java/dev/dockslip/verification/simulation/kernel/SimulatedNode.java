@@ -49,6 +49,7 @@ public final class SimulatedNode {
   private int startCount;
   private long maxStoppedPlacementVersion;
   private Application application;
+  private @Nullable SimulatedArchive archive;
   private int maxFormatVersion = FormatVersions.MAX;
   private long clockOffsetNanos;
   private long maxRowBytes = Long.MAX_VALUE;
@@ -66,6 +67,7 @@ public final class SimulatedNode {
     this.listener = listener;
     this.cluster = cluster;
     application = cluster.getApplication();
+    archive = cluster.getArchive();
     this.simulator = cluster.getSimulator();
     this.member = member;
     this.storage = NodeStorage.createEmpty(simulator);
@@ -173,6 +175,11 @@ public final class SimulatedNode {
   /** Models another release, from the node's next start on. */
   public void setMaxFormatVersion(int version) {
     maxFormatVersion = version;
+  }
+
+  /** Sets the archive that the node uses from its next start on, or none. */
+  public void setArchive(@Nullable SimulatedArchive newArchive) {
+    archive = newArchive;
   }
 
   /** See {@link NodeEnvironment#maxRowBytes}. */
@@ -351,6 +358,13 @@ public final class SimulatedNode {
                         result -> process.execute(() -> callback.accept(result))),
             () -> EnumSet.copyOf(shortages),
             () -> maxRowBytes,
+            archive == null
+                ? null
+                : archive.createNodeArchive(
+                    cluster.getPlacement().clusterId(),
+                    process,
+                    () -> simulator.getEpochNanos() + clockOffsetNanos,
+                    simulator.getRandom().split()),
             this::handleError);
     Placement founding = cluster.getPlacement();
     boolean isFounder = founding.members().contains(member);
