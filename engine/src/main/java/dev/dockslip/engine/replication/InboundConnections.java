@@ -54,9 +54,7 @@ final class InboundConnections {
       return null;
     }
     if (hello.senderId() == host.nodeId) {
-      return hello.receiverId() == host.nodeId
-          ? host.addressProbe.answerProbe(connection, hello)
-          : null;
+      return host.addressProbe.answerProbe(connection, hello);
     }
     if (host.isRemoved(hello.senderId())) {
       // It may not know of its removal yet.

@@ -85,7 +85,6 @@ final class PeerProtocolTest extends ClusterScenario {
             PeerMessage.encodeFrame(new Hello(FormatVersions.MAX + 1, clusterId, 2, 1, 0, 1)),
             PeerMessage.encodeFrame(new PeerMessage.Ping(1, 1)),
             PeerMessage.encodeFrame(new Hello(FormatVersions.MIN, new UUID(3, 4), 2, 1, 0, 1)),
-            PeerMessage.encodeFrame(new Hello(FormatVersions.MIN, clusterId, 1, 1, 0, 1)),
             PeerMessage.encodeFrame(new Hello(FormatVersions.MIN, clusterId, 2, 3, 0, 1)),
             PeerMessage.encodeFrame(
                 new Hello(FormatVersions.MIN, clusterId, 2, 1, 0, 1),
