@@ -36,7 +36,13 @@ public record Application(
       KeyType<E> keyType, KeyedHandler<E> handler, FailurePolicy failurePolicy) {}
 
   /** Where a service's calls go, and their limits. */
-  public record ServiceBinding(String name, ServiceEndpoint endpoint, ServicePolicy policy) {}
+  public record ServiceBinding(
+      String name, ServiceEndpoint endpoint, ServicePolicy policy, Codec<?> responseCodec) {
+    /** Creates a binding whose responses are text. */
+    public ServiceBinding(String name, ServiceEndpoint endpoint, ServicePolicy policy) {
+      this(name, endpoint, policy, Codec.utf8());
+    }
+  }
 
   public static Builder builder() {
     return new Builder();
@@ -123,7 +129,7 @@ public record Application(
           services,
           "service",
           service.name(),
-          new ServiceBinding(service.name(), endpoint, policy));
+          new ServiceBinding(service.name(), endpoint, policy, service.responseCodec()));
     }
 
     public Application build() {

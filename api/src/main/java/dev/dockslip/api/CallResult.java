@@ -1,14 +1,21 @@
 package dev.dockslip.api;
 
 /**
- * The result of {@link Context#callAsync}.
+ * The result of {@link Context#callAsync}, or of a {@code call} whose {@code maxWait} has passed.
  *
  * @param name the name that the call was given
  * @param refusalStatus the status of a refusal, 0 for a response, or {@link #UNKNOWN_OUTCOME}
+ * @param isLate whether a {@code call} has thrown {@link CallTimeoutException} for it
  */
-public record CallResult(String name, String callId, int refusalStatus, byte[] body) {
-  /** The {@code refusalStatus} of an at-most-once call that may or may not have taken effect. */
+public record CallResult(
+    String name, String callId, int refusalStatus, byte[] body, boolean isLate) {
+  /** The {@code refusalStatus} of a call that may or may not have taken effect. */
   public static final int UNKNOWN_OUTCOME = -1;
+
+  /** Creates a result that is not late. */
+  public CallResult(String name, String callId, int refusalStatus, byte[] body) {
+    this(name, callId, refusalStatus, body, /* isLate= */ false);
+  }
 
   /**
    * Decodes the response.

@@ -64,7 +64,7 @@ public interface Context {
    * next, on whichever node owns the key. Every attempt has the same call id and bytes. Timeouts
    * and ambiguous answers are retried, and never reach the handler, unless the service is
    * at-most-once. The result is journaled, and a call is not undone if the handler throws
-   * afterwards.
+   * afterwards. The key then pauses instead of continuing; see {@link #abandonCall}.
    *
    * <p>No thread waits for the service. This method unwinds the handler with an {@link Error}, and
    * the handler runs again from its start once the result is journaled; this method then returns
@@ -97,6 +97,20 @@ public interface Context {
    * @return the call id, which the result will carry
    */
   <Q> String callAsync(String name, Service<Q, ?> service, Q request);
+
+  /**
+   * Lets the key continue without a trace of the calls with {@code name} that this run has made so
+   * far, or of the call whose result it handles. Use it for a call that only reads, or that a later
+   * call has compensated for.
+   *
+   * <p>A failure discards the invocation's changes, so the key's next input could repeat a call
+   * under a new id. An input therefore becomes a dead letter only if each of its calls was refused
+   * or is abandoned. Otherwise the key pauses. This method cancels nothing, and has no effect if
+   * the handler returns.
+   *
+   * @throws IllegalArgumentException if there is no such call
+   */
+  void abandonCall(String name);
 
   /**
    * Delivers {@code event} to a key, exactly once, after this invocation has committed. The events

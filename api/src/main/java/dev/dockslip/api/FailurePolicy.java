@@ -18,7 +18,10 @@ public record FailurePolicy(int maxAttempts, Duration initialBackoff, Action fin
   public enum Action {
     /** The key keeps its inputs and runs nothing until an operator retries or skips. */
     PAUSE_KEY,
-    /** The input goes to {@link Output#DEAD_LETTERS}, and the key continues. */
+    /**
+     * The input goes to {@link Output#DEAD_LETTERS}, and the key continues. The key pauses instead
+     * if a call may have taken effect and is not {@linkplain Context#abandonCall abandoned}.
+     */
     DEAD_LETTER
   }
 

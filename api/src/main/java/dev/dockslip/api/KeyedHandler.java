@@ -26,11 +26,17 @@ public interface KeyedHandler<E> {
   }
 
   /**
-   * Handles the result of {@link Context#callAsync}. The default ignores a response, and sends a
-   * refusal to {@link Output#DEAD_LETTERS}.
+   * Handles the result of {@link Context#callAsync}, or of a {@code call} whose {@code maxWait} has
+   * passed. The default sends a refusal to {@link Output#DEAD_LETTERS}, and ignores the response of
+   * {@code callAsync}. Any other result pauses the key, whose state does not record it.
    */
   default void onCallResult(Context context, CallResult result) {
     result.throwIfRefused();
+    if (result.isLate()) {
+      throw new UnsupportedOperationException(
+          "call '%s' succeeded after its maxWait, but %s does not override onCallResult"
+              .formatted(result.name(), getClass().getName()));
+    }
   }
 
   /** Returns what happens when a method of this handler throws. It is read once, at the start. */

@@ -47,9 +47,29 @@ public final class Admin {
     return controlKey(keyType, key, Request.KeyAction.RETRY, NO_INVOCATION);
   }
 
-  /** Sends the key's open invocation to the dead letters, and resumes the key. */
+  /**
+   * Like {@link #retryKey}, for a key that has paused because the history that a recovery has lost
+   * may have sent other requests under the ids of its asynchronous calls.
+   */
+  public CompletableFuture<Void> forceRetryKey(String keyType, String key) {
+    return controlKey(keyType, key, Request.KeyAction.FORCE_RETRY, NO_INVOCATION);
+  }
+
+  /**
+   * Sends the key's open invocation to the dead letters, and resumes the key. Fails with {@code
+   * CONFLICT} if one of its calls, or the call whose result it handles, may have taken effect.
+   */
   public CompletableFuture<Void> skipInvocation(String keyType, String key, long invocationId) {
     return controlKey(keyType, key, Request.KeyAction.SKIP, invocationId);
+  }
+
+  /**
+   * Like {@link #skipInvocation}, whatever effect its calls have had. The key's state will not show
+   * them, so a later input may repeat them under new ids.
+   */
+  public CompletableFuture<Void> skipInvocationAndAbandonCalls(
+      String keyType, String key, long invocationId) {
+    return controlKey(keyType, key, Request.KeyAction.SKIP_AND_ABANDON_CALLS, invocationId);
   }
 
   /** Appends a dead letter to its key's inputs, with its original call ids and results. */
@@ -86,8 +106,9 @@ public final class Admin {
   }
 
   /**
-   * Records the encoded {@code response} of a call that is stopped or past its deadline, and
-   * resumes the key.
+   * Records the encoded {@code response} of a call that is stopped or past its deadline, or whose
+   * unknown outcome has paused the key, and resumes the key. Fails with {@code INVALID_REQUEST} if
+   * the service's codec cannot decode it.
    */
   public CompletableFuture<Void> resolveCall(
       String keyType, String key, String callId, byte[] response) {

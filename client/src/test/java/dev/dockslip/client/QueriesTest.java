@@ -41,7 +41,8 @@ class QueriesTest {
             0,
             List.of(),
             List.of(),
-            ""));
+            "",
+            null));
 
     assertThat(read.nodeId()).isEqualTo(2);
     assertThat(cluster.getResult(value)).contains("loaded");
@@ -161,7 +162,7 @@ class QueriesTest {
         .respond(new Response.Failure(ErrorCode.NOT_LEADER, "", 3, 0));
     cluster
         .takeRequest(Request.GetPartitionStatus.class)
-        .respond(new Response.PartitionStatus(0, 0, 0, 0, "", List.of()));
+        .respond(new Response.PartitionStatus(0, 0, 0, 0, 0, "", List.of()));
 
     assertThat(cluster.getResult(leaderId)).isEqualTo(3);
   }
@@ -172,7 +173,7 @@ class QueriesTest {
     cluster
         .takeRequests(Request.GetPartitionStatus.class)
         .get(0)
-        .respond(new Response.PartitionStatus(0, 0, 0, 0, "", List.of()));
+        .respond(new Response.PartitionStatus(0, 0, 0, 0, 0, "", List.of()));
     cluster.advanceMillis(1100);
 
     assertThat(cluster.getFailure(serving))

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 
 class RoutingTest {
   private static final Response.PartitionStatus STATUS =
-      new Response.PartitionStatus(7, 0, 0, 0, "", List.of());
+      new Response.PartitionStatus(7, 0, 0, 0, 0, "", List.of());
 
   private final ScriptedCluster cluster = new ScriptedCluster();
   private final DockslipClient client = cluster.connectClient();

@@ -209,10 +209,22 @@ public final class TestRuntime {
     controlKey(keyType.name(), key, Request.KeyAction.RETRY, 0);
   }
 
-  /** Sends the key's open invocation to the dead letters, and resumes the key. */
+  /**
+   * Sends the key's open invocation to the dead letters, and resumes the key. It is refused if one
+   * of its calls may have taken effect.
+   */
   public void skipInvocation(KeyType<?> keyType, String key) {
     controlKey(
         keyType.name(), key, Request.KeyAction.SKIP, getKeyState(keyType, key).openInvocationId());
+  }
+
+  /** Like {@link #skipInvocation}, whatever effect its calls have had. */
+  public void skipInvocationAndAbandonCalls(KeyType<?> keyType, String key) {
+    controlKey(
+        keyType.name(),
+        key,
+        Request.KeyAction.SKIP_AND_ABANDON_CALLS,
+        getKeyState(keyType, key).openInvocationId());
   }
 
   /** Runs a dead letter again, with its original call ids and results. */

@@ -116,6 +116,7 @@ final class Demo {
     return LocalCluster.builder(directory.getClusterDirectory())
         .applicationProvider(FreightApplication.class)
         .applicationProperty(FreightApplication.SERVICES_URL, servicesUri.toString())
+        .applicationProperty(FreightApplication.TEXTS_DEDUPLICATE, "true")
         .applicationProperty(FreightApplication.CHECK_IN_INTERVAL, CHECK_IN_INTERVAL.toString())
         .jvmOptions(NODE_JVM_OPTIONS)
         .start();

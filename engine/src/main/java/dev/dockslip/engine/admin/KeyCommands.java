@@ -6,6 +6,7 @@ import dev.dockslip.engine.input.IdempotencyTable;
 import dev.dockslip.engine.invocation.Execution;
 import dev.dockslip.engine.invocation.Invocation;
 import dev.dockslip.engine.invocation.InvocationRecorder;
+import dev.dockslip.engine.invocation.JournaledCall;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.key.KeyRow;
 import dev.dockslip.engine.key.KeyStore;
@@ -14,6 +15,7 @@ import dev.dockslip.engine.scheduler.RunnableKeys;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response.CommandResult;
+import java.util.List;
 
 /** Carries out operators' commands on keys. They commit like any other write. */
 public final class KeyCommands {
@@ -69,7 +71,10 @@ public final class KeyCommands {
     switch (request.action()) {
       case PAUSE -> pauseKey(row);
       case RETRY -> retryKey(row);
-      case SKIP -> skipInvocation(row, request.invocationId());
+      case FORCE_RETRY -> forceRetry(row);
+      case SKIP -> skipInvocation(row, request.invocationId(), /* abandonsCalls= */ false);
+      case SKIP_AND_ABANDON_CALLS ->
+          skipInvocation(row, request.invocationId(), /* abandonsCalls= */ true);
       case REDRIVE -> redriveDeadLetter(row, request.invocationId());
       case DISCARD -> deadLetters.remove(keyId, request.invocationId());
     }
@@ -105,7 +110,14 @@ public final class KeyCommands {
     keys.save(row);
   }
 
-  private void skipInvocation(KeyRow row, long invocationId) {
+  private void forceRetry(KeyRow row) {
+    if (row.hasOpenInvocation && row.expiredCallCount == 0) {
+      recorder.getCallIdGuard().forceInvocation(row.id, keys.getOpenInvocation(row).id());
+    }
+    retryKey(row);
+  }
+
+  private void skipInvocation(KeyRow row, long invocationId, boolean abandonsCalls) {
     Invocation invocation = row.hasOpenInvocation ? keys.getOpenInvocation(row) : null;
     if (invocation == null || invocation.id() != invocationId) {
       throw new RequestException(
@@ -120,6 +132,17 @@ public final class KeyCommands {
               + " of key "
               + row.id
               + " waits for a call that may have taken effect; it needs a result first, so stop and resolve the call");
+    }
+    List<JournaledCall> calls = invocation.listCallsWithEffect();
+    if (!abandonsCalls && !calls.isEmpty()) {
+      throw new RequestException(
+          ErrorCode.CONFLICT,
+          "invocation %d of key %s is not skipped, because %s%s, and the key's state would not show that; retry the key, or compensate at the service and skip with --abandon-calls (abandon_calls=true over HTTP)"
+              .formatted(
+                  invocationId,
+                  row.id,
+                  calls.getFirst().describeEffect(),
+                  calls.size() == 1 ? "" : " (1 of " + calls.size() + " such calls)"));
     }
     runQueue.cancelRun(row.id);
     if (!row.isSuspended || row.isPausedByOperator) {

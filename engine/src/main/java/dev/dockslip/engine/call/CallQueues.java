@@ -126,7 +126,7 @@ public final class CallQueues {
         new StoredCall(
             run.keyId,
             request,
-            isAsync,
+            isAsync ? StoredCall.Mode.ASYNC : StoredCall.Mode.AWAITED,
             computeDeadline(policy),
             traceContext,
             context.clock().getTime(),

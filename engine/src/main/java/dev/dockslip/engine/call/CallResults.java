@@ -1,7 +1,10 @@
 package dev.dockslip.engine.call;
 
+import dev.dockslip.api.Application;
 import dev.dockslip.engine.invocation.CallRequest;
 import dev.dockslip.engine.invocation.Invocation;
+import dev.dockslip.engine.invocation.JournaledCall;
+import dev.dockslip.engine.invocation.RunResult;
 import dev.dockslip.engine.invocation.Trigger;
 import dev.dockslip.engine.invocation.VersionPin;
 import dev.dockslip.engine.journal.Journal;
@@ -35,10 +38,12 @@ public final class CallResults {
 
   private final Journal journal;
   private final KeyStore keys;
+  private final ServiceBindings services;
 
   CallResults(LeaderContext context, KeyStore keys) {
     this.journal = context.journal();
     this.keys = keys;
+    services = context.services();
   }
 
   /** Records a definite result, or the expiry of a call whose last result was ambiguous. */
@@ -100,25 +105,70 @@ public final class CallResults {
     return journal.get(createExpiredKey(keyId, callId)) != null;
   }
 
-  /** Records an operator's result of an unresolved call. Any other call may still be sent. */
+  /**
+   * Records an operator's result of an unresolved call, or of the call whose unknown outcome has
+   * paused the key. Any other call may still be sent, or has a result that a handler has acted on.
+   */
   public void resolveCall(KeyId keyId, Request.ResolveCall request) {
     RequestException.validate(() -> Limits.checkPayload("the call's result", request.body()));
-    if (!isUnresolved(keyId, request.callId())) {
-      throw new RequestException(
-          ErrorCode.CONFLICT,
-          "key %s has no unresolved call %s that is past its deadline or stopped; stop an open call first"
-              .formatted(keyId, request.callId()));
+    AttemptResult.Definite result =
+        new AttemptResult.Definite(request.refusalStatus(), request.body());
+    KeyRow row = keys.load(keyId);
+    byte[] rowKey = createExpiredKey(keyId, request.callId());
+    byte[] value = journal.get(rowKey);
+    if (value == null) {
+      resolveUnknownOutcome(row, request.callId(), result);
+      return;
     }
 
-    StoredCall call =
-        StoredCall.readFrom(
-            new ByteReader(journal.removeBacklog(createExpiredKey(keyId, request.callId()))));
-    KeyRow row = keys.load(keyId);
+    StoredCall call = StoredCall.readFrom(new ByteReader(value));
+    checkDecodable(call.request().service(), call.origin(), result);
+    journal.removeBacklog(rowKey);
     row.expiredCallCount--;
     if (!isPausedByFailure(row)) {
       row.error = row.expiredCallCount == 0 ? "" : describeFirstUnresolvedCall(row);
     }
-    deliverResult(row, call, new AttemptResult.Definite(request.refusalStatus(), request.body()));
+    deliverResult(row, call, result);
+  }
+
+  private void resolveUnknownOutcome(KeyRow row, String callId, AttemptResult.Definite result) {
+    Invocation invocation =
+        isPausedByFailure(row) && !row.isPausedByOperator ? keys.getOpenInvocation(row) : null;
+    JournaledCall call = invocation == null ? null : invocation.findLastCall();
+    if (invocation == null
+        || call == null
+        || !call.isOutcomeUnknown()
+        || !call.request().callId().equals(callId)) {
+      throw new RequestException(
+          ErrorCode.CONFLICT,
+          "key %s has no unresolved call %s that is past its deadline or stopped, or whose unknown outcome has paused the key; stop an open call first"
+              .formatted(row.id, callId));
+    }
+
+    checkDecodable(
+        call.request().service(),
+        CallOrigin.UNKNOWN.withVersion(invocation.pin().version()),
+        result);
+    keys.putOpenInvocation(row, invocation.withLastCallResult(result).withFailureCount(0));
+    row.isSuspended = false;
+    row.error = row.expiredCallCount == 0 ? "" : describeFirstUnresolvedCall(row);
+    keys.save(row);
+  }
+
+  /** A journaled result never changes, so a response that the handler cannot read is refused. */
+  private void checkDecodable(String service, CallOrigin origin, AttemptResult.Definite result) {
+    Application.ServiceBinding binding = services.selectBinding(service, origin);
+    if (binding == null || result.refusalStatus() != 0) {
+      return;
+    }
+    try {
+      var _ = binding.responseCodec().decode(result.body());
+    } catch (Throwable failure) {
+      throw new RequestException(
+          ErrorCode.INVALID_REQUEST,
+          "the response cannot be decoded by the codec of service '%s', and the call stays unresolved: %s"
+              .formatted(service, RunResult.describeThrowable(failure)));
+    }
   }
 
   /** Returns whether {@code row.error} is that of a failed run, which outlasts unresolved calls. */
@@ -166,6 +216,8 @@ public final class CallResults {
     if (call.isAsync()) {
       Trigger trigger =
           new Trigger.AsyncResult(
+              request.service(),
+              call.mode() == StoredCall.Mode.LATE,
               request.name(),
               request.callId(),
               result.refusalStatus(),

@@ -68,7 +68,7 @@ public final class CallTimeouts {
     StoredCall call = table.get(rowKey);
 
     if (call.waitEndTime() <= call.stopTime()) {
-      table.replace(rowKey, results.addMissingVersion(call).toAsync());
+      table.replace(rowKey, results.addMissingVersion(call).toLate());
       results.recordWaitTimeout(call);
     } else if (!finishStop(rowKey, call)) {
       putStopTime(rowKey, call);

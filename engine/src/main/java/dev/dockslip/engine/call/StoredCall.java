@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * A committed request without a result.
  *
- * @param isAsync whether the result goes to the key's inbox, and not to its open invocation
  * @param deadline epoch milliseconds after which no node sends it
  * @param startTime when its intent was recorded
  * @param waitEndTime when the handler's bounded wait for it ends, or {@link TimeIndex#NO_TIME}
@@ -24,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public record StoredCall(
     KeyId keyId,
     CallRequest request,
-    boolean isAsync,
+    Mode mode,
     long deadline,
     @Nullable TraceContext traceContext,
     long startTime,
@@ -33,6 +32,16 @@ public record StoredCall(
     Attempts attempts,
     CallOrigin origin,
     boolean mayHaveLostAttempt) {
+
+  /** Where the result goes. The ordinal is stored. */
+  public enum Mode {
+    /** To the key's open invocation. */
+    AWAITED,
+    /** To the key's inbox. */
+    ASYNC,
+    /** To the key's inbox, because the handler's wait has timed out. */
+    LATE
+  }
 
   /** The {@code startTime} of a row of format 1, which ends after its trace context. */
   public static final long UNKNOWN_START_TIME = 0;
@@ -67,7 +76,7 @@ public record StoredCall(
   public static StoredCall readFrom(ByteReader reader) {
     KeyId keyId = KeyId.readFrom(reader);
     CallRequest request = CallRequest.readFrom(reader);
-    boolean isAsync = reader.readBoolean();
+    Mode mode = reader.readEnum(Mode.values());
     long deadline = reader.readVarint();
     TraceContext traceContext = TraceContext.readNullable(reader);
     long startTime = reader.hasRemaining() ? reader.readVarint() : UNKNOWN_START_TIME;
@@ -88,7 +97,7 @@ public record StoredCall(
     return new StoredCall(
         keyId,
         request,
-        isAsync,
+        mode,
         deadline,
         traceContext,
         startTime,
@@ -101,7 +110,7 @@ public record StoredCall(
 
   ByteWriter writeTo(ByteWriter writer) {
     request.writeTo(keyId.writeTo(writer));
-    TraceContext.writeNullable(traceContext, writer.writeBoolean(isAsync).writeVarint(deadline));
+    TraceContext.writeNullable(traceContext, writer.writeEnum(mode).writeVarint(deadline));
     writer.writeVarint(startTime);
     writeOptionalTime(waitEndTime, writer);
     writeOptionalTime(stopTime, writer);
@@ -111,6 +120,10 @@ public record StoredCall(
       writer.writeVarint(attempts.retryTime()).writeBoolean(mayHaveLostAttempt);
     }
     return refusalWait == null ? writer : refusalWait.writeTo(writer);
+  }
+
+  public boolean isAsync() {
+    return mode != Mode.AWAITED;
   }
 
   public boolean hasOrigin() {
@@ -135,7 +148,7 @@ public record StoredCall(
     return new StoredCall(
         keyId,
         request,
-        isAsync,
+        mode,
         newDeadline,
         traceContext,
         startTime,
@@ -150,7 +163,7 @@ public record StoredCall(
     return new StoredCall(
         keyId,
         request,
-        isAsync,
+        mode,
         deadline,
         traceContext,
         newStartTime,
@@ -165,7 +178,7 @@ public record StoredCall(
     return new StoredCall(
         keyId,
         request,
-        isAsync,
+        mode,
         deadline,
         traceContext,
         startTime,
@@ -180,7 +193,7 @@ public record StoredCall(
     return new StoredCall(
         keyId,
         request,
-        isAsync,
+        mode,
         deadline,
         traceContext,
         startTime,
@@ -195,7 +208,7 @@ public record StoredCall(
     return new StoredCall(
         keyId,
         request,
-        isAsync,
+        mode,
         deadline,
         traceContext,
         startTime,
@@ -206,11 +219,11 @@ public record StoredCall(
         mayHaveLostAttempt);
   }
 
-  StoredCall toAsync() {
+  StoredCall toLate() {
     return new StoredCall(
         keyId,
         request,
-        true,
+        Mode.LATE,
         deadline,
         traceContext,
         startTime,

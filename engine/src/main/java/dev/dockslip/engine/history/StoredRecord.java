@@ -16,6 +16,7 @@ import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.MalformedDataException;
 import dev.dockslip.protocol.message.JournalRecord;
+import dev.dockslip.protocol.message.Response;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -105,7 +106,7 @@ public record StoredRecord(
     return new JournalRecord(
         invocation.id(),
         invocation.time(),
-        describeTrigger(),
+        describeTrigger(invocation),
         invocation.failureCount(),
         invocation.redriven(),
         error,
@@ -128,7 +129,28 @@ public record StoredRecord(
         effects.reply);
   }
 
-  private JournalRecord.Trigger describeTrigger() {
+  /** See {@link Response.KeyState#openInvocation}. */
+  public static JournalRecord describeOpenInvocation(Invocation invocation) {
+    return new JournalRecord(
+        invocation.id(),
+        invocation.time(),
+        describeTrigger(invocation),
+        invocation.failureCount(),
+        invocation.redriven(),
+        /* error= */ "",
+        /* previousStateKnown= */ true,
+        /* stateChanges= */ List.of(),
+        /* timerChanges= */ List.of(),
+        /* emits= */ List.of(),
+        /* messages= */ List.of(),
+        invocation.calls().stream()
+            .filter(call -> !call.isOpen())
+            .map(call -> describeCall(call.request(), call.result()))
+            .toList(),
+        /* reply= */ null);
+  }
+
+  private static JournalRecord.Trigger describeTrigger(Invocation invocation) {
     return switch (invocation.trigger()) {
       case Trigger.Event event when IdempotencyTable.isIdempotent(event) ->
           new JournalRecord.Event(

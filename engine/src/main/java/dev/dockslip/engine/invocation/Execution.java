@@ -58,6 +58,12 @@ public final class Execution implements HandlerRun {
   /** Those that precede the call at which the run has suspended. */
   List<AsyncCallId> asyncCallIds = List.of();
 
+  /** After a failure, a call whose effect a dead letter would hide from the key. */
+  @Nullable JournaledCall unabandonedCall;
+
+  /** After a success, see {@link InvocationContext#hasRequestIndependentCallIds}. */
+  boolean hasRequestIndependentCallIds;
+
   private final InvocationEnvironment environment;
   private @Nullable RunResult result;
   private volatile long timeoutExtensionNanos;
@@ -112,16 +118,19 @@ public final class Execution implements HandlerRun {
       InvocationContext context = new InvocationContext(environment, keyId, invocation, row.data);
       result = context.runHandler(decodedEvent);
       if (result instanceof RunResult.Failed failure) {
+        unabandonedCall = context.findUnabandonedCall();
         describeFailure(failure);
       } else if (result instanceof RunResult.Suspended) {
         asyncCallIds = context.getAsyncCallIds();
+      } else {
+        hasRequestIndependentCallIds = context.hasRequestIndependentCallIds();
       }
     }
   }
 
   /** The methods of a handler's exception are application code, which only this thread may run. */
   private void describeFailure(RunResult.Failed failure) {
-    if (failure.recovery() != RunResult.Recovery.DEAD_LETTER) {
+    if (failure.recovery() != RunResult.Recovery.DEAD_LETTER || unabandonedCall != null) {
       stackTrace = failure.formatStackTrace();
     }
     if (failure.cause() instanceof OutOfMemoryError error) {

@@ -5,6 +5,7 @@ import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -168,6 +169,56 @@ public record Invocation(
         time,
         clockUncertainty,
         trigger,
+        newCalls,
+        pin,
+        failureCount,
+        redriven,
+        redrivenCallCount,
+        asyncCallIds);
+  }
+
+  /**
+   * Returns the calls that may have taken effect, and whose results would be lost with this
+   * invocation's changes. Those that it had as a dead letter are already abandoned.
+   */
+  public List<JournaledCall> listCallsWithEffect() {
+    return Stream.concat(
+            Stream.ofNullable(redriven ? null : findTriggeringCall()),
+            calls.stream().skip(redrivenCallCount))
+        .filter(JournaledCall::mayHaveEffect)
+        .toList();
+  }
+
+  /** Returns the last of {@code calls}, or else the call whose result is the trigger. */
+  public @Nullable JournaledCall findLastCall() {
+    return calls.isEmpty() ? findTriggeringCall() : calls.getLast();
+  }
+
+  /** A trigger does not have its call's request, so that is empty. */
+  @Nullable JournaledCall findTriggeringCall() {
+    return trigger instanceof Trigger.AsyncResult result
+        ? new JournaledCall(
+            new CallRequest(result.callId(), result.name(), result.service(), new byte[0]),
+            new AttemptResult.Definite(result.refusalStatus(), result.payload()),
+            /* hasWaitTimedOut= */ false)
+        : null;
+  }
+
+  /** Replaces the result of {@link #findLastCall}, on which no journaled request depends. */
+  public Invocation withLastCallResult(AttemptResult.Definite result) {
+    Trigger newTrigger = trigger;
+    List<JournaledCall> newCalls = new ArrayList<>(calls);
+    if (calls.isEmpty()) {
+      newTrigger = ((Trigger.AsyncResult) trigger).withResult(result);
+    } else {
+      newCalls.add(
+          new JournaledCall(newCalls.removeLast().request(), result, /* hasWaitTimedOut= */ false));
+    }
+    return new Invocation(
+        id,
+        time,
+        clockUncertainty,
+        newTrigger,
         newCalls,
         pin,
         failureCount,

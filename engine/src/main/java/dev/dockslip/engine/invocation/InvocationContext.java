@@ -3,7 +3,6 @@ package dev.dockslip.engine.invocation;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.api.Application;
-import dev.dockslip.api.CallRefusedException;
 import dev.dockslip.api.CallResult;
 import dev.dockslip.api.CallTimeoutException;
 import dev.dockslip.api.Codec;
@@ -130,6 +129,17 @@ public final class InvocationContext implements Context {
     return AsyncCallId.fromRequests(finalRun.effects.asyncCalls);
   }
 
+  /** Returns a call that may have taken effect, and that this run has not abandoned, or null. */
+  @Nullable JournaledCall findUnabandonedCall() {
+    return finalRun.calls.findUnabandonedCall();
+  }
+
+  /** Returns whether another run could give a different asynchronous request the same id. */
+  boolean hasRequestIndependentCallIds() {
+    return !finalRun.effects.asyncCalls.isEmpty()
+        && (usesFormat2CallIds || !invocation.asyncCallIds().isEmpty());
+  }
+
   /** Returns whether that run has made every journaled call. */
   public boolean hasReplayedAllCalls() {
     return !finalRun.calls.isReplaying();
@@ -211,8 +221,6 @@ public final class InvocationContext implements Context {
       calls.checkFullyReplayed();
       checkEffectSize();
       result = new RunResult.Succeeded(effects);
-    } catch (CallRefusedException refusal) {
-      result = calls.describeUncaughtRefusal(refusal);
     } catch (Throwable throwable) {
       result = calls.describeFailure(throwable);
     }
@@ -246,7 +254,8 @@ public final class InvocationContext implements Context {
                   result.name(),
                   result.callId(),
                   result.refusalStatus(),
-                  result.payload().clone()));
+                  result.payload().clone(),
+                  result.isLate()));
     }
   }
 
@@ -357,6 +366,12 @@ public final class InvocationContext implements Context {
     }
     hasChangedAsyncCallId |= !journaled.callId().equals(callId);
     return keptAsyncCallIds.contains(journaled.callId()) ? journaled.callId() : callId;
+  }
+
+  @Override
+  public void abandonCall(String name) {
+    guard.checkActive();
+    calls.abandonCall(name);
   }
 
   @Override

@@ -58,6 +58,8 @@ public final class InvocationRecorder {
   private final DeadLetters deadLetters;
   private final RecentRecordIndex recentRecords;
   private final InvocationCounter counter;
+  private final CallIdGuard callIdGuard;
+  private final UnboundedWaitWarnings waitWarnings = new UnboundedWaitWarnings();
   private final Queue<Execution> succeededRuns = new ArrayDeque<>();
   private final ByteWriter scratch = new ByteWriter();
 
@@ -85,6 +87,7 @@ public final class InvocationRecorder {
     this.deadLetters = deadLetters;
     this.recentRecords = recentRecords;
     counter = new InvocationCounter(context);
+    callIdGuard = new CallIdGuard(journal);
   }
 
   public void recordResult(Execution run) {
@@ -99,6 +102,8 @@ public final class InvocationRecorder {
       return;
     }
     switch (run.getResult()) {
+      case RunResult.Succeeded _ when callIdGuard.shouldPause(run) ->
+          recordFailedRun(run, CallIdGuard.FAILURE);
       case RunResult.Succeeded(Effects effects) -> recordSuccess(run, effects);
       case RunResult.Suspended suspension ->
           recordIntent(run, suspension.request(), suspension.maxWait());
@@ -199,6 +204,10 @@ public final class InvocationRecorder {
     }
   }
 
+  public CallIdGuard getCallIdGuard() {
+    return callIdGuard;
+  }
+
   /** Has the records of the open entry counted once it commits. */
   public void flushCounts() {
     counter.flush();
@@ -243,6 +252,9 @@ public final class InvocationRecorder {
   }
 
   private void recordIntent(Execution run, CallRequest request, @Nullable Duration maxWait) {
+    if (maxWait == null) {
+      waitWarnings.warnIfKeyHasTimer(run, request);
+    }
     KeyRow row =
         pinInvocation(
             run,
@@ -265,11 +277,10 @@ public final class InvocationRecorder {
     int failureCount = run.invocation.failureCount() + 1;
     RunResult.Recovery recovery = failure.recovery();
     long backoffMillis = 0;
-    if (recovery == RunResult.Recovery.RETRY || recovery == RunResult.Recovery.RETRY_THEN_PAUSE) {
+    if (recovery == RunResult.Recovery.RETRY) {
       FailurePolicy policy =
           requireNonNull(run.getApplication().keyTypes().get(run.getKeyType())).failurePolicy();
       if (failureCount < policy.maxAttempts()) {
-        recovery = RunResult.Recovery.RETRY;
         long initialMillis =
             Math.min(MAX_BACKOFF_MILLIS, TimeUnit.MILLISECONDS.convert(policy.initialBackoff()));
         backoffMillis =
@@ -277,7 +288,6 @@ public final class InvocationRecorder {
       } else {
         recovery =
             policy.finalAction() == FailurePolicy.Action.PAUSE_KEY
-                    || recovery == RunResult.Recovery.RETRY_THEN_PAUSE
                 ? RunResult.Recovery.PAUSE
                 : RunResult.Recovery.DEAD_LETTER;
       }
@@ -286,13 +296,20 @@ public final class InvocationRecorder {
         recovery == RunResult.Recovery.RETRY
             ? run.invocation
             : run.invocation.withFailedVersion(run.getApplication().version());
-    if (recovery == RunResult.Recovery.DEAD_LETTER) {
+    JournaledCall hiddenCall =
+        recovery == RunResult.Recovery.DEAD_LETTER ? run.unabandonedCall : null;
+    if (recovery == RunResult.Recovery.DEAD_LETTER && hiddenCall == null) {
       recordFailure(keys.load(run.keyId), invocation, run.source, failure.error());
       return;
     }
     KeyRow row = pinInvocation(run, invocation.withFailureCount(failureCount));
-    row.error = failure.error();
-    if (recovery == RunResult.Recovery.PAUSE) {
+    String error =
+        hiddenCall == null
+            ? failure.error()
+            : "%s; the key does not continue, because %s and is not abandoned"
+                .formatted(failure.error(), hiddenCall.describeEffect());
+    row.error = error;
+    if (recovery != RunResult.Recovery.RETRY) {
       row.isSuspended = true;
       journal.afterCommit(
           () ->
@@ -301,7 +318,7 @@ public final class InvocationRecorder {
                       "Paused key {} at invocation {}: {}{}",
                       run.keyId,
                       run.invocation.id(),
-                      failure.error(),
+                      error,
                       run.getStackTrace()));
     }
     keys.save(row);

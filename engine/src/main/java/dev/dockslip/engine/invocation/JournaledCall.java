@@ -1,5 +1,6 @@
 package dev.dockslip.engine.invocation;
 
+import dev.dockslip.api.CallResult;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
@@ -37,8 +38,21 @@ public record JournaledCall(
     return result == null ? hasWaitTimedOut : result.refusalStatus() <= 0;
   }
 
+  public boolean isOutcomeUnknown() {
+    return result != null && result.refusalStatus() == CallResult.UNKNOWN_OUTCOME;
+  }
+
+  /** Requires {@link #mayHaveEffect}. */
+  public String describeEffect() {
+    return "call '%s' with id %s %s"
+        .formatted(
+            request.name(),
+            request.callId(),
+            result == null || isOutcomeUnknown() ? "may have taken effect" : "took effect");
+  }
+
   /** Returns whether the invocation waits for this call. */
-  boolean isOpen() {
+  public boolean isOpen() {
     return result == null && !hasWaitTimedOut;
   }
 

@@ -7,6 +7,15 @@ import org.jspecify.annotations.Nullable;
 
 /** How one run of a handler ended. Only {@link Succeeded} has any effect on the key's data. */
 public sealed interface RunResult {
+  /** Describes what application code threw. Its methods are application code too, and may fail. */
+  static String describeThrowable(Throwable throwable) {
+    try {
+      return throwable.toString();
+    } catch (Throwable _) {
+      return throwable.getClass().getName();
+    }
+  }
+
   /** The handler returned. */
   record Succeeded(Effects effects) implements RunResult {}
 
@@ -24,13 +33,8 @@ public sealed interface RunResult {
           error.length() > MAX_ERROR_LENGTH ? error.substring(0, MAX_ERROR_LENGTH) + "..." : error;
     }
 
-    /** Describes what a handler threw. Its methods are application code too, and may fail. */
     public static Failed fromThrowable(Recovery recovery, Throwable throwable) {
-      try {
-        return new Failed(recovery, throwable.toString(), throwable);
-      } catch (Throwable _) {
-        return new Failed(recovery, throwable.getClass().getName(), throwable);
-      }
+      return new Failed(recovery, describeThrowable(throwable), throwable);
     }
 
     /** Returns a line break and as much of the cause's stack trace as can be printed, if any. */
@@ -52,11 +56,9 @@ public sealed interface RunResult {
   enum Recovery {
     /** Follow the handler's failure policy. */
     RETRY,
-    /** Follow the failure policy, but pause the key whatever its final action is. */
-    RETRY_THEN_PAUSE,
     /** The pinned version cannot read the state, so the current one runs the input. */
     CHANGE_VERSION,
-    /** The input can never succeed. */
+    /** The input can never succeed. The key pauses if that would hide a call's effect. */
     DEAD_LETTER,
     /** Only a person can tell what is right. */
     PAUSE

@@ -1,5 +1,6 @@
 package dev.dockslip.engine.invocation;
 
+import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.MalformedDataException;
@@ -31,13 +32,9 @@ public sealed interface Trigger {
               reader.readBytes(),
               TraceContext.readNullable(reader));
       case Timer.TAG -> Timer.readFields(reader);
+      case AsyncResult.FORMAT_3_TAG -> AsyncResult.readFields(reader, "", /* isLate= */ false);
       case AsyncResult.TAG ->
-          new AsyncResult(
-              reader.readString(),
-              reader.readString(),
-              reader.readVarintAsSignedInt(),
-              reader.readBytes(),
-              TraceContext.readNullable(reader));
+          AsyncResult.readFields(reader, reader.readString(), reader.readBoolean());
       default -> throw new MalformedDataException("unknown trigger tag " + tag);
     };
   }
@@ -83,15 +80,39 @@ public sealed interface Trigger {
     }
   }
 
-  /** The result of an asynchronous call. */
+  /**
+   * The result of an asynchronous call.
+   *
+   * @param service empty if it was stored before format 4
+   * @param isLate whether the call was synchronous until its {@code maxWait} passed
+   */
   record AsyncResult(
+      String service,
+      boolean isLate,
       String name,
       String callId,
       int refusalStatus,
       byte[] payload,
       @Nullable TraceContext traceContext)
       implements Trigger {
-    private static final int TAG = 2;
+    private static final int FORMAT_3_TAG = 2;
+    private static final int TAG = 8;
+
+    static AsyncResult readFields(ByteReader reader, String service, boolean isLate) {
+      return new AsyncResult(
+          service,
+          isLate,
+          reader.readString(),
+          reader.readString(),
+          reader.readVarintAsSignedInt(),
+          reader.readBytes(),
+          TraceContext.readNullable(reader));
+    }
+
+    AsyncResult withResult(AttemptResult.Definite result) {
+      return new AsyncResult(
+          service, isLate, name, callId, result.refusalStatus(), result.body(), traceContext);
+    }
 
     @Override
     public String describe() {
@@ -102,6 +123,8 @@ public sealed interface Trigger {
     public void writeTo(ByteWriter writer) {
       writer
           .writeByte(TAG)
+          .writeString(service)
+          .writeBoolean(isLate)
           .writeString(name)
           .writeString(callId)
           .writeVarint(refusalStatus)

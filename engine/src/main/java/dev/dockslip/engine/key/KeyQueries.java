@@ -8,6 +8,7 @@ import dev.dockslip.engine.history.HistoryCache;
 import dev.dockslip.engine.history.JournalScan;
 import dev.dockslip.engine.history.LogScan;
 import dev.dockslip.engine.history.RecentRecordIndex;
+import dev.dockslip.engine.history.StoredRecord;
 import dev.dockslip.engine.history.UnpackedSize;
 import dev.dockslip.engine.invocation.KeyData;
 import dev.dockslip.engine.invocation.Trigger;
@@ -70,7 +71,10 @@ public final class KeyQueries {
         getOpenInvocationId(row),
         calls.listBlockingCallIds(row, openCalls),
         openCalls,
-        describeError(row, openCalls));
+        describeError(row, openCalls),
+        valueName.isEmpty() && row.hasOpenInvocation
+            ? StoredRecord.describeOpenInvocation(keys.getOpenInvocation(row))
+            : null);
   }
 
   public Response.MapEntries readMapEntries(KeyId keyId, Request.ReadMapEntries request) {

@@ -515,6 +515,7 @@ public final class PartitionProcessor {
         header.backlogBytes,
         timers.getLagMillis(),
         calls.queues().getMaxCallAgeMillis(),
+        header.pausedKeyCount,
         admission.describeRefusal(),
         streams.listLags());
   }

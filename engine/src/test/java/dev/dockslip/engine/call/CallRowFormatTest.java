@@ -115,7 +115,8 @@ class CallRowFormatTest {
 
   @Test
   void pinOfAResultIsAppendedToTheRowOfFormat2() {
-    Trigger trigger = new Trigger.AsyncResult("hold", "id", 0, new byte[1], null);
+    Trigger trigger =
+        new Trigger.AsyncResult("payments", false, "hold", "id", 0, new byte[1], null);
     ByteWriter writer = new ByteWriter().writeVarint(0).writeVarint(0).writeVarint(0);
     trigger.writeTo(writer);
     byte[] oldRow = writer.writeVarint(0).writeVarint(0).writeBoolean(false).toByteArray();

@@ -81,7 +81,7 @@ final class JournalFormats {
 
   private JournalFormats() {}
 
-  private static void writeRecord(JournalRecord record, ByteWriter writer) {
+  static void writeRecord(JournalRecord record, ByteWriter writer) {
     writeTrigger(
         record.trigger(),
         writer.writeVarint(record.invocationId()).writeVarint(record.timeMillis()));
@@ -100,7 +100,7 @@ final class JournalFormats {
         .writeNullableBytes(record.reply());
   }
 
-  private static JournalRecord readRecord(ByteReader reader) {
+  static JournalRecord readRecord(ByteReader reader) {
     return new JournalRecord(
         reader.readVarint(),
         reader.readVarint(),

@@ -275,12 +275,19 @@ public sealed interface Request extends Message {
     PAUSE,
     /** Resumes a paused key, or ends its backoff, and runs its open invocation again. */
     RETRY,
-    /** Sends the open invocation to the dead letters and resumes the key. */
+    /**
+     * Sends the open invocation to the dead letters and resumes the key. It is refused if a call of
+     * the invocation may have taken effect.
+     */
     SKIP,
     /** Appends a dead letter to the key's inputs, with its original call ids and results. */
     REDRIVE,
     /** Deletes a dead letter. */
-    DISCARD
+    DISCARD,
+    /** Like {@link #SKIP}, whatever effect the invocation's calls have had. */
+    SKIP_AND_ABANDON_CALLS,
+    /** Like {@link #RETRY}, also if a history that a recovery lost may have used its call ids. */
+    FORCE_RETRY
   }
 
   /**

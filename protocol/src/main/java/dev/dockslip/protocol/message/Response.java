@@ -2,6 +2,7 @@ package dev.dockslip.protocol.message;
 
 import dev.dockslip.protocol.Placement;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a node sends to a client: answers to a {@link Request}, and notifications. */
 public sealed interface Response extends Message {
@@ -105,6 +106,8 @@ public sealed interface Response extends Message {
    *     requests
    * @param error why the key is paused, or its last run or the last attempt of its awaited call
    *     failed, or empty
+   * @param openInvocation the input of that invocation, and its calls without the one that it waits
+   *     for. It has no changes or error. Null if none is open, or only one value was read
    */
   record KeyState(
       List<NamedValue> values,
@@ -114,7 +117,8 @@ public sealed interface Response extends Message {
       long openInvocationId,
       List<String> openCallIds,
       List<OpenCall> openCalls,
-      String error)
+      String error,
+      @Nullable JournalRecord openInvocation)
       implements Response {}
 
   /**
@@ -218,6 +222,7 @@ public sealed interface Response extends Message {
       long backlogBytes,
       long timerLagMillis,
       long callAgeMillis,
+      long pausedKeyCount,
       String inputRefusal,
       List<SubscriptionLag> subscriptions)
       implements Response {}

@@ -142,10 +142,12 @@ final class ResponseFormats {
                       .writeVarint(response.backlogBytes())
                       .writeVarint(response.timerLagMillis())
                       .writeVarint(response.callAgeMillis())
+                      .writeVarint(response.pausedKeyCount())
                       .writeString(response.inputRefusal())
                       .writeList(response.subscriptions(), ResponseFormats::writeLag),
               reader ->
                   new Response.PartitionStatus(
+                      reader.readVarint(),
                       reader.readVarint(),
                       reader.readVarint(),
                       reader.readVarint(),
@@ -267,7 +269,11 @@ final class ResponseFormats {
         .writeVarint(state.openInvocationId())
         .writeList(state.openCallIds(), ResponseFormats::writeString)
         .writeList(state.openCalls(), OperatorFormats::writeOpenCall)
-        .writeString(state.error());
+        .writeString(state.error())
+        .writeBoolean(state.openInvocation() != null);
+    if (state.openInvocation() != null) {
+      JournalFormats.writeRecord(state.openInvocation(), writer);
+    }
   }
 
   private static Response.KeyState readKeyState(ByteReader reader) {
@@ -279,7 +285,8 @@ final class ResponseFormats {
         reader.readVarint(),
         reader.readList(ByteReader::readString),
         reader.readList(OperatorFormats::readOpenCall),
-        reader.readString());
+        reader.readString(),
+        reader.readBoolean() ? JournalFormats.readRecord(reader) : null);
   }
 
   private static void writeNamedValue(Response.NamedValue value, ByteWriter writer) {

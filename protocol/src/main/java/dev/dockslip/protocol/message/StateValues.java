@@ -20,7 +20,8 @@ public final class StateValues {
         state.openInvocationId(),
         state.openCallIds(),
         state.openCalls(),
-        state.error());
+        state.error(),
+        state.openInvocation());
   }
 
   public static Response.JournalPage convertValues(

@@ -29,7 +29,8 @@ final class KeyRoutes {
       long openInvocationId,
       List<String> openCallIds,
       List<OpenCallJson> openCalls,
-      String error) {}
+      String error,
+      @Nullable JsonNode openInvocation) {}
 
   private record Timer(String name, Instant dueTime) {}
 
@@ -113,7 +114,8 @@ final class KeyRoutes {
         state.openInvocationId(),
         state.openCallIds(),
         OpenCallJson.convertCalls(state.openCalls()),
-        state.error());
+        state.error(),
+        state.openInvocation() == null ? null : JournalJson.convertRecord(state.openInvocation()));
   }
 
   private static List<Timer> convertTimers(Response.KeyState state) {

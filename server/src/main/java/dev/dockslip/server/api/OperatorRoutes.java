@@ -55,13 +55,15 @@ final class OperatorRoutes {
             .acceptQuery("limit", "min_age_ms")
             .handleRequest(this::listOpenCalls),
         createKeyRoute("pause", Admin::pauseKey),
-        createKeyRoute("retry", Admin::retryKey),
+        startCommandRoute("retry").acceptQuery("force").handleRequest(this::retryKey),
         startCommandRoute("inbox/purge").handleRequest(this::purgeInbox),
         Route.post("/v1/key-types/{type}/purge", Role.ADMIN).handleRequest(this::purgeKeyType),
         Route.post("/v1/dead-letters/discard", Role.ADMIN)
             .acceptQuery("type", "error_contains")
             .handleRequest(this::discardDeadLetters),
-        createInvocationRoute("invocations/{invocation_id}/skip", Admin::skipInvocation),
+        startCommandRoute("invocations/{invocation_id}/skip")
+            .acceptQuery("abandon_calls")
+            .handleRequest(this::skipInvocation),
         createInvocationRoute("dead-letters/{invocation_id}/redrive", Admin::redriveDeadLetter),
         createInvocationRoute("dead-letters/{invocation_id}/discard", Admin::discardDeadLetter),
         startCommandRoute("calls/{call_id}/stop").handleRequest(this::stopCall),
@@ -116,12 +118,26 @@ final class OperatorRoutes {
 
   private Route createInvocationRoute(String action, InvocationCommand command) {
     return startCommandRoute(action)
-        .handleRequest(
-            request -> {
-              long invocationId = request.getNumber("invocation_id", 1, Long.MAX_VALUE);
-              return runCommand(
-                  request, (admin, keyType, key) -> command.run(admin, keyType, key, invocationId));
-            });
+        .handleRequest(request -> runInvocationCommand(request, command));
+  }
+
+  private CompletableFuture<ApiResponse> runInvocationCommand(
+      ApiRequest request, InvocationCommand command) {
+    long invocationId = request.getNumber("invocation_id", 1, Long.MAX_VALUE);
+    return runCommand(
+        request, (admin, keyType, key) -> command.run(admin, keyType, key, invocationId));
+  }
+
+  private CompletableFuture<ApiResponse> retryKey(ApiRequest request) {
+    return runCommand(request, request.getFlag("force") ? Admin::forceRetryKey : Admin::retryKey);
+  }
+
+  private CompletableFuture<ApiResponse> skipInvocation(ApiRequest request) {
+    return runInvocationCommand(
+        request,
+        request.getFlag("abandon_calls")
+            ? Admin::skipInvocationAndAbandonCalls
+            : Admin::skipInvocation);
   }
 
   private CompletableFuture<ApiResponse> purgeInbox(ApiRequest request) {

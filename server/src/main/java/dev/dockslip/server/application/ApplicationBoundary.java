@@ -100,7 +100,8 @@ public final class ApplicationBoundary {
     return new ServiceBinding(
         service.name(),
         wrapEndpoint(service.endpoint(), service.policy().timeout()),
-        service.policy());
+        service.policy(),
+        wrapCodec(service.responseCodec()));
   }
 
   private ServiceEndpoint wrapEndpoint(ServiceEndpoint endpoint, Duration timeout) {

@@ -109,6 +109,9 @@ final class ClusterUpCommand implements Runnable {
     Integer mockPort = usesMocks(existing) ? FreightMocks.getPort(basePort, nodeCount) : null;
     if (mockPort != null) {
       builder.applicationProperty(FreightMocks.URL_PROPERTY, FreightMocks.getUrl(mockPort));
+      builder.applicationProperty(FreightMocks.DEDUPLICATION_PROPERTY, "true");
+    } else if (existing.filter(ClusterUpCommand::hasMockTexts).isPresent()) {
+      builder.applicationProperty(FreightMocks.DEDUPLICATION_PROPERTY, "false");
     }
     properties.forEach(builder::applicationProperty);
     settings.forEach(builder::setting);
@@ -145,6 +148,12 @@ final class ClusterUpCommand implements Runnable {
     return FreightMocks.getExampleJar().equals(jar)
         && !properties.containsKey(FreightMocks.URL_PROPERTY)
         && existing.filter(ClusterUpCommand::hasOwnServices).isEmpty();
+  }
+
+  /** What holds for the mock does not hold for the service that replaces it. */
+  private static boolean hasMockTexts(ServerConfiguration configuration) {
+    return configuration.application().properties().containsKey(FreightMocks.DEDUPLICATION_PROPERTY)
+        && !hasOwnServices(configuration);
   }
 
   private static boolean hasOwnServices(ServerConfiguration configuration) {

@@ -17,6 +17,7 @@ import java.util.concurrent.locks.LockSupport;
 /** The freight example's mock services, which {@code cluster up} starts with that example. */
 final class FreightMocks {
   static final String URL_PROPERTY = "services.url";
+  static final String DEDUPLICATION_PROPERTY = "texts.deduplicate";
 
   private static final String MAIN_CLASS = "dev.dockslip.examples.freight.mock.MockServices";
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);

@@ -34,7 +34,15 @@ import picocli.CommandLine.Parameters;
       KeyCommands.ResolveCall.class
     })
 final class KeyCommands {
+  private static final String FORCE_DESCRIPTION =
+      "Send asynchronous calls under ids that a history lost in a recovery may have used.";
+
   private KeyCommands() {}
+
+  private static CompletableFuture<Void> retryKey(
+      Admin admin, String keyType, String key, boolean isForced) {
+    return isForced ? admin.forceRetryKey(keyType, key) : admin.retryKey(keyType, key);
+  }
 
   @Command(name = "list-paused", description = "List the paused keys and their errors.")
   static final class ListPaused extends FailureListCommand {
@@ -64,14 +72,20 @@ final class KeyCommands {
 
   @Command(name = "retry", description = "Resume a key, and run its failed invocation again.")
   static final class Retry extends SingleKeyCommand {
+    @Option(names = "--force", description = FORCE_DESCRIPTION)
+    boolean isForced;
+
     @Override
     void execute(DockslipClient client) {
-      awaitCommand(client.getAdmin().retryKey(keyType, key), "Resumed " + describeKey());
+      awaitCommand(retryKey(client.getAdmin(), keyType, key, isForced), "Resumed " + describeKey());
     }
   }
 
   @Command(name = "retry-all", description = "Resume the keys that a failure has paused.")
   static final class RetryAll extends BulkRepairCommand {
+    @Option(names = "--force", description = FORCE_DESCRIPTION)
+    boolean isForced;
+
     @Override
     List<Response.FailedInvocation> listFailures(Admin admin, int maxCount) {
       return admin.listFailedKeys(maxCount).join();
@@ -79,7 +93,7 @@ final class KeyCommands {
 
     @Override
     CompletableFuture<Void> repairFailure(Admin admin, Response.FailedInvocation failure) {
-      return admin.retryKey(failure.keyType(), failure.key());
+      return retryKey(admin, failure.keyType(), failure.key(), isForced);
     }
   }
 
@@ -87,10 +101,18 @@ final class KeyCommands {
       name = "skip",
       description = "Send a key's failed invocation to the dead letters, and resume the key.")
   static final class Skip extends InvocationCommand {
+    @Option(
+        names = "--abandon-calls",
+        description =
+            "Skip it although its calls may have taken effect. The key's state will not show them, so a later input may repeat them.")
+    boolean abandonsCalls;
+
     @Override
     void execute(DockslipClient client) {
       awaitCommand(
-          client.getAdmin().skipInvocation(keyType, key, invocationId),
+          abandonsCalls
+              ? client.getAdmin().skipInvocationAndAbandonCalls(keyType, key, invocationId)
+              : client.getAdmin().skipInvocation(keyType, key, invocationId),
           "Skipped " + describeInvocation());
     }
   }
@@ -146,7 +168,7 @@ final class KeyCommands {
   @Command(
       name = "resolve-call",
       description =
-          "Record the outcome of a call that is stopped or past its deadline, and resume the key.")
+          "Record the outcome of a call that is stopped, past its deadline or unknown, and resume the key.")
   static final class ResolveCall extends CallCommand {
 
     @Option(

@@ -1,7 +1,10 @@
 package dev.dockslip.server.cli;
 
 import dev.dockslip.client.DockslipClient;
+import dev.dockslip.protocol.message.JournalRecord;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.server.journal.JournalJson;
+import dev.dockslip.server.journal.JournalText;
 import dev.dockslip.server.journal.OpenCallJson;
 import dev.dockslip.server.journal.PayloadJson;
 import java.time.Instant;
@@ -9,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import tools.jackson.databind.JsonNode;
 
@@ -25,7 +29,8 @@ final class KeyStateCommand extends SingleKeyCommand {
       long openInvocationId,
       List<String> openCallIds,
       List<OpenCallJson> openCalls,
-      String error) {}
+      String error,
+      @Nullable JsonNode openInvocation) {}
 
   @Override
   void execute(DockslipClient client) {
@@ -45,8 +50,10 @@ final class KeyStateCommand extends SingleKeyCommand {
             .formatted(describeKey(), state.paused() ? "paused" : "active", state.inboxSize()));
     values.forEach((name, value) -> lines.add("value " + name + ": " + value));
     timers.forEach((name, dueTime) -> lines.add("timer " + name + ": " + dueTime));
-    if (state.openInvocationId() != 0) {
+    JournalRecord invocation = state.openInvocation();
+    if (invocation != null) {
       lines.add("open invocation: " + state.openInvocationId());
+      JournalText.formatRecord(invocation).forEach(line -> lines.add("  " + line));
     }
     lines.addAll(OpenCallListCommand.formatCalls(openCalls));
     if (!state.error().isEmpty()) {
@@ -61,7 +68,8 @@ final class KeyStateCommand extends SingleKeyCommand {
             state.openInvocationId(),
             state.openCallIds(),
             openCalls,
-            state.error()),
+            state.error(),
+            invocation == null ? null : JournalJson.convertRecord(invocation)),
         lines);
   }
 }

@@ -81,6 +81,12 @@ final class StatusCommand extends AdminCommand {
         lines.add("Input is refused: " + partition.status().inputRefusal());
       }
     }
+    lines.add(
+        "Paused keys: %s%d%s"
+            .formatted(
+                result.serving() ? "" : "at least ",
+                result.pausedKeyCount(),
+                result.pausedKeyCount() == 0 ? "" : "; see 'key list-paused'"));
     lines.add("Oldest overdue timer: %d ms".formatted(result.oldestOverdueTimerMillis()));
     result
         .hotKeys()

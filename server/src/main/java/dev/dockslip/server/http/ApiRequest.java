@@ -26,6 +26,16 @@ public record ApiRequest(Map<String, String> parameters, HttpHeaders headers, St
     return parameters.getOrDefault(name, defaultValue);
   }
 
+  /** Returns the boolean parameter {@code name}, which is false if it is absent. */
+  public boolean getFlag(String name) {
+    String text = getParameter(name, "false");
+    if (!text.equals("true") && !text.equals("false")) {
+      throw new IllegalArgumentException(
+          "parameter '%s' is '%s'; expected true or false".formatted(name, text));
+    }
+    return text.equals("true");
+  }
+
   /** Returns the request's trace context, or null if it has no valid one. */
   public @Nullable TraceContext findTraceContext() {
     List<String> parents = headers.getAll(TraceContext.TRACEPARENT_HEADER);

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * The state of every node and partition, including those that do not answer.
  *
  * @param underReplicatedPartitions can include {@link Placement#CONTROL_GROUP_ID}
+ * @param pausedKeyCount of the partitions that serve
  */
 public record ClusterReport(
     UUID clusterId,
@@ -33,6 +34,7 @@ public record ClusterReport(
     List<Integer> movingPartitions,
     List<Integer> partitionsWithCallsSuspended,
     List<Response.HotKey> hotKeys,
+    long pausedKeyCount,
     long oldestOverdueTimerMillis) {
   /** How long a report waits for a partition that had no leader when the nodes answered. */
   private static final int ELECTION_TIMEOUT_SECONDS = 5;
@@ -88,6 +90,10 @@ public record ClusterReport(
         listIds(cluster, group -> group.assignment().isMoving()),
         listIds(cluster, group -> group.status() != null && group.status().callsSuspended()),
         cluster.hotKeys(),
+        partitions.stream()
+            .mapToLong(
+                partition -> partition.status() == null ? 0 : partition.status().pausedKeyCount())
+            .sum(),
         partitions.stream()
             .mapToLong(
                 partition -> partition.status() == null ? 0 : partition.status().timerLagMillis())

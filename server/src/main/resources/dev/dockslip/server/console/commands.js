@@ -19,6 +19,10 @@ export function createPausedKeyButtons(failure, outcomeText) {
     invocation_id > 0 &&
       createCommandButton("Skip", failure, `invocations/${invocation_id}/skip`, outcomeText,
         `Send invocation ${invocation_id} of ${key} to the dead letters?`),
+    failure.hasCalls &&
+      createCommandButton("Skip and abandon calls", failure, `invocations/${invocation_id}/skip?abandon_calls=true`, outcomeText,
+        `The state of ${key} will not show the calls of invocation ${invocation_id}, so a later input may repeat them. Abandon them?`),
+    failure.unknownCall && createResolveButton({ ...failure, ...failure.unknownCall }, outcomeText),
   );
 }
 
@@ -39,9 +43,13 @@ export function createCallButtons(call, outcomeText) {
     call.state === "sending" &&
       createCommandButton("Stop", call, `${action}/stop`, outcomeText,
         `Stop call ${call.call_id} for good? ${call.key} then pauses until the call is resolved.`),
-    call.state === "unresolved" &&
-      createButton("Resolve", call, `${action}/resolve`, () => showResolveDialog(call, `${action}/resolve`, outcomeText)),
+    call.state === "unresolved" && createResolveButton(call, outcomeText),
   );
+}
+
+function createResolveButton(call, outcomeText) {
+  const action = `calls/${call.call_id}/resolve`;
+  return createButton("Resolve", call, action, () => showResolveDialog(call, action, outcomeText));
 }
 
 function showResolveDialog(call, action, outcomeText) {
@@ -55,7 +63,7 @@ function showResolveDialog(call, action, outcomeText) {
     "form",
     { method: "dialog", onsubmit },
     createElement("h2", {}, `Resolve call ${call.name} of ${call.key}`),
-    `Look up ${call.call_id} at the service ${call.service}, and enter its outcome.`,
+    `Look up ${call.call_id} at the service${call.service ? ` ${call.service}` : ""}, and enter its outcome.`,
     createElement("label", {}, "Response body", response),
     createElement("label", {}, "Refusal status, unless the call succeeded", refusalStatus),
     createBox(

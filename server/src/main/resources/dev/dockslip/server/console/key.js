@@ -21,8 +21,12 @@ export function createKeyPage(signal, parameters) {
   const errorText = startPolling(signal, [summary, calls, values, timers], async () => {
     const state = await fetchJson(path);
     setContent(summary, createSummary(keyType, key, state, outcomeText));
-    setContent(calls, createBox("", state.open_calls.length > 0 &&
-      createPanel("open-calls", "Open calls", createCallTable(state.open_calls, "", outcomeText))));
+    setContent(calls, createBox(
+      "",
+      state.open_invocation && createPanel("open-invocation", "Open invocation",
+        createElement("ol", { className: "timeline" }, createRecordItem(state.open_invocation))),
+      state.open_calls.length > 0 && createPanel("open-calls", "Open calls", createCallTable(state.open_calls, "", outcomeText)),
+    ));
     setContent(values, createValueList(Object.entries(state.values)));
     setContent(timers, createTable(state.timers, "No timers.", [
       ["Name", (timer) => createCode(timer.name)],
@@ -44,7 +48,15 @@ export function createKeyPage(signal, parameters) {
 }
 
 function createSummary(keyType, key, state, outcomeText) {
-  const failure = { key_type: keyType, key, invocation_id: state.open_invocation_id };
+  const invocation = state.open_invocation;
+  const lastCall = invocation && [invocation.input, ...invocation.calls].findLast((call) => call.call_id);
+  const failure = {
+    key_type: keyType,
+    key,
+    invocation_id: state.open_invocation_id,
+    hasCalls: Boolean(lastCall),
+    unknownCall: lastCall?.outcome_unknown && lastCall,
+  };
   return createBox(
     "",
     createBox(

@@ -7,7 +7,6 @@ import dev.dockslip.engine.replay.KeyReplay;
 import dev.dockslip.engine.replay.ReplayResult;
 import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.message.Response;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import java.time.Duration;
 import java.util.List;
@@ -32,6 +31,7 @@ class AsyncCallIdTest extends RecoveryScenario {
             String callId = context.callAsync("text", TEXTS, "count " + count);
             context.call("pay", PAYMENTS, passesCallId ? callId : "payment");
             if (count < minSuccessfulCount) {
+              context.abandonCall("pay");
               throw new TerminalException("handler failure");
             }
           }
@@ -79,15 +79,17 @@ class AsyncCallIdTest extends RecoveryScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CORE-F3", message = "distinct call ids")
   void idThatARequestContainsIsNotReusedAfterARestore() {
-    redriveBeforeAndAfterRestore();
+    createDeadLetter();
 
-    assertThat(services.getCallIds()).as("distinct call ids").hasSize(3);
+    pauseAtRedriveAfterRestore(/* changesState= */ true);
+
+    assertThat(services.getRequests()).hasSize(2).endsWith("count 2");
+    assertThat(services.getAttempts()).hasSize(2);
+    assertThat(readCount("key")).as("processed events").isZero();
   }
 
   @Test
-  @ExpectedFailure(bugs = "UPGRADE-F18", message = "distinct call ids")
   void idOfADeadLetterOfFormat2IsNotReusedAfterARestore() {
     passesCallId = false;
     startCluster(() -> restartWithFormat(FormatVersions.MIN, cluster.getNodes()));
@@ -97,10 +99,9 @@ class AsyncCallIdTest extends RecoveryScenario {
     runFor(Duration.ofSeconds(30));
     assertThat(cluster.findNewestPlacement().formatVersion()).isEqualTo(FormatVersions.MAX);
 
-    runRedrivesAroundRestore(/* changesState= */ true);
+    pauseAtRedriveAfterRestore(/* changesState= */ true);
 
-    assertThat(services.getRequests()).hasSize(3).endsWith("count 2", "count 1");
-    assertThat(services.getCallIds()).as("distinct call ids").hasSize(3);
+    assertThat(services.getRequests()).containsExactly("payment", "count 2");
   }
 
   @ParameterizedTest
@@ -120,6 +121,8 @@ class AsyncCallIdTest extends RecoveryScenario {
             context.call("pay", PAYMENTS, textId);
             context.call("link", PAYMENTS, reformatsCallId ? noteId.replace("-", "") : noteId);
             if (count == 1) {
+              context.abandonCall("link");
+              context.abandonCall("pay");
               throw new TerminalException("handler failure");
             }
           }
@@ -156,8 +159,14 @@ class AsyncCallIdTest extends RecoveryScenario {
     assertThat(services.getRequests()).hasSize(3).endsWith("count 2", "count 1");
   }
 
-  /** {@code changesState} applies only to the redrive that the restore loses. */
   private void runRedrivesAroundRestore(boolean changesState) {
+    pauseAtRedriveAfterRestore(changesState);
+    awaitResult(client.getAdmin().forceRetryKey(ITEMS.name(), "key"));
+    runFor(Duration.ofSeconds(2));
+  }
+
+  /** {@code changesState} applies only to the redrive that the restore loses. */
+  private void pauseAtRedriveAfterRestore(boolean changesState) {
     List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
     minSuccessfulCount = 0;
     if (changesState) {
@@ -168,6 +177,8 @@ class AsyncCallIdTest extends RecoveryScenario {
     restoreNodes(copies, 1, 2, 3);
     awaitResult(client.getAdmin().enableCalls());
     redriveDeadLetter();
+    awaitResult(client.getAdmin().retryKey(ITEMS.name(), "key"));
+    assertThat(waitUntilPaused("key").error()).contains("precedes a recovery", "--force");
   }
 
   private void createDeadLetter() {

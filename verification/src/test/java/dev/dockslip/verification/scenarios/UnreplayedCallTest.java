@@ -141,7 +141,9 @@ class UnreplayedCallTest extends SimulatedScenario {
     var _ = submitEvent("key", "hold");
     pollUntil("a run has failed", () -> !readKey("key").error().isEmpty());
     awaitResult(
-        client.getAdmin().skipInvocation(ITEMS.name(), "key", readKey("key").openInvocationId()));
+        client
+            .getAdmin()
+            .skipInvocationAndAbandonCalls(ITEMS.name(), "key", readKey("key").openInvocationId()));
 
     deployToAll(
         createVersion("v2", UnreplayedCallTest::placeHold).withOtherVersion(failingVersion));
@@ -201,6 +203,7 @@ class UnreplayedCallTest extends SimulatedScenario {
     eventHandler =
         (context, event) -> {
           placeHold(context, event);
+          context.abandonCall("hold");
           throwTerminalException();
         };
     startCall();

@@ -4,22 +4,26 @@ import dev.dockslip.api.Application;
 import dev.dockslip.api.ApplicationProvider;
 import dev.dockslip.api.KeyType;
 import dev.dockslip.api.Output;
-import dev.dockslip.api.Service;
+import dev.dockslip.api.ResponseClassifier;
+import dev.dockslip.api.ServiceEndpoint;
+import dev.dockslip.api.ServicePolicy;
 import java.net.URI;
 import java.time.Duration;
 import java.time.format.DateTimeParseException;
-import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 
 /**
  * Tracks shipments and the hubs that they pass through.
  *
  * <p>Properties: {@value #SERVICES_URL} (required) is the base URL of the outside services, and
- * {@value #CHECK_IN_INTERVAL} is an ISO-8601 duration, two hours by default.
+ * {@value #CHECK_IN_INTERVAL} is an ISO-8601 duration, two hours by default. {@value
+ * #TEXTS_DEDUPLICATE} is {@code true} only if the text service honors idempotency keys.
  */
 public final class FreightApplication implements ApplicationProvider {
   public static final String SERVICES_URL = "services.url";
   public static final String CHECK_IN_INTERVAL = "check-in.interval";
+  public static final String TEXTS_DEDUPLICATE = "texts.deduplicate";
 
   public static final KeyType<ShipmentEvent> SHIPMENTS =
       KeyType.of("shipment", ShipmentEvent.class);
@@ -51,10 +55,34 @@ public final class FreightApplication implements ApplicationProvider {
             .addOutput(HUB_UPDATES)
             .addOutput(POSITIONS);
     String prefix = servicesUrl.endsWith("/") ? servicesUrl : servicesUrl + "/";
-    for (Service<?, ?> service : List.of(Services.TEXTS, Services.PAYMENTS, Services.DOCKS)) {
-      builder.addService(service, URI.create(prefix + service.name()));
-    }
-    return builder.build();
+    return builder
+        .addService(Services.TEXTS, URI.create(prefix + "texts"), selectTextPolicy(properties))
+        .addService(
+            Services.PAYMENTS, createPaymentEndpoint(prefix + "payments"), ServicePolicy.DEFAULT)
+        .addService(Services.DOCKS, URI.create(prefix + "docks"), ServicePolicy.DEFAULT)
+        .build();
+  }
+
+  /** Many text providers have no idempotency keys, so a retry could text a driver twice. */
+  private static ServicePolicy selectTextPolicy(Map<String, String> properties) {
+    String text = properties.getOrDefault(TEXTS_DEDUPLICATE, "false");
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "true" -> ServicePolicy.DEFAULT;
+      case "false" -> ServicePolicy.DEFAULT.withAtMostOnceDelivery();
+      default ->
+          throw new IllegalArgumentException(
+              "property %s is '%s'; expected true or false".formatted(TEXTS_DEDUPLICATE, text));
+    };
+  }
+
+  /** The service stores a decline under the idempotency key, so no other attempt has succeeded. */
+  private static ServiceEndpoint createPaymentEndpoint(String url) {
+    return new ServiceEndpoint.Http(URI.create(url), Map::of)
+        .withClassifier(
+            response ->
+                response.status() == 402
+                    ? ResponseClassifier.Verdict.CALL_REFUSED
+                    : ResponseClassifier.classifyByStatus(response));
   }
 
   private static Duration parseCheckInInterval(Map<String, String> properties) {

@@ -2,7 +2,7 @@ package dev.dockslip.examples.freight;
 
 import dev.dockslip.api.Service;
 
-/** The outside services, each of which deduplicates by {@code Idempotency-Key}. */
+/** The outside services. Payments and docks must deduplicate by {@code Idempotency-Key}. */
 public final class Services {
   public static final Service<TextRequest, Confirmation> TEXTS =
       Service.of("texts", TextRequest.class, Confirmation.class);

@@ -4,6 +4,7 @@ import static dev.dockslip.examples.freight.FreightApplication.HUBS;
 import static dev.dockslip.examples.freight.FreightApplication.POSITIONS;
 import static dev.dockslip.examples.freight.FreightApplication.SHIPMENT_UPDATES;
 
+import dev.dockslip.api.CallOutcomeUnknownException;
 import dev.dockslip.api.CallRefusedException;
 import dev.dockslip.api.CallResult;
 import dev.dockslip.api.CallTimeoutException;
@@ -100,13 +101,15 @@ final class ShipmentHandler implements KeyedHandler<ShipmentEvent> {
       saveShipment(context, shipment, Cause.DRIVER_TEXTED, shipment.lastTextId);
     } catch (CallRefusedException refusal) {
       saveShipment(context, shipment, Cause.DRIVER_UNREACHABLE, null);
+    } catch (CallOutcomeUnknownException unknown) {
+      saveShipment(context, shipment, Cause.TEXT_UNCONFIRMED, null);
     }
   }
 
   /**
    * Awards the shipment to the first carrier whose payment can be held, and tells every carrier
    * which contract stands. If the payment service refuses, the tender becomes a dead letter and the
-   * shipment stays open.
+   * shipment stays open. If a hold's outcome is unknown, the key pauses for an operator.
    */
   private static void acceptTender(Context context, Shipment shipment, TenderAccepted tender) {
     if (shipment.contract == null && !isDelivered(shipment)) {

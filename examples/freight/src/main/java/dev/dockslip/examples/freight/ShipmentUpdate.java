@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A change of a shipment, for downstream systems.
  *
- * @param sourceId the id of the event, text or booking; null for a missed check-in, or a refused
- *     text or booking
+ * @param sourceId the id of the event, text or booking; null for a missed check-in, or a refused or
+ *     unconfirmed text or booking
  */
 @SnakeCaseJson
 public record ShipmentUpdate(
@@ -21,6 +21,8 @@ public record ShipmentUpdate(
     HOLD_PLACED,
     HOLD_REFUSED,
     DOCK_BOOKED,
-    DOCK_REFUSED
+    DOCK_REFUSED,
+    /** The text may not have been sent. Sending it again could text the driver twice. */
+    TEXT_UNCONFIRMED
   }
 }

@@ -56,6 +56,19 @@ class FreightRulesTest {
   }
 
   @Test
+  void textWithAnUnknownOutcomeIsNotSentAgain() {
+    runtime.fakeService(Services.TEXTS, FreightRulesTest::failAttempt);
+    submit(createPing(1, 0));
+
+    runtime.advanceTime(Duration.ofHours(3));
+
+    assertThat(runtime.getCalls(Services.TEXTS).getFirst().attemptCount()).isOne();
+    assertThat(runtime.getEmits(SHIPMENT_UPDATES).getLast().cause())
+        .isEqualTo(Cause.TEXT_UNCONFIRMED);
+    submit(createPing(2, 1));
+  }
+
+  @Test
   void deliveryIsFinalAndExpiresAfterThirtyDays() {
     submit(createPing(1, 10));
     submit(createMessage(CarrierMessage.DELIVERED));

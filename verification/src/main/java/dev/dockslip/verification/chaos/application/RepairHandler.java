@@ -65,6 +65,9 @@ public final class RepairHandler implements KeyedHandler<RepairEvent> {
     }
     emitReceipt(context, Trigger.EVENT, event.inputId(), contents, results);
     if (event.failure() != Failure.NONE && System.currentTimeMillis() < event.failureEndMs()) {
+      if (event.effects().contains(Effect.CALL)) {
+        context.abandonCall(CALL_NAME);
+      }
       String message = "input " + event.inputId() + FAILURE_TEXT + event.failure();
       throw event.failure() == Failure.TERMINAL
           ? new TerminalException(message)

@@ -22,4 +22,9 @@ public record Command(String id, long nonce) {
   public boolean isExternal() {
     return id.indexOf('/') < 0;
   }
+
+  /** Returns whether the handler abandons each call of this command, once it has its result. */
+  public boolean abandonsCalls() {
+    return Integer.bitCount(id.hashCode()) % 2 == 0;
+  }
 }

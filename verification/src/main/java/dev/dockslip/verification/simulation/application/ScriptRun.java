@@ -132,7 +132,7 @@ final class ScriptRun {
     } catch (CallOutcomeUnknownException _) {
       response = ScriptedApplication.UNKNOWN_OUTCOME;
     }
-    return recordResponse(request, response);
+    return recordResponse(step.name(), request, response);
   }
 
   private String callWithMaxWait(Step step, String stepId, String request) {
@@ -151,10 +151,13 @@ final class ScriptRun {
     } catch (CallTimeoutException timeout) {
       response = InvocationReport.TIMEOUT_PREFIX + timeout.getCallId();
     }
-    return recordResponse(request, response);
+    return recordResponse(stepId, request, response);
   }
 
-  private String recordResponse(String request, String response) {
+  private String recordResponse(String callName, String request, String response) {
+    if (command.abandonsCalls()) {
+      context.abandonCall(callName);
+    }
     callResultHash = 31 * callResultHash + response.hashCode();
     return request + InvocationReport.CALL_SEPARATOR + response;
   }

@@ -191,8 +191,11 @@ public final class ScriptedApplication {
           result.callId()
               + InvocationReport.CALL_SEPARATOR
               + (result.isOutcomeUnknown() ? UNKNOWN_OUTCOME : new String(result.body(), UTF_8));
-      runScript(
-          context, InvocationReport.Trigger.CALL_RESULT, detail, new Command(result.name(), 0));
+      Command command = new Command(result.name(), 0);
+      if (command.abandonsCalls()) {
+        context.abandonCall(result.name());
+      }
+      runScript(context, InvocationReport.Trigger.CALL_RESULT, detail, command);
     }
 
     @Override

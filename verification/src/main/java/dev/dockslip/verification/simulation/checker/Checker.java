@@ -19,6 +19,7 @@ public interface Checker {
           new OneIdPerCall(),
           new CallsHaveCommittedInvocation(),
           new CallResultsStable(),
+          new CallsAbandonedExplicitly(),
           new CallsAtMostOnce(),
           new CallsWithinIdempotencyWindow(),
           new TimersExactlyOnce(),

@@ -138,7 +138,13 @@ final class OperatorActor {
   }
 
   private void skipInvocation(KeyId key, long id) {
-    recordCommand(key, "SKIP", id, getAdmin().skipInvocation(key.keyType(), key.key(), id));
+    if (simulator.drawChance(0.3)) {
+      recordCommand(key, "SKIP", id, getAdmin().skipInvocation(key.keyType(), key.key(), id));
+    } else {
+      var future = getAdmin().skipInvocationAndAbandonCalls(key.keyType(), key.key(), id);
+      recordCommand(key, "SKIP", id, future);
+      recordCommand(key, "ABANDON", id, future);
+    }
   }
 
   private void stopRandomCall(List<Response.OpenCall> calls) {

@@ -43,7 +43,10 @@ final class KeyCommands {
 
   CompletableFuture<Answer> skipInvocation(long invocationId) {
     return sendCommand(
-        Action.SKIP, invocationId, "", () -> admin.skipInvocation(KEY_TYPE, key, invocationId));
+        Action.SKIP,
+        invocationId,
+        "",
+        () -> admin.skipInvocationAndAbandonCalls(KEY_TYPE, key, invocationId));
   }
 
   CompletableFuture<Answer> redriveDeadLetter(long invocationId) {
