@@ -11,19 +11,34 @@ public final class CallRefusedException extends TerminalException {
 
   private final int status;
   private final byte[] body;
+  private final boolean isForWholeCall;
 
-  /** Creates a refusal with an HTTP {@code status}, or a service function's own code. */
+  /**
+   * Creates a refusal with an HTTP {@code status}, or a service function's own code. From a
+   * function, it means {@link ResponseClassifier.Verdict#ATTEMPT_REFUSED}.
+   */
   public CallRefusedException(int status, String body) {
-    this(status, Codec.utf8().encode(body));
+    this(status, Codec.utf8().encode(body), /* isForWholeCall= */ false);
   }
 
-  CallRefusedException(int status, byte[] body) {
+  CallRefusedException(int status, byte[] body, boolean isForWholeCall) {
     super("the service refused the call with status " + status + ": " + describeBody(body));
     if (status < 1) {
       throw new IllegalArgumentException("status " + status + " must be positive");
     }
     this.status = status;
     this.body = body;
+    this.isForWholeCall = isForWholeCall;
+  }
+
+  /** Creates a refusal that means {@link ResponseClassifier.Verdict#CALL_REFUSED}. */
+  public static CallRefusedException forWholeCall(int status, String body) {
+    return new CallRefusedException(status, Codec.utf8().encode(body), /* isForWholeCall= */ true);
+  }
+
+  /** Returns whether no attempt of the call has taken effect. A handler sees no other refusal. */
+  public boolean isForWholeCall() {
+    return isForWholeCall;
   }
 
   public int getStatus() {

@@ -54,7 +54,7 @@ public record CallResult(
       throw new CallOutcomeUnknownException(name, callId, Codec.utf8().decode(body));
     }
     if (refusalStatus != 0) {
-      throw new CallRefusedException(refusalStatus, body);
+      throw new CallRefusedException(refusalStatus, body, /* isForWholeCall= */ true);
     }
   }
 }

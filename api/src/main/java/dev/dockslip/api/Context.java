@@ -62,8 +62,7 @@ public interface Context {
    *
    * <p>The request is replicated before it is sent, and from then on this invocation is the key's
    * next, on whichever node owns the key. Every attempt has the same call id and bytes. Timeouts
-   * and ambiguous answers are retried, and never reach the handler, unless the service is
-   * at-most-once. The result is journaled, and a call is not undone if the handler throws
+   * and ambiguous answers are retried, unless the service is at-most-once. The result is journaled, and a call is not undone if the handler throws
    * afterwards. The key then pauses instead of continuing; see {@link #abandonCall}.
    *
    * <p>No thread waits for the service. This method unwinds the handler with an {@link Error}, and
@@ -73,7 +72,7 @@ public interface Context {
    *
    * @param name identifies the call within the invocation; it may be repeated, as in a loop
    * @throws CallRefusedException if the service definitely refused the request
-   * @throws CallOutcomeUnknownException if an at-most-once request may have taken effect
+   * @throws CallOutcomeUnknownException if the call may have taken effect, and no retry can tell
    */
   <Q, R> R call(String name, Service<Q, R> service, Q request);
 

@@ -11,8 +11,9 @@ public interface ResponseClassifier {
     /** The call took effect, and the handler receives the body. */
     SUCCEEDED,
     /**
-     * The service refused this attempt. The call is retried while an earlier attempt {@linkplain
-     * ServicePolicy#maxProcessingTime may still run}, and is otherwise refused.
+     * The service refused this attempt, and says nothing about others. After an attempt with an
+     * unknown outcome, the call is retried while that {@linkplain ServicePolicy#maxProcessingTime
+     * may still run}, and then ends as unknown. Otherwise it is refused at once.
      */
     ATTEMPT_REFUSED,
     /** No attempt with this call id has taken effect or ever will. The call is refused at once. */
@@ -20,21 +21,61 @@ public interface ResponseClassifier {
     /** This attempt had no effect. The call is retried, also if its service is at-most-once. */
     NOT_PROCESSED,
     /** This attempt may take effect. The call is retried, unless its service is at-most-once. */
-    UNKNOWN
+    UNKNOWN,
+    /** The call may have taken effect, and no retry can tell. It ends as unknown at once. */
+    CALL_UNKNOWN,
+    /**
+     * Like {@link #NOT_PROCESSED} for the service's {@code maxProcessingTime}, and at least a
+     * minute. If the answer is repeated after that, it counts as {@link #ATTEMPT_REFUSED}.
+     */
+    REFUSED_IF_REPEATED,
+    /** Like {@link #REFUSED_IF_REPEATED}, but {@link #UNKNOWN} for an at-most-once service. */
+    CONFLICT,
+    /** Like {@link #UNKNOWN} for the same time, and then {@link #CALL_UNKNOWN}. */
+    UNKNOWN_IF_REPEATED
   }
 
-  /** The default classifier. */
+  /**
+   * The default classifier. It also follows the headers with which Stripe, and services that
+   * imitate it, mark a stored error ({@code Idempotent-Replayed}) and advise for or against a retry
+   * ({@code Stripe-Should-Retry}).
+   */
   static Verdict classifyByStatus(ServiceResponse response) {
-    return switch (response.status()) {
-      case 401, 403, 404, 405, 407, 408, 421, 425, 429 -> Verdict.NOT_PROCESSED;
-      case 206, 409 -> Verdict.UNKNOWN;
+    Verdict verdict = classifyStatusCode(response.status());
+    if (response.status() < 400) {
+      return verdict;
+    }
+    boolean isClientError = response.status() < 500;
+    if (hasHeader(response, "Stripe-Should-Retry", "true")) {
+      return verdict == Verdict.NOT_PROCESSED ? verdict : Verdict.UNKNOWN;
+    }
+    if (hasHeader(response, "Idempotent-Replayed", "true")) {
+      return isClientError ? Verdict.CALL_REFUSED : Verdict.CALL_UNKNOWN;
+    }
+    if (hasHeader(response, "Stripe-Should-Retry", "false") && verdict != Verdict.NOT_PROCESSED) {
+      return isClientError ? Verdict.ATTEMPT_REFUSED : Verdict.CALL_UNKNOWN;
+    }
+    return verdict;
+  }
+
+  private static Verdict classifyStatusCode(int status) {
+    return switch (status) {
+      case 401, 403, 407, 408, 421, 425, 429 -> Verdict.NOT_PROCESSED;
+      case 307, 308, 404, 405 -> Verdict.REFUSED_IF_REPEATED;
+      case 409 -> Verdict.CONFLICT;
+      case 206, 501, 505 -> Verdict.UNKNOWN_IF_REPEATED;
       default ->
-          switch (response.status() / 100) {
+          switch (status / 100) {
             case 2 -> Verdict.SUCCEEDED;
+            case 3 -> Verdict.UNKNOWN_IF_REPEATED;
             case 4 -> Verdict.ATTEMPT_REFUSED;
             default -> Verdict.UNKNOWN;
           };
     };
+  }
+
+  private static boolean hasHeader(ServiceResponse response, String name, String value) {
+    return response.findHeader(name).filter(value::equalsIgnoreCase).isPresent();
   }
 
   /** Classifies a response that is complete and decoded. */
@@ -43,7 +84,7 @@ public interface ResponseClassifier {
   /**
    * Returns whether a close-delimited body is complete. Such a body has no length, chunks or
    * checksum, so HTTP cannot tell its end from a lost connection. If this method returns false, the
-   * verdict is {@link Verdict#UNKNOWN}.
+   * body is not used.
    *
    * <p>The default accepts one JSON object, array or string, and an empty body without a {@code
    * Content-Type} or {@code Content-Encoding}.

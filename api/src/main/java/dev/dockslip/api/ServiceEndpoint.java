@@ -1,5 +1,7 @@
 package dev.dockslip.api;
 
+import java.net.MalformedURLException;
+import java.net.URL;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +15,7 @@ public sealed interface ServiceEndpoint {
    * <p>{@code classifier} decides what each response means. After a timeout or a lost connection,
    * the attempt's outcome is unknown.
    *
+   * @param uri its user information is sent as basic authentication
    * @param headers evaluated for every attempt, and never journaled; use them for credentials, or
    *     for a {@code Content-Type} other than {@code application/json}
    */
@@ -33,14 +36,24 @@ public sealed interface ServiceEndpoint {
     }
 
     public Http {
-      if (uri.getHost() == null
-          || uri.getPort() == 0
-          || uri.getPort() > 65_535
-          || !List.of("http", "https").contains(String.valueOf(uri.getScheme()))) {
+      if (!isValid(uri)) {
         throw new IllegalArgumentException(
             "service uri '"
-                + uri
+                + uri.toString().replaceFirst("//.*@", "//")
                 + "' must be an absolute http or https URI, with a port from 1 to 65535");
+      }
+    }
+
+    /** Unlike {@link URI}, {@link URL} accepts a host name with an underscore. */
+    private static boolean isValid(URI uri) {
+      try {
+        URL url = uri.toURL();
+        return List.of("http", "https").contains(url.getProtocol())
+            && url.getHost().matches("[\\w.-]+|\\[.+]")
+            && url.getPort() != 0
+            && url.getPort() <= 65_535;
+      } catch (MalformedURLException | IllegalArgumentException exception) {
+        return false;
       }
     }
 

@@ -8,8 +8,10 @@ public interface ServiceFunction<Q, R> {
    * another node and concurrently, and must then take effect once. The exception is an {@linkplain
    * ServicePolicy#withAtMostOnceDelivery at-most-once} service.
    *
-   * @throws CallRefusedException to refuse the call. It is retried instead while an earlier attempt
-   *     {@linkplain ServicePolicy#maxProcessingTime may still run}
+   * @throws CallRefusedException to refuse this attempt or {@linkplain
+   *     CallRefusedException#forWholeCall the whole call}
+   * @throws CallNotProcessedException if this attempt has had no effect, and should be repeated
+   * @throws CallOutcomeUnknownException if no retry can tell the outcome, which ends the call
    * @throws Exception of any other type if the outcome is unknown; the call is then retried, unless
    *     its service is at-most-once
    */

@@ -1,5 +1,7 @@
 package dev.dockslip.testkit;
 
+import dev.dockslip.api.ResponseClassifier;
+import dev.dockslip.api.ServiceResponse;
 import dev.dockslip.api.Application;
 import dev.dockslip.api.Service;
 import dev.dockslip.api.ServiceEndpoint;
@@ -37,6 +39,12 @@ final class FakeServices {
     ServiceEndpoint.Local fake = fakes.get(service.name());
     if (fake != null) {
       AttemptResult result = runFunction(fake, key, request);
+      if (result instanceof AttemptResult.Refused(int status, byte[] body)
+          && service.endpoint() instanceof ServiceEndpoint.Http http
+          && http.classifier().classify(new ServiceResponse(status, List.of(), body))
+              == ResponseClassifier.Verdict.CALL_REFUSED) {
+        result = new AttemptResult.Definite(status, body);
+      }
       if (result instanceof AttemptResult.Definite) {
         definiteResults.put(key, result);
       }

@@ -1,10 +1,19 @@
 package dev.dockslip.engine.call;
 
+import java.util.concurrent.atomic.AtomicReference;
 import dev.dockslip.protocol.Limits;
 import java.util.concurrent.CompletableFuture;
 
 /** Compared by identity, so that the late result of an attempt that timed out is ignored. */
 final class Attempt {
+  /** Whether the request can have left. The transport and the timeout race to end the queueing. */
+  enum Delivery {
+    QUEUED,
+    STARTED,
+    CANCELLED
+  }
+
+  final AtomicReference<Delivery> delivery = new AtomicReference<>(Delivery.STARTED);
   final PendingCall call;
   final Priority priority;
 

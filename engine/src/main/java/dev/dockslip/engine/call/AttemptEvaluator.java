@@ -1,8 +1,8 @@
 package dev.dockslip.engine.call;
 
+import static dev.dockslip.engine.spi.AttemptResult.createUnknownOutcome;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.dockslip.api.CallResult;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.spi.Violation;
 import dev.dockslip.protocol.Limits;
@@ -15,7 +15,9 @@ final class AttemptEvaluator {
   private static final long INITIAL_BACKOFF_MILLIS = 50;
   private static final long MAX_BACKOFF_MILLIS = 5_000;
   static final long MAX_RETRY_AFTER_MILLIS = 600_000;
-  private static final int MAX_REASON_LENGTH = 1024;
+
+  /** A route that is missing during a deployment, or a lock, ends within about this time. */
+  private static final Duration MIN_REPETITION_TIME = Duration.ofMinutes(1);
 
   sealed interface Decision {}
 
@@ -30,13 +32,6 @@ final class AttemptEvaluator {
     this.random = random;
   }
 
-  /** Returns the result of an at-most-once call that may have taken effect. */
-  static AttemptResult.Definite createUnknownOutcome(String reason) {
-    return new AttemptResult.Definite(
-        CallResult.UNKNOWN_OUTCOME,
-        reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH)).getBytes(UTF_8));
-  }
-
   Decision evaluateResult(Attempt attempt, AttemptResult result, long nowNanos) {
     PendingCall call = attempt.call;
     return switch (result) {
@@ -44,13 +39,26 @@ final class AttemptEvaluator {
         String reason =
             "the response has " + body.length + " bytes; the limit is " + Limits.MAX_PAYLOAD_BYTES;
         yield evaluateResult(
-            attempt, new AttemptResult.Ambiguous(reason, MAX_BACKOFF_MILLIS), nowNanos);
+            attempt, new AttemptResult.Unusable(reason, 0), nowNanos);
       }
       case AttemptResult.Definite definite -> new Complete(definite);
       case AttemptResult.Refused(int status, _) when mayOverlapEarlierAttempt(attempt) ->
           deferRefusal(call, status, nowNanos);
+      case AttemptResult.Refused(int status, byte[] body)
+          when call.lastAmbiguityNanos != null && !call.maxProcessingTime.isZero() ->
+          new Complete(
+              createUnknownOutcome(
+                  "an attempt had an unknown outcome, and a later one was refused with status %d: %s"
+                      .formatted(status, new String(body, UTF_8))));
       case AttemptResult.Refused(int status, byte[] body) ->
           evaluateResult(attempt, new AttemptResult.Definite(status, body), nowNanos);
+      case AttemptResult.ProvisionalRefusal provisional ->
+          evaluateProvisionalRefusal(attempt, provisional, nowNanos);
+      case AttemptResult.Unusable(String reason, long retryAfterMillis) ->
+          isFinalRepetition(attempt, retryAfterMillis, nowNanos)
+              ? new Complete(createUnknownOutcome(reason))
+              : evaluateResult(
+                  attempt, new AttemptResult.Ambiguous(reason, retryAfterMillis), nowNanos);
       case AttemptResult.Violated violated
           when !call.isAtMostOnce() && (call.isSuspect || violated.violation().isConclusive()) ->
           new Complete(violated);
@@ -63,8 +71,12 @@ final class AttemptEvaluator {
             new AttemptResult.Ambiguous(violation.error().toString(), delayMillis),
             nowNanos);
       }
-      case AttemptResult.NotProcessed(String reason, long retryAfterMillis) ->
-          createRetry(call, reason, retryAfterMillis);
+      case AttemptResult.NotProcessed(String reason, long retryAfterMillis) -> {
+        if (call.lastAmbiguityNanos == null) {
+          call.firstRefusalNanos = null;
+        }
+        yield createRetry(call, reason, retryAfterMillis);
+      }
       case AttemptResult.Ambiguous(String reason, _) when call.isAtMostOnce() ->
           new Complete(createUnknownOutcome(reason));
       case AttemptResult.Ambiguous(String reason, long retryAfterMillis) -> {
@@ -72,6 +84,25 @@ final class AttemptEvaluator {
         yield createRetry(call, reason, retryAfterMillis);
       }
     };
+  }
+
+  private Decision evaluateProvisionalRefusal(
+      Attempt attempt, AttemptResult.ProvisionalRefusal provisional, long nowNanos) {
+    String reason = "HTTP status " + provisional.refusal().status();
+    if (provisional.isConflict() && attempt.call.isAtMostOnce()) {
+      return new Complete(createUnknownOutcome(reason));
+    }
+    return isFinalRepetition(attempt, provisional.retryAfterMillis(), nowNanos)
+        ? evaluateResult(attempt, provisional.refusal(), nowNanos)
+        : createRetry(attempt.call, reason, provisional.retryAfterMillis());
+  }
+
+  /** Notes an answer that may be temporary. One that asks for a retry is never final. */
+  private static boolean isFinalRepetition(Attempt attempt, long retryAfterMillis, long nowNanos) {
+    Duration age = Duration.ofNanos(attempt.startNanos - attempt.call.recordRefusal(nowNanos));
+    return retryAfterMillis == 0
+        && age.compareTo(MIN_REPETITION_TIME) >= 0
+        && age.compareTo(attempt.call.maxProcessingTime) >= 0;
   }
 
   private boolean mayOverlapEarlierAttempt(Attempt attempt) {
@@ -92,16 +123,13 @@ final class AttemptEvaluator {
    * doubles until only the retry at the wait's end is left. Retries continue until the deadline.
    */
   private Retry deferRefusal(PendingCall call, int status, long nowNanos) {
-    if (call.firstRefusalNanos == null) {
-      call.firstRefusalNanos = nowNanos;
-    }
     Retry retry =
         createRetry(
             call,
             "refused with status %s, but an earlier attempt may still run (maxProcessingTime is %s)"
                 .formatted(status, call.maxProcessingTime),
             0);
-    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - call.firstRefusalNanos);
+    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - call.recordRefusal(nowNanos));
     long overlapMillis = getRemainingOverlap(call, nowNanos).toMillis() + 1;
     long sendableMillis =
         call.deadline

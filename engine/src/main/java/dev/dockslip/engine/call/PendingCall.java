@@ -1,6 +1,5 @@
 package dev.dockslip.engine.call;
 
-import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.api.Application;
 import dev.dockslip.engine.invocation.CallRequest;
@@ -55,7 +54,7 @@ public final class PendingCall {
 
   Runnable firstFailureCallback = () -> {};
 
-  /** The time of the first refusal that an earlier attempt kept from being final, if any. */
+  /** The time of the first refusal or unusable answer that was not final yet, if any. */
   volatile @Nullable Long firstRefusalNanos;
 
   /** The new calls that this one reports: itself or, if it is resumed, those that spilled. */
@@ -148,7 +147,7 @@ public final class PendingCall {
     Long refusalNanos = firstRefusalNanos;
     return refusalNanos == null
         ? null
-        : new RefusalWait(requireNonNull(lastAmbiguityNanos), refusalNanos, nextAttemptNanos);
+        : new RefusalWait(lastAmbiguityNanos, refusalNanos, nextAttemptNanos);
   }
 
   /** Replaces what {@link #markInherited} has assumed, because {@code wait} includes that. */
@@ -227,6 +226,14 @@ public final class PendingCall {
     if (previousNanos == null || abandonNanos - previousNanos > 0) {
       lastAmbiguityNanos = abandonNanos;
     }
+  }
+
+  /** Notes an answer that is not final yet, and returns the time of the first. */
+  long recordRefusal(long nowNanos) {
+    Long previousNanos = firstRefusalNanos;
+    long firstNanos = previousNanos == null ? nowNanos : previousNanos;
+    firstRefusalNanos = firstNanos;
+    return firstNanos;
   }
 
   Priority getPriority() {

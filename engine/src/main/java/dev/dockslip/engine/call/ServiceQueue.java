@@ -148,7 +148,7 @@ final class ServiceQueue {
   void submitCall(PendingCall call) {
     if (call.isInherited && call.isAtMostOnce()) {
       call.callback.accept(
-          AttemptEvaluator.createUnknownOutcome("an earlier leader may have sent the request"));
+          AttemptResult.createUnknownOutcome("an earlier leader may have sent the request"));
       return;
     }
     call.submitNanos = eventLoop.getNanoTime();
@@ -253,6 +253,10 @@ final class ServiceQueue {
       Attempt attempt = sentAttempts.getFirst();
       if (attempt.isAwaitingMemory && attempt.call.owner.isLeading()) {
         restartTimeout(attempt);
+      } else if (attempt.delivery.compareAndSet(Attempt.Delivery.QUEUED, Attempt.Delivery.CANCELLED)) {
+        finishAttempt(
+            attempt,
+            new AttemptResult.NotProcessed("not sent within " + attempt.call.getTimeout(), 0));
       } else if (hasStalled && attempt.call.isAtMostOnce() && !attempt.isExtended) {
         sentAttempts.remove(attempt);
         attempt.isExtended = true;
@@ -556,7 +560,7 @@ final class ServiceQueue {
     }
     switch (result) {
       case AttemptResult.Definite _, AttemptResult.Refused _ -> limiter.onAnswer();
-      case AttemptResult.Ambiguous _, AttemptResult.Violated _, AttemptResult.NotProcessed _ ->
+      case AttemptResult.Ambiguous _, AttemptResult.Violated _, AttemptResult.NotProcessed _, AttemptResult.ProvisionalRefusal _, AttemptResult.Unusable _ ->
           recordFailure(attempt.priority, nowNanos);
     }
     switch (evaluator.evaluateResult(attempt, result, nowNanos)) {
@@ -654,6 +658,7 @@ final class ServiceQueue {
           switch (result) {
             case AttemptResult.Definite definite -> definite.body().length;
             case AttemptResult.Refused refused -> refused.body().length;
+            case AttemptResult.ProvisionalRefusal provisional -> provisional.refusal().body().length;
             default -> 0;
           });
       eventLoop.execute(
@@ -662,6 +667,16 @@ final class ServiceQueue {
             responseBudget.grantMemory(ServiceQueue.this::restartTimeout);
             startAttempts();
           });
+    }
+
+    @Override
+    public void markQueued() {
+      attempt.delivery.set(Attempt.Delivery.QUEUED);
+    }
+
+    @Override
+    public boolean tryStartSending() {
+      return attempt.delivery.compareAndSet(Attempt.Delivery.QUEUED, Attempt.Delivery.STARTED);
     }
 
     @Override

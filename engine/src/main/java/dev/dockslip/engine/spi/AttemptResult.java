@@ -1,5 +1,9 @@
 package dev.dockslip.engine.spi;
 
+import dev.dockslip.api.CallOutcomeUnknownException;
+import dev.dockslip.api.CallNotProcessedException;
+import java.util.concurrent.TimeUnit;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.api.CallRefusedException;
@@ -11,6 +15,8 @@ import java.util.List;
 
 /** What one attempt of a call found out. */
 public sealed interface AttemptResult {
+  int MAX_REASON_LENGTH = 1024;
+
   /** A result that can also be that of the whole call. */
   sealed interface CallOutcome extends AttemptResult {}
 
@@ -31,8 +37,19 @@ public sealed interface AttemptResult {
   /** The service function endangered its JVM. The call may or may not take effect. */
   record Violated(Violation violation) implements CallOutcome {}
 
-  /** The service refused this attempt, which is definite unless an earlier one may still run. */
+  /** The service refused this attempt, which says nothing about earlier ones. */
   record Refused(int status, byte[] body) implements AttemptResult {}
+
+  /**
+   * A refusal that may be temporary.
+   *
+   * @param isConflict whether an at-most-once call must treat it as {@link Ambiguous}
+   */
+  record ProvisionalRefusal(Refused refusal, boolean isConflict, long retryAfterMillis)
+      implements AttemptResult {}
+
+  /** Like {@link Ambiguous}, for an answer that every retry is likely to get too. */
+  record Unusable(String reason, long retryAfterMillis) implements AttemptResult {}
 
   /**
    * This attempt had no effect, and another may succeed.
@@ -40,6 +57,13 @@ public sealed interface AttemptResult {
    * @param retryAfterMillis the delay that the service asked for, or 0
    */
   record NotProcessed(String reason, long retryAfterMillis) implements AttemptResult {}
+
+  /** Returns the result of a call that may have taken effect, and that is not sent again. */
+  static Definite createUnknownOutcome(String reason) {
+    return new Definite(
+        CallResult.UNKNOWN_OUTCOME,
+        reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH)).getBytes(UTF_8));
+  }
 
   /** Classifies an HTTP response with the default classifier. */
   static AttemptResult classifyHttpResponse(int status, byte[] body, long retryAfterMillis) {
@@ -52,12 +76,20 @@ public sealed interface AttemptResult {
   static AttemptResult classifyHttpResponse(
       ResponseClassifier classifier, ServiceResponse response, long retryAfterMillis) {
     int status = response.status();
-    return switch (classifier.classify(response)) {
+    ResponseClassifier.Verdict verdict = classifier.classify(response);
+    return switch (verdict) {
       case SUCCEEDED -> new Definite(0, response.body());
       case CALL_REFUSED -> new Definite(status, response.body());
       case ATTEMPT_REFUSED -> new Refused(status, response.body());
       case NOT_PROCESSED -> new NotProcessed("HTTP status " + status, retryAfterMillis);
       case UNKNOWN -> new Ambiguous("HTTP status " + status, retryAfterMillis);
+      case CALL_UNKNOWN -> createUnknownOutcome("HTTP status " + status + " is final");
+      case REFUSED_IF_REPEATED, CONFLICT ->
+          new ProvisionalRefusal(
+              new Refused(status, response.body()),
+              verdict == ResponseClassifier.Verdict.CONFLICT,
+              retryAfterMillis);
+      case UNKNOWN_IF_REPEATED -> new Unusable("HTTP status " + status, retryAfterMillis);
     };
   }
 
@@ -68,7 +100,14 @@ public sealed interface AttemptResult {
           0,
           requireNonNull(endpoint.function().call(callId, request), "the function returned null"));
     } catch (CallRefusedException refusal) {
-      return new Refused(refusal.getStatus(), refusal.getBodyBytes());
+      return refusal.isForWholeCall()
+          ? new Definite(refusal.getStatus(), refusal.getBodyBytes())
+          : new Refused(refusal.getStatus(), refusal.getBodyBytes());
+    } catch (CallNotProcessedException exception) {
+      return new NotProcessed(
+          exception.toString(), TimeUnit.MILLISECONDS.convert(exception.getRetryAfter()));
+    } catch (CallOutcomeUnknownException exception) {
+      return createUnknownOutcome(String.valueOf(exception.getMessage()));
     } catch (OutOfMemoryError error) {
       return new Violated(new Violation(error, /* isConclusive= */ false));
     } catch (Exception exception) {

@@ -6,6 +6,17 @@ import java.util.function.Consumer;
 /** Receives the result of one attempt, and tells its transport when to wait. Thread-safe. */
 public interface ResponseReceiver extends Consumer<AttemptResult> {
   /**
+   * Promises, within {@link ServiceTransport#send}, that {@link #tryStartSending} precedes the
+   * request. An attempt that times out before then is known to have had no effect.
+   */
+  default void markQueued() {}
+
+  /** Returns false if the queued attempt has timed out, and its request must not be sent. */
+  default boolean tryStartSending() {
+    return true;
+  }
+
+  /**
    * Reserves memory for a response of the maximum size, once per attempt. The attempt does not time
    * out while the future is incomplete, and its timeout restarts after such a wait. The future is
    * cancelled if the attempt is abandoned.

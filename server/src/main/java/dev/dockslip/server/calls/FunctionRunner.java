@@ -235,7 +235,7 @@ final class FunctionRunner {
 
     private AttemptResult runFunction() {
       long remainingNanos = deadlineNanos - System.nanoTime();
-      if (remainingNanos <= 0) {
+      if (remainingNanos <= 0 || !receiver.tryStartSending()) {
         return NOT_STARTED;
       }
       Thread thread = Thread.currentThread();

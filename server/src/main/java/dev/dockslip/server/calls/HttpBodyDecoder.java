@@ -27,7 +27,6 @@ import java.util.zip.InflaterInputStream;
  * not fit: it passes on a truncated stream, and an unknown coding, without an error.
  */
 final class HttpBodyDecoder {
-  static final String ACCEPTED_CODINGS = "gzip";
   static final String OVERSIZE_REASON =
       "the response exceeds the limit of " + Limits.MAX_PAYLOAD_BYTES + " bytes";
 

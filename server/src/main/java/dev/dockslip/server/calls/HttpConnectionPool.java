@@ -14,7 +14,6 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import java.net.SocketAddress;
-import java.net.URI;
 import java.security.NoSuchAlgorithmException;
 import java.util.LinkedHashSet;
 import java.util.concurrent.TimeUnit;
@@ -36,8 +35,8 @@ final class HttpConnectionPool {
   private static final long MIN_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final String host;
-  private final int port;
-  private final boolean usesTls;
+  private final HttpRoute route;
+  private final boolean reusesConnections;
   private final EventLoop eventLoop;
   private final Bootstrap bootstrap;
   private final HostConnector connector;
@@ -48,23 +47,21 @@ final class HttpConnectionPool {
   /** Whether the next attempt skips the idle connections, which may lead to a failed address. */
   private boolean needsNewConnection;
 
-  HttpConnectionPool(URI uri, EventLoop eventLoop) {
-    host = uri.getHost().replaceAll("[\\[\\]]", "");
-    usesTls = uri.getScheme().equals("https");
-    port = uri.getPort() >= 0 ? uri.getPort() : usesTls ? 443 : 80;
+  HttpConnectionPool(HttpRoute route, boolean reusesConnections, EventLoop eventLoop) {
+    this.route = route;
+    this.reusesConnections = reusesConnections;
+    host = route.host().replaceAll("[\\[\\]]", "");
     this.eventLoop = eventLoop;
     bootstrap =
         new Bootstrap()
             .group(eventLoop)
             .channel(NioSocketChannel.class)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0); // Each caller passes a deadline.
-    connector = new HostConnector(host, port);
+    connector = route.proxy() == null ? new HostConnector(host, route.port()) : new HostConnector(route.proxy().getHostString(), route.proxy().getPort());
     var _ =
         eventLoop.scheduleWithFixedDelay(
             () ->
-                closeIdleConnections(
-                    connection ->
-                        System.nanoTime() - connection.idleSinceNanos >= IDLE_TIMEOUT_NANOS),
+                closeIdleConnections(HttpConnectionPool::isExpired),
             IDLE_TIMEOUT_NANOS,
             IDLE_TIMEOUT_NANOS,
             TimeUnit.NANOSECONDS);
@@ -72,22 +69,32 @@ final class HttpConnectionPool {
 
   /** Returns a connection that is ready for a request, or fails at {@code deadlineNanos}. */
   Future<HttpServiceConnection> acquireConnection(long deadlineNanos) {
-    if (!needsNewConnection && !idleConnections.isEmpty()) {
-      return eventLoop.newSucceededFuture(idleConnections.removeFirst());
+    while (!needsNewConnection && !idleConnections.isEmpty()) {
+      HttpServiceConnection connection = idleConnections.removeFirst();
+      if (!isExpired(connection)) {
+        return eventLoop.newSucceededFuture(connection);
+      }
+      connection.close();
     }
     needsNewConnection = false;
     return openConnection(deadlineNanos);
   }
 
-  /** Keeps or closes a connection that has received a complete response. */
+  /**
+   * Keeps or closes a connection that has received a complete response.
+   *
+   * @param keepAliveNanos how long the service keeps it open while it is idle, or 0
+   */
   void releaseConnection(
-      HttpServiceConnection connection, AttemptResult result, boolean isKeepAlive) {
+      HttpServiceConnection connection, AttemptResult result, long keepAliveNanos) {
     boolean hasFailed =
-        result instanceof AttemptResult.Ambiguous || result instanceof AttemptResult.NotProcessed;
+        !(result instanceof AttemptResult.Definite || result instanceof AttemptResult.Refused);
     long nowNanos = System.nanoTime();
     long lifetimeNanos = hasFailed ? MIN_LIFETIME_NANOS : MAX_LIFETIME_NANOS;
-    if (isKeepAlive && connection.isOpen() && nowNanos - connection.connectNanos < lifetimeNanos) {
+    if (reusesConnections && keepAliveNanos > 0 && connection.isOpen() && nowNanos - connection.connectNanos < lifetimeNanos) {
       connection.idleSinceNanos = nowNanos;
+      // The other half covers the latency of this response and of the next request.
+      connection.idleTimeoutNanos = Math.min(IDLE_TIMEOUT_NANOS, keepAliveNanos / 2);
       idleConnections.addFirst(connection);
       return;
     }
@@ -117,6 +124,11 @@ final class HttpConnectionPool {
             connection.address.equals(address) && connection.idleSinceNanos - startNanos < 0);
   }
 
+  private static boolean isExpired(HttpServiceConnection connection) {
+    return !connection.isOpen()
+        || System.nanoTime() - connection.idleSinceNanos >= connection.idleTimeoutNanos;
+  }
+
   private void closeIdleConnections(Predicate<HttpServiceConnection> condition) {
     idleConnections.stream().filter(condition).toList().forEach(HttpServiceConnection::close);
   }
@@ -125,11 +137,11 @@ final class HttpConnectionPool {
     Promise<HttpServiceConnection> result = eventLoop.newPromise();
     Future<?> timeoutTask =
         eventLoop.schedule(
-            () -> result.tryFailure(new TimeoutException("no connection to " + host + ":" + port)),
+            () -> result.tryFailure(new TimeoutException("no connection to " + route.authority())),
             deadlineNanos - System.nanoTime(),
             TimeUnit.NANOSECONDS);
     Future<Channel> channel = connector.connect(bootstrap);
-    runOnSuccess(channel, result, () -> initializeChannel(channel.getNow(), result));
+    runOnSuccess(channel, result, () -> openTunnel(channel.getNow(), result));
     return result.addListener(
         _ -> {
           timeoutTask.cancel(false);
@@ -141,9 +153,17 @@ final class HttpConnectionPool {
         });
   }
 
+  private void openTunnel(Channel channel, Promise<HttpServiceConnection> result) {
+    Future<?> tunnel =
+        route.usesTls() && route.proxy() != null
+            ? ProxyTunnel.open(channel, route.host() + ":" + route.port())
+            : channel.newSucceededFuture();
+    runOnSuccess(tunnel, result, () -> initializeChannel(channel, result));
+  }
+
   private void initializeChannel(Channel channel, Promise<HttpServiceConnection> result) {
     try {
-      Future<?> handshake = usesTls ? startTls(channel) : channel.newSucceededFuture();
+      Future<?> handshake = route.usesTls() ? startTls(channel) : channel.newSucceededFuture();
       HttpServiceConnection connection = new HttpServiceConnection(channel, this);
       HttpDecoderConfig limits =
           new HttpDecoderConfig()
@@ -165,7 +185,7 @@ final class HttpConnectionPool {
 
   /** Verifies the certificate against the JVM's default trust store, and the host name. */
   private Future<?> startTls(Channel channel) throws NoSuchAlgorithmException {
-    SSLEngine engine = SSLContext.getDefault().createSSLEngine(host, port);
+    SSLEngine engine = SSLContext.getDefault().createSSLEngine(host, route.port());
     engine.setUseClientMode(true);
     SSLParameters parameters = engine.getSSLParameters();
     parameters.setEndpointIdentificationAlgorithm("HTTPS");

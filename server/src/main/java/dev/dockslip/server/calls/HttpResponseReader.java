@@ -1,5 +1,6 @@
 package dev.dockslip.server.calls;
 
+import java.util.regex.Matcher;
 import dev.dockslip.api.ResponseClassifier;
 import dev.dockslip.api.ServiceResponse;
 import dev.dockslip.engine.spi.AttemptResult;
@@ -22,6 +23,8 @@ import java.util.regex.Pattern;
  */
 final class HttpResponseReader {
   private static final Pattern DELAY_SECONDS = Pattern.compile("[0-9]{1,9}");
+  private static final Pattern KEEP_ALIVE_TIMEOUT =
+      Pattern.compile("timeout\\s*=\\s*\"?([0-9]{1,9})", Pattern.CASE_INSENSITIVE);
   private static final Set<Integer> STATUSES_WITHOUT_BODY = Set.of(204, 205, 304);
 
   private final HttpResponse head;
@@ -44,8 +47,15 @@ final class HttpResponseReader {
     return HttpBodyDecoder.isCompressed(head.headers());
   }
 
-  boolean isKeepAlive() {
-    return HttpUtil.isKeepAlive(head);
+  /** Returns how long the service keeps the idle connection open, as far as it says. */
+  long getKeepAliveNanos() {
+    if (!HttpUtil.isKeepAlive(head)) {
+      return 0;
+    }
+    Matcher timeout = KEEP_ALIVE_TIMEOUT.matcher(head.headers().get("Keep-Alive", ""));
+    return timeout.find()
+        ? TimeUnit.SECONDS.toNanos(Long.parseLong(timeout.group(1)))
+        : Long.MAX_VALUE;
   }
 
   AttemptResult classifyResponse(ResponseClassifier classifier) {
@@ -57,15 +67,36 @@ final class HttpResponseReader {
               HttpBodyDecoder.decodeBody(head.headers(), body.toByteArray()));
       return isEndVerified() || classifier.isBodyComplete(response)
           ? AttemptResult.classifyHttpResponse(classifier, response, parseRetryAfterMillis())
-          : createAmbiguousResult(
+          : classifyHead(classifier,
               "the body may be truncated, because the connection closed after "
                   + body.size()
                   + " bytes without a Content-Length; see ResponseClassifier.isBodyComplete");
     } catch (IOException exception) {
-      return createAmbiguousResult(String.valueOf(exception.getMessage()));
+      return classifyHead(classifier, String.valueOf(exception.getMessage()));
     } catch (Exception | Error exception) {
-      // The message may quote the response, which may echo the request's credentials.
-      return createAmbiguousResult("the classifier threw " + exception.getClass().getName());
+      return describeClassifierFailure(exception);
+    }
+  }
+
+  /**
+   * Classifies a response whose body is unusable for {@code reason}. Its head alone can show that
+   * the request was not processed, if the default classifier agrees with the service's.
+   */
+  AttemptResult classifyHead(ResponseClassifier classifier, String reason) {
+    ServiceResponse response =
+        new ServiceResponse(head.status().code(), head.headers().entries(), new byte[0]);
+    ResponseClassifier.Verdict verdict = ResponseClassifier.classifyByStatus(response);
+    String description = "HTTP status " + response.status() + ": " + reason;
+    try {
+      return switch (verdict) {
+        case NOT_PROCESSED, REFUSED_IF_REPEATED, CONFLICT, UNKNOWN ->
+            verdict != ResponseClassifier.Verdict.UNKNOWN && classifier.classify(response) == verdict
+                ? AttemptResult.classifyHttpResponse(_ -> verdict, response, parseRetryAfterMillis())
+                : new AttemptResult.Ambiguous(description, parseRetryAfterMillis());
+        default -> new AttemptResult.Unusable(description, parseRetryAfterMillis());
+      };
+    } catch (Exception | Error exception) {
+      return describeClassifierFailure(exception);
     }
   }
 
@@ -77,9 +108,12 @@ final class HttpResponseReader {
         || HttpBodyDecoder.endsWithChecksum(head.headers(), body.toByteArray());
   }
 
-  private AttemptResult createAmbiguousResult(String reason) {
+  /** The message may quote the response, which may echo the request's credentials. */
+  private AttemptResult describeClassifierFailure(Throwable failure) {
     return new AttemptResult.Ambiguous(
-        "HTTP status " + head.status().code() + ": " + reason, parseRetryAfterMillis());
+        "HTTP status %d: the classifier threw %s"
+            .formatted(head.status().code(), failure.getClass().getName()),
+        parseRetryAfterMillis());
   }
 
   /** Parses seconds or an HTTP date. Returns 0 if the header is absent, malformed or past. */

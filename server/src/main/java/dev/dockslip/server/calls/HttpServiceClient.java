@@ -1,5 +1,6 @@
 package dev.dockslip.server.calls;
 
+import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.api.CallIdHeader;
 import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.engine.spi.AttemptResult;
@@ -19,7 +20,6 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.AsciiString;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
-import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -33,29 +33,34 @@ import org.jspecify.annotations.Nullable;
  * delays its own service alone.
  */
 final class HttpServiceClient {
+  private static final AsciiString USER_AGENT = AsciiString.cached("Dockslip");
+
   private final ServiceEndpoint.Http endpoint;
   private final Duration timeout;
-  private final String requestTarget;
-  private final AsciiString hostHeader;
+  private final HttpRoute route;
+
+  /**
+   * A service may close an idle connection just as a request is written, which looks like a lost
+   * response. A call that cannot be repeated therefore gets a new connection.
+   */
+  private final boolean reusesConnections;
+
   private final EventLoop eventLoop;
   private final AtomicInteger queuedAttemptCount = new AtomicInteger();
   private final HttpConnectionPool pool;
 
-  HttpServiceClient(String serviceName, ServiceEndpoint.Http endpoint, Duration timeout) {
-    URI uri = URI.create(endpoint.uri().toASCIIString());
+  HttpServiceClient(String serviceName, ServiceEndpoint.Http endpoint, ServicePolicy policy) {
     this.endpoint = endpoint;
-    this.timeout = timeout;
-    hostHeader = new AsciiString(uri.getHost() + (uri.getPort() >= 0 ? ":" + uri.getPort() : ""));
-    requestTarget =
-        (uri.getRawPath().isEmpty() ? "/" : uri.getRawPath())
-            + (uri.getRawQuery() == null ? "" : "?" + uri.getRawQuery());
+    timeout = policy.timeout();
+    reusesConnections = !policy.isAtMostOnce();
+    route = HttpRoute.of(endpoint.uri());
     eventLoop =
         new MultiThreadIoEventLoopGroup(
                 1,
                 new DefaultThreadFactory("service-" + serviceName, true),
                 NioIoHandler.newFactory())
             .next();
-    pool = new HttpConnectionPool(uri, eventLoop);
+    pool = new HttpConnectionPool(route, reusesConnections, eventLoop);
   }
 
   void send(
@@ -101,8 +106,7 @@ final class HttpServiceClient {
 
   /**
    * Writes the request only in the first nine tenths of the timeout. A late request could reach the
-   * service after the engine has settled the call, and the engine should learn before its own
-   * timeout that nothing was sent.
+   * service after the engine has settled the call.
    */
   private void sendRequest(HttpServiceConnection.Attempt attempt) {
     long deadlineNanos = attempt.startNanos() + timeout.toNanos() / 10 * 9;
@@ -115,7 +119,7 @@ final class HttpServiceClient {
                     .callback()
                     .accept(
                         new AttemptResult.NotProcessed("cannot connect: " + connection.cause(), 0));
-              } else if (System.nanoTime() - deadlineNanos >= 0) {
+              } else if (System.nanoTime() - deadlineNanos >= 0 || !attempt.callback().tryStartSending()) {
                 connection.getNow().close();
                 attempt
                     .callback()
@@ -132,9 +136,18 @@ final class HttpServiceClient {
       String callId, byte[] body, @Nullable TraceContext traceContext) {
     FullHttpRequest request =
         new DefaultFullHttpRequest(
-            HttpVersion.HTTP_1_1, HttpMethod.POST, requestTarget, Unpooled.wrappedBuffer(body));
+            HttpVersion.HTTP_1_1, HttpMethod.POST, route.requestTarget(), Unpooled.wrappedBuffer(body));
     HttpHeaders headers = request.headers();
-    headers.set(HttpHeaderNames.HOST, hostHeader);
+    headers.set(HttpHeaderNames.HOST, route.authority());
+    headers.set(HttpHeaderNames.USER_AGENT, USER_AGENT);
+    // Without this header, any coding is allowed. A compressed body needs 1 MiB of reserved memory.
+    headers.set(HttpHeaderNames.ACCEPT_ENCODING, HttpHeaderValues.IDENTITY);
+    if (route.authorization() != null) {
+      headers.set(HttpHeaderNames.AUTHORIZATION, route.authorization());
+    }
+    if (!reusesConnections) {
+      headers.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+    }
     headers.set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
     if (traceContext != null) {
       headers.set(TraceContext.TRACEPARENT_HEADER, traceContext.traceparent());

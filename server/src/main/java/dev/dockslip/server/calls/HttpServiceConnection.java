@@ -46,6 +46,7 @@ final class HttpServiceConnection extends SimpleChannelInboundHandler<HttpObject
   final SocketAddress address;
   final long connectNanos = System.nanoTime();
   long idleSinceNanos;
+  long idleTimeoutNanos;
 
   private final Channel channel;
   private final HttpConnectionPool pool;
@@ -115,7 +116,9 @@ final class HttpServiceConnection extends SimpleChannelInboundHandler<HttpObject
             .limitReservation(Math.clamp(receivedBytes + bodyBytes, 0, Integer.MAX_VALUE));
       }
     } else if (response != null && !response.appendContent(((HttpContent) message).content())) {
-      failAttempt(HttpBodyDecoder.OVERSIZE_REASON);
+      completeAttempt(
+          response.classifyHead(attempt.classifier(), HttpBodyDecoder.OVERSIZE_REASON));
+      close();
     } else if (response != null && message instanceof LastHttpContent) {
       isResponseComplete = true;
       if (response.isCompressed()) {
@@ -189,7 +192,7 @@ final class HttpServiceConnection extends SimpleChannelInboundHandler<HttpObject
     if (isResponseComplete && !isAwaitingMemory) {
       HttpResponseReader reader = requireNonNull(response);
       AttemptResult result = reader.classifyResponse(requireNonNull(attempt).classifier());
-      pool.releaseConnection(this, result, isReusable && reader.isKeepAlive());
+      pool.releaseConnection(this, result, isReusable ? reader.getKeepAliveNanos() : 0);
       completeAttempt(result);
     }
   }

@@ -39,7 +39,7 @@ public final class ThreadedServiceTransport implements ServiceTransport, AutoClo
             service,
             Stream.generate(
                     () ->
-                        new HttpServiceClient(service.name(), endpoint, service.policy().timeout()))
+                        new HttpServiceClient(service.name(), endpoint, service.policy()))
                 .limit(CLIENTS_PER_SERVICE)
                 .toList());
       }
@@ -53,6 +53,7 @@ public final class ThreadedServiceTransport implements ServiceTransport, AutoClo
       byte[] request,
       @Nullable TraceContext traceContext,
       ResponseReceiver callback) {
+    callback.markQueued();
     switch (service.endpoint()) {
       case ServiceEndpoint.Http _ ->
           chooseClient(service).send(callId, request, traceContext, callback);

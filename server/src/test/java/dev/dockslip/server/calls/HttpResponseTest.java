@@ -1,5 +1,7 @@
 package dev.dockslip.server.calls;
 
+import dev.dockslip.engine.spi.AttemptResult.Unusable;
+import dev.dockslip.api.ServicePolicy;
 import static dev.dockslip.server.Conditions.awaitResult;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
@@ -78,10 +80,10 @@ class HttpResponseTest {
 
   @ParameterizedTest(name = "{2}")
   @MethodSource("listUndecodableBodies")
-  void undecodableBodyIsAmbiguous(String header, byte[] body, String reason) throws IOException {
+  void undecodableBodyIsUnusable(String header, byte[] body, String reason) throws IOException {
     assertThat(receiveFramedResponse(200, header, body))
         .isInstanceOfSatisfying(
-            Ambiguous.class, result -> assertThat(result.reason()).contains(reason));
+            Unusable.class, result -> assertThat(result.reason()).contains(reason));
   }
 
   static Stream<Arguments> listCloseDelimitedBodies() throws IOException {
@@ -97,16 +99,16 @@ class HttpResponseTest {
 
   @ParameterizedTest(name = "{0}")
   @MethodSource("listCloseDelimitedBodies")
-  void everyPrefixOfACloseDelimitedBodyIsAmbiguous(String header, byte[] body) throws IOException {
+  void everyPrefixOfACloseDelimitedBodyIsUnusable(String header, byte[] body) throws IOException {
     for (int length = 0; length < body.length; length++) {
       assertThat(receiveResponse(length % 2 == 0 ? 200 : 402, header, Arrays.copyOf(body, length)))
           .as("the first %d bytes", length)
-          .isInstanceOf(Ambiguous.class);
+          .isInstanceOf(Unusable.class);
     }
   }
 
   @Test
-  void closeDelimitedBodyThatEndsWithinALaterGzipMemberIsAmbiguous() throws IOException {
+  void closeDelimitedBodyThatEndsWithinALaterGzipMemberIsUnusable() throws IOException {
     String headers = GZIP + "\r\nContent-Type: text/plain";
     byte[] member = compressWithGzip("hold".getBytes(UTF_8));
     byte[] body = Arrays.copyOf(member, 2 * member.length);
@@ -116,12 +118,12 @@ class HttpResponseTest {
     for (int length = 1; length < member.length; length++) {
       assertThat(receiveResponse(200, headers, Arrays.copyOf(body, member.length + length)))
           .as("%d bytes of the second member", length)
-          .isInstanceOf(Ambiguous.class);
+          .isInstanceOf(Unusable.class);
     }
   }
 
   @Test
-  void gzipMemberWithAnIncompleteHeaderIsAmbiguousInAnyFraming() throws IOException {
+  void gzipMemberWithAnIncompleteHeaderIsUnusableInAnyFraming() throws IOException {
     byte[] member = compressWithGzip(JSON);
     byte[] body = Arrays.copyOf(member, 2 * member.length);
     System.arraycopy(member, 0, body, member.length, member.length);
@@ -134,7 +136,7 @@ class HttpResponseTest {
                   receiveFramedResponse(200, GZIP, prefix),
                   receiveResponse(200, GZIP + ", gzip", compressWithGzip(prefix))))
           .as("%d bytes of the second member", length)
-          .hasOnlyElementsOfType(Ambiguous.class);
+          .hasOnlyElementsOfType(Unusable.class);
     }
   }
 
@@ -208,7 +210,7 @@ class HttpResponseTest {
 
     assertResponse(receiveResponse(200, "Connection: close", body), body);
     assertThat(receiveResponse(200, "Connection: close", Arrays.copyOf(body, 2)))
-        .isInstanceOf(Ambiguous.class);
+        .isInstanceOf(Unusable.class);
   }
 
   private static void assertResponse(AttemptResult result, byte[] expectedBody) {
@@ -227,7 +229,7 @@ class HttpResponseTest {
       URI uri = URI.create("http://127.0.0.1:" + listener.getLocalPort());
       ServiceEndpoint.Http endpoint =
           endpointCustomizer.apply(new ServiceEndpoint.Http(uri, Map::of));
-      HttpServiceClient client = new HttpServiceClient("payments", endpoint, Conditions.TIMEOUT);
+      HttpServiceClient client = new HttpServiceClient("payments", endpoint, ServicePolicy.DEFAULT.withTimeout(Conditions.TIMEOUT));
       CompletableFuture<AttemptResult> result = new CompletableFuture<>();
       client.send("id", new byte[] {'~'}, null, result::complete);
       try (Socket socket = listener.accept()) {

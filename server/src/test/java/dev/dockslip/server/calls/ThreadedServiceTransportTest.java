@@ -1,5 +1,7 @@
 package dev.dockslip.server.calls;
 
+import java.util.Base64;
+import com.sun.net.httpserver.Headers;
 import static dev.dockslip.server.Conditions.awaitResult;
 import static dev.dockslip.server.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -125,6 +127,85 @@ class ThreadedServiceTransportTest {
   }
 
   @Test
+  void sendsTheHeadersThatFirewallsAndTheUriRequire() throws IOException {
+    int port = startServer(ThreadedServiceTransportTest::echoRequest).getPort();
+    bindHttpService(URI.create("http://user:p%40ss+@127.0.0.1:" + port), LONG_TIMEOUT);
+
+    assertThat(readBody(sendAttempt("id", "first"))).isEqualTo("first");
+
+    Headers headers = exchanges.element().getRequestHeaders();
+    assertThat(headers.get("User-Agent")).containsExactly("Dockslip");
+    assertThat(headers.get("Accept-Encoding")).containsExactly("identity");
+    assertThat(headers.get("Host")).containsExactly("127.0.0.1:" + port);
+    assertThat(headers.get("Authorization"))
+        .containsExactly("Basic " + Base64.getEncoder().encodeToString("user:p@ss+".getBytes(UTF_8)));
+  }
+
+  @Test
+  void reachesAHostWithAnUnderscoreThroughTheProxyOfTheJvm() throws IOException {
+    setProxy("http", startServer(ThreadedServiceTransportTest::echoRequest).getPort());
+    bindHttpService(URI.create("http://payment_api.invalid:8080/holds?a=1"), LONG_TIMEOUT);
+
+    assertThat(readBody(sendAttempt("id", "first"))).isEqualTo("first");
+
+    assertThat(exchanges.element().getRequestURI())
+        .hasToString("http://payment_api.invalid:8080/holds?a=1");
+  }
+
+  @Test
+  void tunnelsTlsThroughTheProxyOfTheJvm(@TempDir Path directory) throws Exception {
+    SSLContext context = createSelfSignedContext(directory, "dns:payments.invalid");
+    SSLContext defaultContext = SSLContext.getDefault();
+    SSLContext.setDefault(context);
+    resources.push(() -> SSLContext.setDefault(defaultContext));
+    ServerSocket proxy = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
+    resources.push(proxy);
+    setProxy("https", proxy.getLocalPort());
+    bindHttpService(URI.create("https://payments.invalid/holds"), LONG_TIMEOUT);
+
+    CompletableFuture<AttemptResult> denied = startAttempt("id", "");
+    try (Socket socket = proxy.accept()) {
+      assertThat(exchangeHeads(socket, "HTTP/1.1 403 Forbidden"))
+          .startsWith("CONNECT payments.invalid:443 ");
+      assertThat(readUnsentReason(awaitResult(denied))).contains("status 403");
+    }
+    CompletableFuture<AttemptResult> attempt = startAttempt("id", "");
+    try (Socket socket = proxy.accept()) {
+      exchangeHeads(socket, "HTTP/1.1 200 Connection established");
+      Socket tunnel = context.getSocketFactory().createSocket(socket, null, true);
+      assertThat(exchangeHeads(tunnel, "HTTP/1.1 204 No Content")).startsWith("POST /holds ");
+      assertThat(readBody(awaitResult(attempt))).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void connectionThatMayBeStaleIsNotReused(boolean isAtMostOnce) throws IOException {
+    ServerSocket listener =
+        bindRawService(isAtMostOnce ? LONG_TIMEOUT.withAtMostOnceDelivery() : LONG_TIMEOUT);
+    CompletableFuture<AttemptResult> attempt = startAttempt("id", "");
+
+    try (Socket socket = listener.accept()) {
+      exchangeHeads(
+          socket, "HTTP/1.1 204 No Content\r\nKeep-Alive: timeout=" + (isAtMostOnce ? 600 : 0));
+      assertThat(readBody(awaitResult(attempt))).isEmpty();
+      var _ = startAttempt("next", "");
+
+      assertThat(socket.getInputStream().read()).isNegative();
+    }
+  }
+
+  @Test
+  void throttlingIsRecognizedWithoutAUsableBody() throws IOException {
+    ServerSocket listener = bindRawService(LONG_TIMEOUT);
+
+    assertThat(answerRaw(listener, "HTTP/1.0 429 Too Many Requests\r\n\r\nslow down"))
+        .isInstanceOf(NotProcessed.class);
+    assertThat(answerRaw(listener, "HTTP/1.0 502 Bad Gateway\r\n\r\nno upstream"))
+        .isInstanceOf(Ambiguous.class);
+  }
+
+  @Test
   void sendsTheCallIdInTheHeaderThatTheServiceExpects() throws IOException {
     URI uri = startServer(ThreadedServiceTransportTest::echoRequest);
     bindService(
@@ -176,7 +257,7 @@ class ThreadedServiceTransportTest {
   }
 
   @Test
-  void oversizedResponseIsAmbiguous() throws IOException {
+  void oversizedResponseIsUnusable() throws IOException {
     bindHttpService(
         startServer(
             exchange ->
@@ -188,8 +269,10 @@ class ThreadedServiceTransportTest {
                             new String(exchange.getRequestBody().readAllBytes(), UTF_8))])),
         LONG_TIMEOUT);
 
-    assertThat(readReason(sendAttempt("id", "1048577")))
-        .isEqualTo("the response exceeds the limit of 1048576 bytes");
+    assertThat(sendAttempt("id", "1048577"))
+        .isEqualTo(
+            new AttemptResult.Unusable(
+                "HTTP status 200: the response exceeds the limit of 1048576 bytes", 0));
     assertThat(((Definite) sendAttempt("id", "1048576")).body()).hasSize(Limits.MAX_PAYLOAD_BYTES);
   }
 
@@ -682,6 +765,25 @@ class ThreadedServiceTransportTest {
     resources.push(listener);
     bindHttpService(URI.create("http://127.0.0.1:" + listener.getLocalPort()), policy);
     return listener;
+  }
+
+  private void setProxy(String scheme, int port) {
+    System.setProperty(scheme + ".proxyHost", "127.0.0.1");
+    System.setProperty(scheme + ".proxyPort", Integer.toString(port));
+    resources.push(() -> System.clearProperty(scheme + ".proxyHost"));
+    resources.push(() -> System.clearProperty(scheme + ".proxyPort"));
+  }
+
+  /** Returns the head of a request without a body, after answering it with {@code responseHead}. */
+  private static String exchangeHeads(Socket socket, String responseHead) throws IOException {
+    StringBuilder head = new StringBuilder();
+    while (head.indexOf("\r\n\r\n") < 0) {
+      int character = socket.getInputStream().read();
+      assertThat(character).isNotNegative();
+      head.append((char) character);
+    }
+    socket.getOutputStream().write((responseHead + "\r\n\r\n").getBytes(UTF_8));
+    return head.toString();
   }
 
   /** Reads one request, writes {@code response} and closes the connection. */

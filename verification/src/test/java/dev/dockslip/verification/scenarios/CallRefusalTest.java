@@ -1,5 +1,10 @@
 package dev.dockslip.verification.scenarios;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.Map;
+import dev.dockslip.api.ServiceResponse;
+import dev.dockslip.api.ResponseClassifier;
+import dev.dockslip.api.CallOutcomeUnknownException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,6 +29,8 @@ class CallRefusalTest extends SimulatedScenario {
             context.emit(LOG, context.call("charge", PAYMENTS, event));
           } catch (CallRefusedException refusal) {
             context.emit(LOG, refusal.getBody());
+          } catch (CallOutcomeUnknownException _) {
+            context.emit(LOG, "unknown");
           }
         };
   }
@@ -51,17 +58,112 @@ class CallRefusalTest extends SimulatedScenario {
   }
 
   @Test
-  void refusalIsDefiniteAfterTheMaxProcessingTime() {
+  void refusalAfterALostResponseIsAnUnknownOutcome() {
     paymentPolicy = ServicePolicy.DEFAULT.withMaxProcessingTime(Duration.ofSeconds(20));
     services.responder = attempt -> attempt.index() == 0 ? null : REFUSAL;
     startCluster();
 
     processEvent("key", "charge");
 
-    assertEmits("key", "refused");
+    assertEmits("key", "unknown");
     var attempts = services.getAttempts();
     assertThat(Duration.ofNanos(attempts.getLast().nanos() - attempts.getFirst().nanos()))
         .isBetween(Duration.ofSeconds(30), Duration.ofSeconds(36));
+  }
+
+  @Test
+  void refusalAfterAFailoverIsAnUnknownOutcome() {
+    paymentPolicy = ServicePolicy.DEFAULT.withMaxProcessingTime(Duration.ofSeconds(20));
+    services.responder =
+        attempt -> attempt.index() == 0 ? null : createResponse(400, "refused by a gateway");
+    startCluster();
+    var _ = submitEvent("key", "charge");
+    waitUntil("the call is sent", () -> !services.getAttempts().isEmpty());
+
+    failOver();
+
+    assertEmits("key", "unknown");
+  }
+
+  @Test
+  void policyWithoutProcessingTimeDeclaresEveryRefusalFinal() {
+    paymentPolicy = ServicePolicy.DEFAULT.withMaxProcessingTime(Duration.ZERO);
+    services.responder = attempt -> attempt.index() == 0 ? null : REFUSAL;
+    startCluster();
+
+    processEvent("key", "charge");
+
+    assertEmits("key", "refused");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "404, false, refused", "405, false, refused", "409, false, refused", "308, false, refused",
+    "404, true, unknown", "409, true, unknown", "303, false, unknown", "501, false, unknown"
+  })
+  void repeatedAnswerEndsTheCall(int status, boolean losesFirstResponse, String expected) {
+    paymentPolicy = ServicePolicy.DEFAULT.withMaxProcessingTime(Duration.ofSeconds(1));
+    services.responder =
+        attempt ->
+            losesFirstResponse && attempt.index() == 0 ? null : createResponse(status, "refused");
+    startCluster();
+
+    processEvent("key", "charge");
+
+    assertEmits("key", expected);
+    var attempts = services.getAttempts();
+    assertThat(Duration.ofNanos(attempts.getLast().nanos() - attempts.getFirst().nanos()))
+        .isBetween(Duration.ofSeconds(60), Duration.ofSeconds(80));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {303, 404, 409})
+  void temporaryAnswerIsRetried(int status) {
+    services.responder = _ -> createResponse(status, "refused");
+    startCluster();
+    var _ = submitEvent("key", "charge");
+    runFor(Duration.ofMinutes(2));
+
+    services.responder = _ -> createResponse(200, "charged");
+
+    assertEmits("key", "charged");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"404, charged, 2", "409, unknown, 1", "303, unknown, 1"})
+  void atMostOnceCallIsRepeatedOnlyIfItHadNoEffect(int status, String expected, int attemptCount) {
+    paymentPolicy = ServicePolicy.DEFAULT.withAtMostOnceDelivery();
+    services.responder = attempt -> createResponse(attempt.index() == 0 ? status : 200, "charged");
+    startCluster();
+
+    processEvent("key", "charge");
+
+    assertEmits("key", expected);
+    assertThat(services.getAttempts()).hasSize(attemptCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "500, Stripe-Should-Retry, false, unknown",
+    "500, Idempotent-Replayed, true, unknown",
+    "402, Idempotent-Replayed, true, refused",
+    "400, Stripe-Should-Retry, true, charged"
+  })
+  void headerDecidesAboutTheRetry(int status, String header, String value, String expected) {
+    AttemptResult answer =
+        AttemptResult.classifyHttpResponse(
+            ResponseClassifier::classifyByStatus,
+            new ServiceResponse(
+                status, List.of(Map.entry(header, value)), "refused".getBytes(UTF_8)),
+            0);
+    List<AttemptResult> results =
+        List.of(RecordingServices.UNAVAILABLE, answer, createResponse(200, "charged"));
+    services.responder = attempt -> results.get(attempt.index());
+    startCluster();
+
+    processEvent("key", "charge");
+
+    assertEmits("key", expected);
   }
 
   @Test

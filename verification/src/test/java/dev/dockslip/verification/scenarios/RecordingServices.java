@@ -34,6 +34,9 @@ final class RecordingServices implements ServiceTransport {
 
   Duration latency = Duration.ofMillis(5);
 
+  /** How long a request waits in the transport before it is sent. */
+  Duration queueingDelay = Duration.ZERO;
+
   /** Whether an answer waits for memory, as a large HTTP response does. */
   boolean reservesMemory;
 
@@ -56,6 +59,22 @@ final class RecordingServices implements ServiceTransport {
       byte[] request,
       @Nullable TraceContext traceContext,
       ResponseReceiver callback) {
+    if (queueingDelay.isZero()) {
+      receiveRequest(service, callId, request, callback);
+      return;
+    }
+    callback.markQueued();
+    simulator.schedule(
+        queueingDelay.toNanos(),
+        () -> {
+          if (callback.tryStartSending()) {
+            receiveRequest(service, callId, request, callback);
+          }
+        });
+  }
+
+  private void receiveRequest(
+      Application.ServiceBinding service, String callId, byte[] request, ResponseReceiver callback) {
     Attempt attempt =
         new Attempt(
             attempts.size(),

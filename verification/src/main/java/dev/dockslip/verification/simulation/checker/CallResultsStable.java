@@ -106,7 +106,10 @@ final class CallResultsStable implements Checker {
   private static boolean isAnswer(
       History history, CommittedStep step, @Nullable String callId, String body) {
     if (body.equals(ScriptedApplication.UNKNOWN_OUTCOME)) {
-      return step.step().scope().equals(ScriptedApplication.AT_MOST_ONCE_SERVICE);
+      // The refusal of a retry says nothing about an earlier attempt.
+      return step.step().scope().equals(ScriptedApplication.AT_MOST_ONCE_SERVICE)
+          || history.callAttempts.stream()
+              .anyMatch(attempt -> attempt.callId().equals(callId) && attempt.isRefused());
     }
     String answeredId = callId != null ? callId : body.replaceFirst("^resolved ", "");
     return history.callAnswers.contains(new History.CallAnswer(answeredId, body));
