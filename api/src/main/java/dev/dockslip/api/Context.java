@@ -62,8 +62,9 @@ public interface Context {
    *
    * <p>The request is replicated before it is sent, and from then on this invocation is the key's
    * next, on whichever node owns the key. Every attempt has the same call id and bytes. Timeouts
-   * and ambiguous answers are retried, unless the service is at-most-once. The result is journaled, and a call is not undone if the handler throws
-   * afterwards. The key then pauses instead of continuing; see {@link #abandonCall}.
+   * and ambiguous answers are retried, unless the service is at-most-once. The result is journaled,
+   * and a call is not undone if the handler throws afterwards. The key then pauses instead of
+   * continuing; see {@link #abandonCall}.
    *
    * <p>No thread waits for the service. This method unwinds the handler with an {@link Error}, and
    * the handler runs again from its start once the result is journaled; this method then returns

@@ -1,8 +1,8 @@
 package dev.dockslip.api;
 
 import java.net.MalformedURLException;
-import java.net.URL;
 import java.net.URI;
+import java.net.URL;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;

@@ -14,8 +14,8 @@ import java.time.Duration;
  *     Sustained, it reaches about 89% of that
  * @param maxProcessingTime how long the service may still process an attempt after it has timed
  *     out, failed with an unknown outcome or lost its node. Until then, the refusal of a retry may
- *     only mean "duplicate in progress", so the call is retried. Afterwards such a refusal ends
- *     the call as unknown. Zero declares that every refusal holds for all attempts of its call
+ *     only mean "duplicate in progress", so the call is retried. Afterwards such a refusal ends the
+ *     call as unknown. Zero declares that every refusal holds for all attempts of its call
  * @param isAtMostOnce see {@link #withAtMostOnceDelivery}
  */
 public record ServicePolicy(

@@ -130,7 +130,7 @@ class FailoverTest {
     List<Attempt> attempts = List.copyOf(cluster.service.getAttempts("skipped"));
 
     cluster.killLeader("skipped");
-    awaitResult(cluster.admin.skipInvocation(KEY_TYPE, "skipped", invocationId));
+    awaitResult(cluster.admin.skipInvocationAndAbandonCalls(KEY_TYPE, "skipped", invocationId));
     assertThat(awaitResult(skipped).status()).isEqualTo(Outcome.Status.FAILED);
     awaitReply(next);
     cluster.killLeader("skipped");

@@ -1,11 +1,11 @@
 package dev.dockslip.testkit;
 
-import dev.dockslip.api.ResponseClassifier;
-import dev.dockslip.api.ServiceResponse;
 import dev.dockslip.api.Application;
+import dev.dockslip.api.ResponseClassifier;
 import dev.dockslip.api.Service;
 import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.api.ServiceFunction;
+import dev.dockslip.api.ServiceResponse;
 import dev.dockslip.engine.spi.AttemptResult;
 import java.util.HashMap;
 import java.util.HashSet;

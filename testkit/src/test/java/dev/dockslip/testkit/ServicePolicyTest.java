@@ -60,7 +60,7 @@ class ServicePolicyTest {
     runtime.advanceTime(Duration.ofSeconds(299));
     assertThat(runtime.getEmits(RESULTS)).isEmpty();
     runtime.advanceTime(Duration.ofSeconds(7));
-    assertThat(runtime.getEmits(RESULTS)).containsExactly("refused");
+    assertThat(runtime.getEmits(RESULTS)).containsExactly("unknown");
   }
 
   /** The fake fails its first attempt, and refuses the others. */

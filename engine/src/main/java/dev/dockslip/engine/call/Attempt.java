@@ -1,8 +1,8 @@
 package dev.dockslip.engine.call;
 
-import java.util.concurrent.atomic.AtomicReference;
 import dev.dockslip.protocol.Limits;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** Compared by identity, so that the late result of an attempt that timed out is ignored. */
 final class Attempt {

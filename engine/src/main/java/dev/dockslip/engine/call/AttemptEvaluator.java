@@ -38,8 +38,7 @@ final class AttemptEvaluator {
       case AttemptResult.Definite(_, byte[] body) when body.length > Limits.MAX_PAYLOAD_BYTES -> {
         String reason =
             "the response has " + body.length + " bytes; the limit is " + Limits.MAX_PAYLOAD_BYTES;
-        yield evaluateResult(
-            attempt, new AttemptResult.Unusable(reason, 0), nowNanos);
+        yield evaluateResult(attempt, new AttemptResult.Unusable(reason, 0), nowNanos);
       }
       case AttemptResult.Definite definite -> new Complete(definite);
       case AttemptResult.Refused(int status, _) when mayOverlapEarlierAttempt(attempt) ->

@@ -1,6 +1,5 @@
 package dev.dockslip.engine.call;
 
-
 import dev.dockslip.api.Application;
 import dev.dockslip.engine.invocation.CallRequest;
 import dev.dockslip.engine.spi.AttemptResult;

@@ -253,7 +253,8 @@ final class ServiceQueue {
       Attempt attempt = sentAttempts.getFirst();
       if (attempt.isAwaitingMemory && attempt.call.owner.isLeading()) {
         restartTimeout(attempt);
-      } else if (attempt.delivery.compareAndSet(Attempt.Delivery.QUEUED, Attempt.Delivery.CANCELLED)) {
+      } else if (attempt.delivery.compareAndSet(
+          Attempt.Delivery.QUEUED, Attempt.Delivery.CANCELLED)) {
         finishAttempt(
             attempt,
             new AttemptResult.NotProcessed("not sent within " + attempt.call.getTimeout(), 0));
@@ -560,7 +561,11 @@ final class ServiceQueue {
     }
     switch (result) {
       case AttemptResult.Definite _, AttemptResult.Refused _ -> limiter.onAnswer();
-      case AttemptResult.Ambiguous _, AttemptResult.Violated _, AttemptResult.NotProcessed _, AttemptResult.ProvisionalRefusal _, AttemptResult.Unusable _ ->
+      case AttemptResult.Ambiguous _,
+          AttemptResult.Violated _,
+          AttemptResult.NotProcessed _,
+          AttemptResult.ProvisionalRefusal _,
+          AttemptResult.Unusable _ ->
           recordFailure(attempt.priority, nowNanos);
     }
     switch (evaluator.evaluateResult(attempt, result, nowNanos)) {
@@ -658,7 +663,8 @@ final class ServiceQueue {
           switch (result) {
             case AttemptResult.Definite definite -> definite.body().length;
             case AttemptResult.Refused refused -> refused.body().length;
-            case AttemptResult.ProvisionalRefusal provisional -> provisional.refusal().body().length;
+            case AttemptResult.ProvisionalRefusal provisional ->
+                provisional.refusal().body().length;
             default -> 0;
           });
       eventLoop.execute(

@@ -1,17 +1,17 @@
 package dev.dockslip.engine.spi;
 
-import dev.dockslip.api.CallOutcomeUnknownException;
-import dev.dockslip.api.CallNotProcessedException;
-import java.util.concurrent.TimeUnit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.dockslip.api.CallNotProcessedException;
+import dev.dockslip.api.CallOutcomeUnknownException;
 import dev.dockslip.api.CallRefusedException;
 import dev.dockslip.api.CallResult;
 import dev.dockslip.api.ResponseClassifier;
 import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.api.ServiceResponse;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** What one attempt of a call found out. */
 public sealed interface AttemptResult {

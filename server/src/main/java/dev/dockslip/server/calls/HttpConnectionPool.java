@@ -57,11 +57,13 @@ final class HttpConnectionPool {
             .group(eventLoop)
             .channel(NioSocketChannel.class)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0); // Each caller passes a deadline.
-    connector = route.proxy() == null ? new HostConnector(host, route.port()) : new HostConnector(route.proxy().getHostString(), route.proxy().getPort());
+    connector =
+        route.proxy() == null
+            ? new HostConnector(host, route.port())
+            : new HostConnector(route.proxy().getHostString(), route.proxy().getPort());
     var _ =
         eventLoop.scheduleWithFixedDelay(
-            () ->
-                closeIdleConnections(HttpConnectionPool::isExpired),
+            () -> closeIdleConnections(HttpConnectionPool::isExpired),
             IDLE_TIMEOUT_NANOS,
             IDLE_TIMEOUT_NANOS,
             TimeUnit.NANOSECONDS);
@@ -91,7 +93,10 @@ final class HttpConnectionPool {
         !(result instanceof AttemptResult.Definite || result instanceof AttemptResult.Refused);
     long nowNanos = System.nanoTime();
     long lifetimeNanos = hasFailed ? MIN_LIFETIME_NANOS : MAX_LIFETIME_NANOS;
-    if (reusesConnections && keepAliveNanos > 0 && connection.isOpen() && nowNanos - connection.connectNanos < lifetimeNanos) {
+    if (reusesConnections
+        && keepAliveNanos > 0
+        && connection.isOpen()
+        && nowNanos - connection.connectNanos < lifetimeNanos) {
       connection.idleSinceNanos = nowNanos;
       // The other half covers the latency of this response and of the next request.
       connection.idleTimeoutNanos = Math.min(IDLE_TIMEOUT_NANOS, keepAliveNanos / 2);

@@ -1,6 +1,5 @@
 package dev.dockslip.server.calls;
 
-import java.util.regex.Matcher;
 import dev.dockslip.api.ResponseClassifier;
 import dev.dockslip.api.ServiceResponse;
 import dev.dockslip.engine.spi.AttemptResult;
@@ -15,6 +14,7 @@ import java.io.IOException;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -67,7 +67,8 @@ final class HttpResponseReader {
               HttpBodyDecoder.decodeBody(head.headers(), body.toByteArray()));
       return isEndVerified() || classifier.isBodyComplete(response)
           ? AttemptResult.classifyHttpResponse(classifier, response, parseRetryAfterMillis())
-          : classifyHead(classifier,
+          : classifyHead(
+              classifier,
               "the body may be truncated, because the connection closed after "
                   + body.size()
                   + " bytes without a Content-Length; see ResponseClassifier.isBodyComplete");
@@ -90,8 +91,10 @@ final class HttpResponseReader {
     try {
       return switch (verdict) {
         case NOT_PROCESSED, REFUSED_IF_REPEATED, CONFLICT, UNKNOWN ->
-            verdict != ResponseClassifier.Verdict.UNKNOWN && classifier.classify(response) == verdict
-                ? AttemptResult.classifyHttpResponse(_ -> verdict, response, parseRetryAfterMillis())
+            verdict != ResponseClassifier.Verdict.UNKNOWN
+                    && classifier.classify(response) == verdict
+                ? AttemptResult.classifyHttpResponse(
+                    _ -> verdict, response, parseRetryAfterMillis())
                 : new AttemptResult.Ambiguous(description, parseRetryAfterMillis());
         default -> new AttemptResult.Unusable(description, parseRetryAfterMillis());
       };

@@ -1,8 +1,8 @@
 package dev.dockslip.server.calls;
 
-import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.api.CallIdHeader;
 import dev.dockslip.api.ServiceEndpoint;
+import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.spi.ResponseReceiver;
 import dev.dockslip.protocol.TraceContext;
@@ -119,7 +119,8 @@ final class HttpServiceClient {
                     .callback()
                     .accept(
                         new AttemptResult.NotProcessed("cannot connect: " + connection.cause(), 0));
-              } else if (System.nanoTime() - deadlineNanos >= 0 || !attempt.callback().tryStartSending()) {
+              } else if (System.nanoTime() - deadlineNanos >= 0
+                  || !attempt.callback().tryStartSending()) {
                 connection.getNow().close();
                 attempt
                     .callback()
@@ -136,7 +137,10 @@ final class HttpServiceClient {
       String callId, byte[] body, @Nullable TraceContext traceContext) {
     FullHttpRequest request =
         new DefaultFullHttpRequest(
-            HttpVersion.HTTP_1_1, HttpMethod.POST, route.requestTarget(), Unpooled.wrappedBuffer(body));
+            HttpVersion.HTTP_1_1,
+            HttpMethod.POST,
+            route.requestTarget(),
+            Unpooled.wrappedBuffer(body));
     HttpHeaders headers = request.headers();
     headers.set(HttpHeaderNames.HOST, route.authority());
     headers.set(HttpHeaderNames.USER_AGENT, USER_AGENT);

@@ -116,8 +116,7 @@ final class HttpServiceConnection extends SimpleChannelInboundHandler<HttpObject
             .limitReservation(Math.clamp(receivedBytes + bodyBytes, 0, Integer.MAX_VALUE));
       }
     } else if (response != null && !response.appendContent(((HttpContent) message).content())) {
-      completeAttempt(
-          response.classifyHead(attempt.classifier(), HttpBodyDecoder.OVERSIZE_REASON));
+      completeAttempt(response.classifyHead(attempt.classifier(), HttpBodyDecoder.OVERSIZE_REASON));
       close();
     } else if (response != null && message instanceof LastHttpContent) {
       isResponseComplete = true;

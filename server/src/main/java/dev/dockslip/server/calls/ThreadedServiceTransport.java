@@ -37,9 +37,7 @@ public final class ThreadedServiceTransport implements ServiceTransport, AutoClo
           && !httpClients.containsKey(service)) {
         httpClients.put(
             service,
-            Stream.generate(
-                    () ->
-                        new HttpServiceClient(service.name(), endpoint, service.policy()))
+            Stream.generate(() -> new HttpServiceClient(service.name(), endpoint, service.policy()))
                 .limit(CLIENTS_PER_SERVICE)
                 .toList());
       }

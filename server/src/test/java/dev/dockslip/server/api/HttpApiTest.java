@@ -280,16 +280,22 @@ class HttpApiTest {
   void operatorSkipsInvocationAndDiscardsItsDeadLetter() {
     selectNode()
         .submitScript(
-            "skipped?wait_ms=0", "1", FAIL_UNTIL_FILE_EXISTS.with(cluster.getSignalFile("never")))
+            "skipped?wait_ms=0",
+            "1",
+            Step.Action.CALL_FUNCTION.with("hold"),
+            FAIL_UNTIL_FILE_EXISTS.with(cluster.getSignalFile("never")))
         .expectStatus(202);
     cluster.waitUntilPaused("skipped");
     JsonNode state = selectNode().get("/v1/keys/script/skipped").expectStatus(200);
     assertThat(state.get("error").asString()).contains("scripted failure");
     long invocationId = state.get("open_invocation_id").asLong();
 
-    selectNode()
-        .post("/v1/keys/script/skipped/invocations/" + invocationId + "/skip", "")
-        .expectStatus(200);
+    assertThat(state.at("/open_invocation/calls/0/result").asString()).isEqualTo("HOLD");
+
+    String skipPath = "/v1/keys/script/skipped/invocations/" + invocationId + "/skip";
+    selectNode().post(skipPath, "").expectProblem(409, "conflict", "not_applied");
+    selectNode().post(skipPath + "?abandon_calls=yes", "").expectStatus(400);
+    selectNode().post(skipPath + "?abandon_calls=true", "").expectStatus(200);
     waitUntil("the dead letter exists", () -> cluster.listDeadLetters("skipped").size() == 1);
     selectNode()
         .post("/v1/keys/script/skipped/dead-letters/" + invocationId + "/discard", "")

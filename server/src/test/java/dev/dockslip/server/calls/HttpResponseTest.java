@@ -1,7 +1,5 @@
 package dev.dockslip.server.calls;
 
-import dev.dockslip.engine.spi.AttemptResult.Unusable;
-import dev.dockslip.api.ServicePolicy;
 import static dev.dockslip.server.Conditions.awaitResult;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
@@ -11,10 +9,12 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import dev.dockslip.api.ResponseClassifier;
 import dev.dockslip.api.ServiceEndpoint;
+import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.api.ServiceResponse;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.spi.AttemptResult.Ambiguous;
 import dev.dockslip.engine.spi.AttemptResult.Definite;
+import dev.dockslip.engine.spi.AttemptResult.Unusable;
 import dev.dockslip.protocol.Limits;
 import dev.dockslip.server.Conditions;
 import java.io.ByteArrayInputStream;
@@ -229,7 +229,9 @@ class HttpResponseTest {
       URI uri = URI.create("http://127.0.0.1:" + listener.getLocalPort());
       ServiceEndpoint.Http endpoint =
           endpointCustomizer.apply(new ServiceEndpoint.Http(uri, Map::of));
-      HttpServiceClient client = new HttpServiceClient("payments", endpoint, ServicePolicy.DEFAULT.withTimeout(Conditions.TIMEOUT));
+      HttpServiceClient client =
+          new HttpServiceClient(
+              "payments", endpoint, ServicePolicy.DEFAULT.withTimeout(Conditions.TIMEOUT));
       CompletableFuture<AttemptResult> result = new CompletableFuture<>();
       client.send("id", new byte[] {'~'}, null, result::complete);
       try (Socket socket = listener.accept()) {

@@ -1,12 +1,12 @@
 package dev.dockslip.server.calls;
 
-import dev.dockslip.api.ServicePolicy;
 import static dev.dockslip.server.Conditions.awaitResult;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dockslip.api.ServiceEndpoint;
+import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.spi.ResponseReceiver;
 import dev.dockslip.protocol.Limits;
@@ -137,7 +137,9 @@ class PartialResponseTest {
       URI uri = URI.create("http://127.0.0.1:" + listener.getLocalPort());
       HttpServiceClient client =
           new HttpServiceClient(
-              "docks", new ServiceEndpoint.Http(uri, Map::of), ServicePolicy.DEFAULT.withTimeout(Duration.ofSeconds(50)));
+              "docks",
+              new ServiceEndpoint.Http(uri, Map::of),
+              ServicePolicy.DEFAULT.withTimeout(Duration.ofSeconds(50)));
       client.send("id", new byte[0], null, receiver);
       try (Socket socket = listener.accept()) {
         assertThat(socket.getInputStream().read()).isNotNegative();

@@ -1,13 +1,12 @@
 package dev.dockslip.server.calls;
 
-import java.util.Base64;
-import com.sun.net.httpserver.Headers;
 import static dev.dockslip.server.Conditions.awaitResult;
 import static dev.dockslip.server.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
@@ -43,6 +42,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -138,7 +138,8 @@ class ThreadedServiceTransportTest {
     assertThat(headers.get("Accept-Encoding")).containsExactly("identity");
     assertThat(headers.get("Host")).containsExactly("127.0.0.1:" + port);
     assertThat(headers.get("Authorization"))
-        .containsExactly("Basic " + Base64.getEncoder().encodeToString("user:p@ss+".getBytes(UTF_8)));
+        .containsExactly(
+            "Basic " + Base64.getEncoder().encodeToString("user:p@ss+".getBytes(UTF_8)));
   }
 
   @Test

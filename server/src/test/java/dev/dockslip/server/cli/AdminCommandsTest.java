@@ -52,6 +52,24 @@ class AdminCommandsTest {
   }
 
   @Test
+  void showsTheCallsOfAPausedKeyAndSkipsOnlyIfTheyAreAbandoned() {
+    var _ =
+        cluster.submitScript(
+            "held",
+            Action.CALL_FUNCTION.with("hold"),
+            Action.FAIL_TERMINALLY_UNTIL_FILE_EXISTS.with(cluster.getSignalFile("never")));
+    long id = cluster.waitUntilPaused("held").openInvocationId();
+
+    assertThat(runCommand("key", "state", "script", "held").expectSuccess())
+        .contains("CALL_FUNCTION", "to function", "-> result", "HOLD");
+    assertThat(runCommand("status").expectSuccess()).containsPattern("Paused keys: [1-9]");
+    runCommand("key", "skip", "script", "held", id).expectError("--abandon-calls");
+    runCommand("key", "skip", "script", "held", id, "--abandon-calls").expectSuccess();
+
+    runCommand("dead-letter", "discard", "script", "held", id).expectSuccess();
+  }
+
+  @Test
   void skipsListsRedrivesAndDiscardsFailedInvocations() throws IOException {
     String key = "failing\u001b[2J";
     String signalFile = cluster.getSignalFile("failing");

@@ -284,6 +284,23 @@ class ConsoleTest {
   }
 
   @Test
+  void callsOfAPausedKeyAreShownAndAbandoned() {
+    var _ =
+        cluster.submitScript(
+            "held", CALL.with("4712"), FAIL_UNTIL_FILE_EXISTS.with(cluster.getSignalFile("never")));
+    long invocationId = cluster.waitUntilPaused("held").openInvocationId();
+    openKey("held");
+    browser.waitForText("#open-invocation", "FAIL_UNTIL_FILE_EXISTS", "to remote", "4712");
+
+    browser.clickElement("//button[.='Skip and abandon calls']");
+    browser.driver.switchTo().alert().accept();
+
+    waitUntil("the skip commits", () -> cluster.listDeadLetters("held").size() == 1);
+    Conditions.awaitResult(cluster.admin.discardDeadLetter("script", "held", invocationId));
+    assertThat(browser.readLog()).isEmpty();
+  }
+
+  @Test
   void openCallIsStoppedAndResolved() {
     cluster.service.makeUnavailable("4711");
     var call = cluster.submitScript("stopped", CALL.with("4711"));

@@ -1,5 +1,6 @@
 package dev.dockslip.verification.simulation;
 
+import dev.dockslip.api.Context;
 import dev.dockslip.engine.spi.HandlerRun;
 import dev.dockslip.verification.simulation.application.Command;
 import dev.dockslip.verification.simulation.application.InvocationReport;
@@ -26,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -193,15 +195,18 @@ public final class Simulation {
   }
 
   private void recordHandlerStart(
-      KeyId key, long invocationId, InvocationReport.Trigger trigger, Command command) {
+      KeyId key, Context context, InvocationReport.Trigger trigger, Command command) {
+    long clockLagNanos =
+        simulator.getEpochNanos() - TimeUnit.MILLISECONDS.toNanos(context.now().toEpochMilli());
     var start =
         new History.HandlerStart(
             key,
-            invocationId,
+            context.invocationId(),
             trigger,
             command,
             simulator.getCurrentProcessId(),
-            simulator.getNowNanos());
+            simulator.getNowNanos(),
+            simulator.getNowNanos() - clockLagNanos);
     history.handlerStarts.add(start);
     simulator.trace("handler", () -> start + " " + scripts.getScript(command.id()));
   }

@@ -1,21 +1,21 @@
 package dev.dockslip.verification.scenarios;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.Map;
-import dev.dockslip.api.ServiceResponse;
-import dev.dockslip.api.ResponseClassifier;
-import dev.dockslip.api.CallOutcomeUnknownException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.api.CallOutcomeUnknownException;
 import dev.dockslip.api.CallRefusedException;
+import dev.dockslip.api.ResponseClassifier;
 import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.api.ServicePolicy;
+import dev.dockslip.api.ServiceResponse;
 import dev.dockslip.engine.spi.AttemptResult;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A refusal reaches the handler only once no earlier attempt can still take effect. */

@@ -281,11 +281,40 @@ class CallTest extends SimulatedScenario {
     failurePolicy = new FailurePolicy(2, forever, FailurePolicy.Action.DEAD_LETTER);
     eventHandler =
         (context, event) -> {
-          throw new IllegalStateException(context.call("hold", PAYMENTS, event));
+          String response = context.call("hold", PAYMENTS, event);
+          context.abandonCall("hold");
+          throw new IllegalStateException(response);
         };
     startCluster();
 
     assertThat(processEvent("key", "hold").error()).contains("answer 0");
+  }
+
+  /** No node can prove that the first attempt came later than the lower bound of the time. */
+  @Test
+  void windowStartsAtTheLowerBoundOfDisagreeingClocks() {
+    Duration lag = Duration.ofSeconds(4);
+    services.responder = _ -> RecordingServices.UNAVAILABLE;
+    startClusterWithShortWindow();
+    List<SimulatedNode> followers = findFollowers();
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    followers.getFirst().setClockOffset(-lag.toNanos());
+    cluster.getNodes().stream()
+        .filter(node -> !node.equals(followers.getLast()))
+        .forEach(SimulatedNode::start);
+    runFor(SHORT_WINDOW);
+    Instant submitTime = getTrueTime();
+    var _ = submitEvent("key", "hold");
+    waitUntil("the call is sent", () -> !services.getAttempts().isEmpty());
+
+    followers.getFirst().setClockOffset(0);
+
+    assertThat(waitUntilPaused("key").error()).contains("reached its deadline");
+    Duration sendingTime = SHORT_WINDOW.multipliedBy(9).dividedBy(10);
+    assertThat(Duration.between(submitTime, getTrueTime()))
+        .isGreaterThanOrEqualTo(sendingTime.minus(lag))
+        .isLessThan(sendingTime);
+    assertThat(services.getCallIds()).hasSize(1);
   }
 
   @ParameterizedTest

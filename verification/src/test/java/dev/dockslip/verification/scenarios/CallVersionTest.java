@@ -157,8 +157,8 @@ class CallVersionTest extends SimulatedScenario {
     deployToAll(isSenderConfigured ? fastVersion.withOtherVersion(slowVersion) : fastVersion);
     runFor(Duration.between(getTrueTime(), processingEndTime));
 
-    assertThat(listDeadLetters()).as("dead letters").isEmpty();
-    pollUntil("the refusal is final", () -> !listDeadLetters().isEmpty());
+    assertThat(readKey("key").openCalls()).as("open calls").hasSize(1);
+    assertThat(waitUntilPaused("key").error()).contains("unknown outcome", "status 422");
   }
 
   private Application createVersion(String version, ServicePolicy policy) {

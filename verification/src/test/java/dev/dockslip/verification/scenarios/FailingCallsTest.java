@@ -2,7 +2,7 @@ package dev.dockslip.verification.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dockslip.api.CallRefusedException;
+import dev.dockslip.api.CallOutcomeUnknownException;
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.testsupport.ExpectedFailure;
@@ -311,7 +311,7 @@ class FailingCallsTest extends SimulatedScenario {
 
   @ParameterizedTest
   @CsvSource({"0, false", "300, false", "0, true"})
-  void callsThatWaitForARefusalBlockNoOthersAndAreRefused(int failingCount, boolean failsOver) {
+  void callsThatWaitForARefusalBlockNoOthersAndEnd(int failingCount, boolean failsOver) {
     nodeSettings = nodeSettings.withMaxBufferBytes(1 << 20);
     startFailingCalls(failingCount, RecordingServices.UNAVAILABLE);
     Map<String, Instant> failureTimes = new HashMap<>();
@@ -331,7 +331,7 @@ class FailingCallsTest extends SimulatedScenario {
         (context, event) -> {
           try {
             context.call("hold", PAYMENTS, event);
-          } catch (CallRefusedException _) {
+          } catch (CallOutcomeUnknownException _) {
             waits.put(event, Duration.between(failureTimes.get(event), getTrueTime()));
           }
         };
@@ -353,6 +353,17 @@ class FailingCallsTest extends SimulatedScenario {
     simulator.runUntil(() -> waits.size() == keys.size(), maxProcessingTime.multipliedBy(2));
     assertThat(waits).hasSameSizeAs(keys);
     assertThat(Collections.min(waits.values())).isGreaterThanOrEqualTo(maxProcessingTime);
+  }
+
+  @Test
+  void repeatedRefusalEndsCallsThatAreEvicted() {
+    nodeSettings = nodeSettings.withMaxBufferBytes(1 << 20);
+    paymentPolicy = ServicePolicy.DEFAULT.withMaxProcessingTime(Duration.ofMinutes(1));
+    startFailingCalls(600, AttemptResult.classifyHttpResponse(404, new byte[0], 0));
+
+    runFor(Duration.ofMinutes(4));
+
+    assertThat(awaitResult(client.getAdmin().listDeadLetters(1_000))).hasSize(600);
   }
 
   @Test

@@ -150,6 +150,7 @@ class LimitTest extends SimulatedScenario {
           context.call("second", PAYMENTS, text);
           context.call("last", PAYMENTS, "");
           if (fails) {
+            List.of("first", "second", "last").forEach(context::abandonCall);
             throw new TerminalException(text);
           }
           IntStream.range(0, 4).forEach(_ -> context.emit(LOG, text));

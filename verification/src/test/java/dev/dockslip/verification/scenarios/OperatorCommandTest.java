@@ -163,7 +163,7 @@ class OperatorCommandTest extends SimulatedScenario {
     failOver();
     awaitResult(client.getAdmin().retryKey("item", "key"));
     long invocationId = waitUntilPaused("key").openInvocationId();
-    awaitResult(client.getAdmin().skipInvocation("item", "key", invocationId));
+    awaitResult(client.getAdmin().skipInvocationAndAbandonCalls("item", "key", invocationId));
     failOver();
 
     isFixed = true;

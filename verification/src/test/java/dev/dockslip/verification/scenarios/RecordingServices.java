@@ -74,7 +74,10 @@ final class RecordingServices implements ServiceTransport {
   }
 
   private void receiveRequest(
-      Application.ServiceBinding service, String callId, byte[] request, ResponseReceiver callback) {
+      Application.ServiceBinding service,
+      String callId,
+      byte[] request,
+      ResponseReceiver callback) {
     Attempt attempt =
         new Attempt(
             attempts.size(),

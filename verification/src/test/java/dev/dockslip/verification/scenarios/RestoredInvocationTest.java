@@ -79,7 +79,7 @@ class RestoredInvocationTest extends RecoveryScenario {
 
     assertThat(outcomes).as("outcomes").containsExactly("refused");
     waitUntil("the restored invocation has ended", () -> outcomes.size() == 2);
-    assertThat(outcomes).containsOnly("refused");
+    assertThat(outcomes).containsExactly("refused", "unknown");
   }
 
   private void repeatCallAfterRestore() {

@@ -21,8 +21,10 @@ import dev.dockslip.testkit.Scenarios;
 import dev.dockslip.testkit.TestRuntime;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -257,9 +259,10 @@ class FreightRulesTest {
 
   @Test
   void wholeTripIsDeterministicAndSurvivesAnyCrash() {
-    Scenarios.assertDeterministic(FreightRulesTest::createApplication, FreightRulesTest::runTrip);
-    Scenarios.assertSameOutcomeAfterAnyCrash(
-        FreightRulesTest::createApplication, FreightRulesTest::runTrip);
+    Supplier<Application> factory =
+        () -> createApplication(Map.of(FreightApplication.TEXTS_DEDUPLICATE, "true"));
+    Scenarios.assertDeterministic(factory, FreightRulesTest::runTrip);
+    Scenarios.assertSameOutcomeAfterAnyCrash(factory, FreightRulesTest::runTrip);
   }
 
   private static void runTrip(TestRuntime runtime) {
@@ -278,8 +281,13 @@ class FreightRulesTest {
   }
 
   private static Application createApplication() {
-    return new FreightApplication()
-        .createApplication(Map.of(FreightApplication.SERVICES_URL, "http://services.invalid"));
+    return createApplication(Map.of());
+  }
+
+  private static Application createApplication(Map<String, String> extraProperties) {
+    Map<String, String> properties = new HashMap<>(extraProperties);
+    properties.put(FreightApplication.SERVICES_URL, "http://services.invalid");
+    return new FreightApplication().createApplication(properties);
   }
 
   private static void fakeServices(TestRuntime runtime) {

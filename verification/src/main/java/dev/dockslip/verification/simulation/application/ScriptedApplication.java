@@ -64,7 +64,7 @@ public final class ScriptedApplication {
   /** Learns of every handler run, whether or not it commits. */
   @FunctionalInterface
   public interface RunListener {
-    void onRun(KeyId key, long invocationId, InvocationReport.Trigger trigger, Command command);
+    void onRun(KeyId key, Context context, InvocationReport.Trigger trigger, Command command);
   }
 
   private final Simulator simulator;
@@ -210,8 +210,7 @@ public final class ScriptedApplication {
 
     private void runScript(
         Context context, InvocationReport.Trigger trigger, String triggerDetail, Command command) {
-      runListener.onRun(
-          new KeyId(keyType, context.key()), context.invocationId(), trigger, command);
+      runListener.onRun(new KeyId(keyType, context.key()), context, trigger, command);
       Script script = scripts.getScript(command.id());
       StoredValue<String> head = context.state(getValue(HEAD_NAME));
       String previousHead = head.orElse(InvocationReport.ABSENT);

@@ -63,12 +63,23 @@ final class FailuresHaveCause implements Checker {
                     && timeout.timeNanos() < pause.timeNanos());
   }
 
+  private static boolean hasPausedAfterRefusal(CompletedRun run, History.Pause pause) {
+    return run.getHistory().pauses.stream()
+        .anyMatch(
+            earlier ->
+                earlier.key().equals(pause.key())
+                    && earlier.invocationId() == pause.invocationId()
+                    && earlier.timeNanos() < pause.timeNanos()
+                    && earlier.error().contains("refused call; the key does not continue"));
+  }
+
   private static boolean isExplained(CompletedRun run, History.Pause pause) {
     if (pause.error().contains("did not return within")) {
       return hasTimedOut(run, pause);
     }
-    // A retry after a timeout uses the current version, whose calls may differ.
-    if (pause.error().contains("made the call and version") && hasTimedOut(run, pause)) {
+    // A retry after a pause uses the current version, whose calls may differ.
+    if (pause.error().contains("made the call and version")
+        && (hasTimedOut(run, pause) || hasPausedAfterRefusal(run, pause))) {
       return true;
     }
     if (pause.error().contains("3 leaders were lost")) {
@@ -101,7 +112,8 @@ final class FailuresHaveCause implements Checker {
 
   /**
    * Returns whether the handler that made the call started a deadline before {@code pause}. Only an
-   * attempt names that handler's command; without one, any command of the key counts.
+   * attempt names that handler's command; without one, any command of the key counts. A window
+   * starts at the lower bound of the time, which lags while the replicas' clocks disagree.
    */
   private static boolean hasReachedDeadline(CompletedRun run, History.Pause pause, String callId) {
     Optional<String> commandId =
@@ -113,6 +125,6 @@ final class FailuresHaveCause implements Checker {
     return run.getHistory().handlerStarts.stream()
         .filter(start -> start.key().equals(pause.key()))
         .filter(start -> commandId.map(start.command().id()::equals).orElse(true))
-        .anyMatch(start -> pause.timeNanos() - start.timeNanos() >= deadlineNanos);
+        .anyMatch(start -> pause.timeNanos() - start.invocationTimeNanos() >= deadlineNanos);
   }
 }

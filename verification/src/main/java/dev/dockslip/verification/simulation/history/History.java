@@ -18,14 +18,19 @@ public final class History {
   /** An emit that a consumer received. */
   public record Delivery<T>(KeyId key, long invocationId, T value, long timeNanos) {}
 
-  /** A run of a handler, which may never have committed, in the process with id {@code process}. */
+  /**
+   * A run of a handler, which may never have committed, in the process with id {@code process}.
+   *
+   * @param invocationTimeNanos the time that the handler saw, which is a lower bound
+   */
   public record HandlerStart(
       KeyId key,
       long invocationId,
       InvocationReport.Trigger trigger,
       Command command,
       int process,
-      long timeNanos) {}
+      long timeNanos,
+      long invocationTimeNanos) {}
 
   /** A request that a node sent to a service, whether or not it arrived. */
   public record CallAttempt(String service, String callId, String request, long timeNanos) {

@@ -339,7 +339,7 @@ public final class SimulatedNode {
                         callId,
                         request,
                         traceContext,
-                        result -> process.execute(() -> callback.accept(result))),
+                        new ProcessReceiver(process, callback)),
             () -> EnumSet.copyOf(shortages),
             () -> maxRowBytes,
             this::handleError);

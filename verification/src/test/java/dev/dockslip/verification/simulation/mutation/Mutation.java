@@ -28,7 +28,7 @@ enum Mutation {
   DAMAGED_DISK_VOTES(
       Rewrite.replaceResult("raft.HardState.recovering", "GETFIELD recovering", 0), "NoFatalError"),
   IDEMPOTENCY_KEY_FORGOTTEN_AT_MIDNIGHT(
-      Rewrite.addToResult("engine.leader.IdempotencyTable.expireEntries", "getToday", 1),
+      Rewrite.addToResult("engine.input.IdempotencyTable.expireEntries", "getToday", 1),
       "InputsExactlyOnce"),
   CHECKPOINT_REQUEST_IGNORED(
       Rewrite.skip("engine.partition.PartitionEngine.requestCheckpoint", "requestCheckpoint"),
@@ -36,7 +36,7 @@ enum Mutation {
   DELETED_KEY_KEEPS_ROWS(
       Rewrite.skip("engine.invocation.KeyData.clear", "deletePrefix"), "SerialKeyHistory"),
   RESPONSE_BEFORE_COMMIT(
-      Rewrite.runBeforeCommit("engine.leader.LeaderContext.respondAfterCommit"),
+      Rewrite.runBeforeCommit("engine.processor.LeaderContext.respondAfterCommit"),
       "AcknowledgedInputsDurable",
       "LinearizableReads"),
   LEADER_FENCE_REMOVED(
@@ -44,22 +44,28 @@ enum Mutation {
   CONSUMER_FENCE_REMOVED(
       Rewrite.replaceResult("client.Cursor.advance", "equals", 1), "EmitsExactlyOnce"),
   CALL_BEFORE_INTENT(
-      Rewrite.runBeforeCommit("engine.leader.CallQueues.add"),
+      Rewrite.runBeforeCommit("engine.call.CallQueues.add"),
       "OneIdPerCall",
       "CallsHaveCommittedInvocation"),
   DUPLICATE_REFUSAL_JOURNALED(
       Rewrite.replaceResult(
           "engine.call.AttemptEvaluator.evaluateResult", "mayOverlapEarlierAttempt", 0),
       "CallResultsStable"),
+  CALL_HIDDEN_BY_DEAD_LETTER(
+      Rewrite.replaceResult("engine.invocation.CallReplay.isAbandoned", "contains", 1),
+      "CallsAbandonedExplicitly"),
+  CALL_HIDDEN_BY_SKIP(
+      Rewrite.replaceResult("engine.admin.KeyCommands.skipInvocation", "isEmpty", 1),
+      "CallsAbandonedExplicitly"),
   ATTEMPT_BEFORE_MARKER(
-      Rewrite.runBeforeCommit("engine.leader.CallAttemptRows$Marker.commitMarker"),
+      Rewrite.runBeforeCommit("engine.call.CallAttemptRows$Marker.commitMarker"),
       "CallsAtMostOnce"),
   DEDUPLICATION_OFF(
-      Rewrite.replaceResult("engine.leader.InputAdmission.admitNext", "GETFIELD lastPosition", 0L),
+      Rewrite.replaceResult("engine.input.InputAdmission.admitNext", "GETFIELD lastPosition", 0L),
       "InputsExactlyOnce",
       "MessagesExactlyOnce"),
   POSITION_GAP_ACCEPTED(
-      Rewrite.replaceResult("engine.leader.ProducerTable.beginBatch", "previousPosition", 0L),
+      Rewrite.replaceResult("engine.input.ProducerTable.beginBatch", "previousPosition", 0L),
       "InputsInOrder"),
   UNKNOWN_REPORTED_AS_NOT_APPLIED(
       Rewrite.replaceResult("client.InputLedger.abortInputs", "mayBeDelivered", 0),
@@ -78,7 +84,7 @@ enum Mutation {
       Rewrite.addToResult("engine.invocation.Invocation.endWait", "GETFIELD time", 1),
       "FailuresHaveCause"),
   CALL_DEADLINE_IGNORED(
-      Rewrite.addToResult("engine.leader.CallQueues.computeDeadline", "getTime", 3_600_000),
+      Rewrite.addToResult("engine.call.CallQueues.computeDeadline", "getTime", 3_600_000),
       "CallsWithinIdempotencyWindow"),
   TIMER_FIRED_ON_ONE_CLOCK(
       new Rewrite(
@@ -90,10 +96,11 @@ enum Mutation {
       Rewrite.skip("engine.invocation.StateViews$TimerView.cancel", "removeTimer"),
       "TimersExactlyOnce"),
   TIMERS_LATE(
-      Rewrite.addToResult("engine.leader.Leader.beginRound", "getTimerTime", -6_000),
+      Rewrite.addToResult("engine.processor.PartitionProcessor.beginRound", "getTimerTime", -6_000),
       "TimersTimely"),
   LATER_INPUT_OVERTAKES_TIMER(
-      Rewrite.replaceResult("engine.leader.InvocationStarter.startWaitingInput", "arrivalTime", 0L),
+      Rewrite.replaceResult(
+          "engine.invocation.InvocationStarter.startWaitingInput", "arrivalTime", 0L),
       "TimersOrderedWithInputs"),
   RECOVERY_IDS_COUNTED(
       Rewrite.replaceResult("engine.replication.RecoveryIds.createFirstTerm", "toSeconds", 0L),
@@ -102,7 +109,7 @@ enum Mutation {
       Rewrite.skip("engine.journal.PartitionHeader.recordRecovery", "PUTFIELD areCallsSuspended"),
       "CallsSuspended"),
   OUTBOX_REUSED_AFTER_RECOVERY(
-      Rewrite.replaceResult("engine.leader.Streams.getOutbox", "GETFIELD recoveryId", 0),
+      Rewrite.replaceResult("engine.output.Streams.getOutbox", "GETFIELD recoveryId", 0),
       "RetainedEffectsExactlyOnce"),
   OLD_COPIES_OUTVOTE_NEWEST(
       Rewrite.replaceResult("raft.NewestLogPoll.findBlockingVoters", "isFirstElection", 0),
@@ -113,13 +120,13 @@ enum Mutation {
 
   SETTLED_RESULTS_NOT_PAGED(
       Rewrite.replaceResult(
-          "engine.leader.ProducerTable.deleteSettledResults", "pageRowCount", Integer.MAX_VALUE),
+          "engine.input.ProducerTable.deleteSettledResults", "pageRowCount", Integer.MAX_VALUE),
       "NoFatalError"),
 
   JOURNAL_OMITS_VALUES(
       Rewrite.replaceResult("engine.invocation.KeyDataDifference.compareValues", "equals", 1),
       "SerialKeyHistory"),
-  BACKOFF_NEVER_ENDS(Rewrite.skip("engine.leader.RunQueue.endBackoffs", "add"), "Progress");
+  BACKOFF_NEVER_ENDS(Rewrite.skip("engine.scheduler.RunnableKeys.endBackoffs", "add"), "Progress");
 
   final Rewrite rewrite;
   final String[] expectedCheckers;
