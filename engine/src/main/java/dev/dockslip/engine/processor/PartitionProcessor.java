@@ -517,6 +517,7 @@ public final class PartitionProcessor {
         calls.queues().getMaxCallAgeMillis(),
         header.pausedKeyCount,
         admission.describeRefusal(),
-        streams.listLags());
+        streams.listLags(),
+        context.host().getArchiveStatus());
   }
 }

@@ -45,7 +45,8 @@ sealed interface PeerMessage {
     PLACEMENT_UPDATE,
     JOURNAL_CHUNK,
     RELAYED,
-    ROUND_TRIP;
+    ROUND_TRIP,
+    ARCHIVED;
 
     private static final Tag[] VALUES = values();
   }
@@ -89,16 +90,13 @@ sealed interface PeerMessage {
   record Application(byte[] payload) implements PeerMessage {}
 
   /** An {@link Application} message that a third node forwards, because the direct link is down. */
-  record Relayed(int senderId, int receiverId, byte[] payload) implements PeerMessage {
-    /** The first cluster format whose nodes decode this message. */
-    static final int MIN_FORMAT_VERSION = 3;
-  }
+  record Relayed(int senderId, int receiverId, byte[] payload) implements PeerMessage {}
 
   /** Precedes a ping if the sender's pings take long, so that the receiver extends its leases. */
-  record RoundTrip(long nanos) implements PeerMessage {
-    /** The first cluster format whose nodes decode this message. */
-    static final int MIN_FORMAT_VERSION = 3;
-  }
+  record RoundTrip(long nanos) implements PeerMessage {}
+
+  /** The leader of {@code term} has archived the log up to {@code index} and {@code timeMillis}. */
+  record Archived(int partition, long term, long index, long timeMillis) implements PeerMessage {}
 
   /** Carries the sender's monotonic time. */
   record Ping(long timestamp, long placementVersion) implements PeerMessage {}
@@ -184,6 +182,13 @@ sealed interface PeerMessage {
               .writeVarint(relayed.receiverId())
               .writeBytes(relayed.payload());
       case RoundTrip roundTrip -> writer.writeEnum(Tag.ROUND_TRIP).writeVarint(roundTrip.nanos());
+      case Archived archived ->
+          writer
+              .writeEnum(Tag.ARCHIVED)
+              .writeVarint(archived.partition())
+              .writeVarint(archived.term())
+              .writeVarint(archived.index())
+              .writeVarint(archived.timeMillis());
       case Ping ping ->
           writer
               .writeEnum(Tag.PING)
@@ -221,6 +226,12 @@ sealed interface PeerMessage {
       case RELAYED ->
           new Relayed(reader.readVarintAsInt(), reader.readVarintAsInt(), reader.readBytes());
       case ROUND_TRIP -> new RoundTrip(reader.readVarint());
+      case ARCHIVED ->
+          new Archived(
+              reader.readVarintAsInt(),
+              reader.readVarint(),
+              reader.readVarint(),
+              reader.readVarint());
       case PING -> new Ping(reader.readLong(), reader.readVarint());
       case PONG -> new Pong(reader.readLong(), reader.readLong());
       case SNAPSHOT_OFFER -> readOffer(reader);

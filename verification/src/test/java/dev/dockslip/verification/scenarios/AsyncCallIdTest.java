@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.api.TerminalException;
 import dev.dockslip.engine.replay.KeyReplay;
 import dev.dockslip.engine.replay.ReplayResult;
-import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import java.time.Duration;
@@ -87,21 +86,6 @@ class AsyncCallIdTest extends RecoveryScenario {
     assertThat(services.getRequests()).hasSize(2).endsWith("count 2");
     assertThat(services.getAttempts()).hasSize(2);
     assertThat(readCount("key")).as("processed events").isZero();
-  }
-
-  @Test
-  void idOfADeadLetterOfFormat2IsNotReusedAfterARestore() {
-    passesCallId = false;
-    startCluster(() -> restartWithFormat(FormatVersions.MIN, cluster.getNodes()));
-    restartAllNodes(Duration.ofSeconds(1));
-    processEvent("key", "book");
-    restartWithFormat(FormatVersions.MAX, cluster.getNodes());
-    runFor(Duration.ofSeconds(30));
-    assertThat(cluster.findNewestPlacement().formatVersion()).isEqualTo(FormatVersions.MAX);
-
-    pauseAtRedriveAfterRestore(/* changesState= */ true);
-
-    assertThat(services.getRequests()).containsExactly("payment", "count 2");
   }
 
   @ParameterizedTest
