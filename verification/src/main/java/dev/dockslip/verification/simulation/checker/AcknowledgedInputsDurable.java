@@ -8,7 +8,10 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** An acknowledged event is in its key's history, with the outcome and reply that were reported. */
+/**
+ * An acknowledged event is in its key's history, with its content, and the outcome and reply that
+ * were reported. The position of a conflicting one holds another event.
+ */
 final class AcknowledgedInputsDurable implements Checker {
   @Override
   public void check(CompletedRun run, Consumer<String> violations) {
@@ -22,6 +25,11 @@ final class AcknowledgedInputsDurable implements Checker {
         continue;
       }
       CommittedInvocation first = invocations.getFirst();
+      if (submission.getOutcome() != SubmittedEvent.Outcome.POSITION_USED
+          && first.command().equals(submission.getCommand())
+              == (submission.getOutcome() == SubmittedEvent.Outcome.CONFLICT)) {
+        violations.accept(submission + " contradicts the content of " + first);
+      }
       boolean isProcessed = submission.getOutcome() == SubmittedEvent.Outcome.PROCESSED;
       boolean isFailed = submission.getOutcome() == SubmittedEvent.Outcome.FAILED;
       CommittedInvocation last = invocations.getLast();
