@@ -39,7 +39,7 @@ class AbandonedCallTest {
   private static final Service<String, String> TEXTS = Service.of("texts", String.class);
   private static final Duration RETRY_DURATION = Duration.ofMinutes(1);
 
-  private enum Failure {
+  enum Failure {
     TERMINAL_EXCEPTION,
     EXHAUSTED_RETRIES,
     UNCAUGHT_REFUSAL,

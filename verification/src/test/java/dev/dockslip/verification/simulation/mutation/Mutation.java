@@ -61,7 +61,7 @@ enum Mutation {
       Rewrite.runBeforeCommit("engine.call.CallAttemptRows$Marker.commitMarker"),
       "CallsAtMostOnce"),
   DEDUPLICATION_OFF(
-      Rewrite.replaceResult("engine.leader.InputAdmission.admitNext", "getUsedPosition", 0L),
+      Rewrite.replaceResult("engine.input.InputAdmission.admitNext", "getUsedPosition", 0L),
       "InputsExactlyOnce",
       "MessagesExactlyOnce"),
   POSITION_GAP_ACCEPTED(
