@@ -83,10 +83,20 @@ final class StatusCommand extends AdminCommand {
         lines.add("Input is refused: " + partition.status().inputRefusal());
       }
     }
+    result.services().stream()
+        .filter(service -> service.isFailing() || service.isCircuitOpen())
+        .forEach(
+            service ->
+                lines.add(
+                    "Service %s is failing: %d calls in flight, at least %d waiting"
+                        .formatted(
+                            service.service(), service.inFlightCount(), service.waitingCount())));
+    if (!result.serving()) {
+      lines.add("Totals omit the partitions that do not serve.");
+    }
     lines.add(
-        "Paused keys: %s%d%s"
+        "Paused keys: %d%s"
             .formatted(
-                result.serving() ? "" : "at least ",
                 result.pausedKeyCount(),
                 result.pausedKeyCount() == 0 ? "" : "; see 'key list-paused'"));
     lines.addAll(describeArchive(partitions));
@@ -172,7 +182,7 @@ final class StatusCommand extends AdminCommand {
             status.timerLagMillis(),
             replication == null ? "-" : replication.inSyncReplicas().size(),
             replication == null ? "-" : replication.maxLagEntries(),
-            replication == null ? "-" : replication.runsPerSecond());
+            replication == null ? "-" : Math.round(replication.runsPerSecond()));
   }
 
   private static List<?> createNodeRow(ClusterStatus.NodeState node) {
