@@ -222,10 +222,6 @@ class CallVersionTest extends SimulatedScenario {
     return new AttemptResult.Definite(0, getHost(attempt).getBytes(UTF_8));
   }
 
-  private List<?> listDeadLetters() {
-    return awaitResult(client.getAdmin().listDeadLetters(10));
-  }
-
   private void startCall(String event) {
     startCluster();
     deployToAll(slowVersion);
