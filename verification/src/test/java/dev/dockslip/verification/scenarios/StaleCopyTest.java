@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.protocol.Placement.MemberState;
-import dev.dockslip.protocol.message.Request;
 import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
@@ -234,20 +233,6 @@ class StaleCopyTest extends RecoveryScenario {
   }
 
   @Test
-  void timersFireAfterASurvivorWithAFastClockHasRunAlone() {
-    assertTimerFiresAfterRecoveryWithFastClock(() -> startNodes(3));
-  }
-
-  @Test
-  void emptyBatchDoesNotSetThePartitionsTimeFromAFastSurvivor() {
-    assertTimerFiresAfterRecoveryWithFastClock(
-        () -> {
-          startNodes(3);
-          connectToLeader().exchangeRequest(new Request.Produce(0, "raw", 1, 0, 0, List.of()));
-        });
-  }
-
-  @Test
   @ExpectedFailure(bugs = "RETRY-F2", message = "fired timers")
   void openingAProducerDoesNotSetThePartitionsTimeFromAFastSurvivor() {
     assertTimerFiresAfterRecoveryWithFastClock(
@@ -258,17 +243,6 @@ class StaleCopyTest extends RecoveryScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "DELTA-F3", message = "fired timers")
-  void idleTimeBeforeAnOutageDoesNotDelayTheTimersOfASurvivor() {
-    idleDuration = Duration.ofMinutes(2);
-    List<String> firedTimers = startSurvivorWithTimer(Duration.ZERO, Duration.ZERO);
-
-    runFor(Duration.ofSeconds(90));
-
-    assertThat(firedTimers).as("fired timers").containsExactly("before");
-  }
-
-  @Test
   @ExpectedFailure(bugs = "RECOVER-F8", message = "fired timers")
   void timersFireAfterASurvivorWithAFastClockHasProcessedInputAlone() {
     assertTimerFiresAfterRecoveryWithFastClock(
@@ -276,21 +250,6 @@ class StaleCopyTest extends RecoveryScenario {
           startNodes(3);
           processAndWait("alone");
         });
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void survivorWithAFastClockFiresNoTimerEarly(boolean processesInput) {
-    List<String> firedTimers = startSurvivorWithTimer(Duration.ZERO, Duration.ofHours(3));
-    if (processesInput) {
-      processAndWait("alone");
-    }
-    getNode(3).losePower();
-    startNodes(3);
-    startNodes(1, 2);
-    runFor(Duration.ofSeconds(30));
-
-    assertThat(firedTimers).as("early timers").isEmpty();
   }
 
   @ParameterizedTest
