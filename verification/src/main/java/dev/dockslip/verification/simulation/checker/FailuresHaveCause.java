@@ -63,14 +63,23 @@ final class FailuresHaveCause implements Checker {
                     && timeout.timeNanos() < pause.timeNanos());
   }
 
+  /** The operator may have retried the key without having seen that earlier pause. */
   private static boolean hasPausedAfterRefusal(CompletedRun run, History.Pause pause) {
     return run.getHistory().pauses.stream()
-        .anyMatch(
-            earlier ->
-                earlier.key().equals(pause.key())
-                    && earlier.invocationId() == pause.invocationId()
-                    && earlier.timeNanos() < pause.timeNanos()
-                    && earlier.error().contains("refused call; the key does not continue"));
+            .anyMatch(
+                earlier ->
+                    earlier.key().equals(pause.key())
+                        && earlier.invocationId() == pause.invocationId()
+                        && earlier.timeNanos() < pause.timeNanos()
+                        && earlier.error().contains("refused call; the key does not continue"))
+        || (run.getHistory().callAttempts.stream()
+                .anyMatch(
+                    attempt -> attempt.isRefused() && pause.error().contains(attempt.callId()))
+            && run.getHistory().operatorCommands.stream()
+                .filter(
+                    command ->
+                        command.key().equals(pause.key()) && command.action().equals("RETRY"))
+                .anyMatch(command -> command.timeNanos() < pause.timeNanos()));
   }
 
   private static boolean isExplained(CompletedRun run, History.Pause pause) {
