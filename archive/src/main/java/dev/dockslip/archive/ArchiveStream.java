@@ -112,7 +112,14 @@ public final class ArchiveStream {
     return SegmentHeader.readFrom(ObjectFormat.decode(name, readStart(name, byteCount)));
   }
 
-  public void writeSegment(Segment segment) throws IOException {
+  /** Refuses {@code segment} unless it continues the history that ends with {@code previous}. */
+public void checkFollows(Segment segment, Segment previous) throws ArchiveException {
+if (!segment.header().getPrevious().matches(previous.entries().getLast())) {
+throw ArchiveException.forObject(getSegmentName(segment.getRange()), "does not continue %s; one of them is foreign".formatted(getSegmentName(previous.getRange())));
+}
+}
+
+public void writeSegment(Segment segment) throws IOException {
     String name = getSegmentName(segment.getRange());
     store.putObject(name, segment.encode(name));
   }

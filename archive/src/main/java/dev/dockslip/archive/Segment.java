@@ -36,26 +36,26 @@ public record Segment(SegmentHeader header, List<Entry> entries) {
     ByteReader reader = new ByteReader(contents, offset, contents.length - offset);
     List<Entry> entries = new ArrayList<>();
     for (int length : lengths) {
-      entries.add(readEntry(name, reader, header.previous().index() + entries.size() + 1, length));
+      entries.add(readEntry(name, reader, header.getPrevious().index() + entries.size() + 1, length));
     }
     return new Segment(header, entries);
   }
 
   public SegmentRange getRange() {
-    long previousIndex = header.previous().index();
+    long previousIndex = header.getPrevious().index();
     return new SegmentRange(previousIndex, previousIndex + entries.size());
   }
 
   /** Returns the state before the first entry, and then that after each one. */
   public List<LogPoint> listPoints() {
     List<LogPoint> points = new ArrayList<>();
-    points.add(new LogPoint(header.previous(), header.startSummary()));
+    points.add(header.start());
     entries.forEach(entry -> points.add(points.getLast().advancePast(List.of(entry))));
     return points;
   }
 
   public LogPoint computeEndPoint() {
-    return new LogPoint(header.previous(), header.startSummary()).advancePast(entries);
+    return header.start().advancePast(entries);
   }
 
   byte[] encode(String name) {

@@ -97,7 +97,7 @@ final class DataDirectory {
   }
 
   /** Opens the log, applies {@code update} durably and closes it, all on the calling thread. */
-  private void updateLog(Consumer<LogStore> update) throws IOException {
+  void updateLog(Consumer<LogStore> update) throws IOException {
     Queue<Runnable> tasks = new ArrayDeque<>();
     try (WriteAheadLog log = openLog(tasks::add, tasks::add, tasks::add, _ -> {})) {
       update.accept(log);

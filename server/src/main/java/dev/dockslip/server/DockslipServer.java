@@ -158,7 +158,8 @@ public final class DockslipServer implements AutoCloseable {
   static DockslipServer start(
       ServerConfiguration configuration, Application application, InstantSource wallClock)
       throws IOException {
-    DockslipServer server = new DockslipServer(configuration, wallClock);
+    new RestoreMarker(configuration.dataDirectory()).checkAbsent();
+DockslipServer server = new DockslipServer(configuration, wallClock);
     try {
       server.startNode(application);
     } catch (IOException | RuntimeException exception) {

@@ -42,8 +42,7 @@ final class PartitionUploader implements LogUploader {
   /** Bounds the event loop's work for a {@link LogWindow}. */
   private static final int MAX_SEGMENT_ENTRY_COUNT = 16_384;
 
-  /** For the empty segments of an idle partition, and for the search for a later timeline. */
-  private static final long IDLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+  
 
   private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -204,7 +203,7 @@ final class PartitionUploader implements LogUploader {
             checkpoint.index(), checkpoint.term(), ArchivedEntry.UNKNOWN_CHECKSUM, timeMillis);
     Segment segment =
         new Segment(
-            new SegmentHeader(entry, base.summary(), timeMillis, base.manifest().logOffset()),
+            new SegmentHeader(new LogPoint(entry, base.summary()), timeMillis, base.manifest().logOffset()),
             List.of());
     runRequest(
         () -> {
@@ -231,7 +230,7 @@ final class PartitionUploader implements LogUploader {
     boolean isDue =
         hasEntries
             ? isBehind || isUrgent || elapsedNanos >= node.settings.uploadInterval().toNanos()
-            : elapsedNanos >= IDLE_INTERVAL_NANOS;
+            : elapsedNanos >= node.settings.getIdleInterval().toNanos();
     if (!isDue && retryDelayNanos == 0) {
       return;
     }
@@ -249,7 +248,7 @@ final class PartitionUploader implements LogUploader {
       return;
     }
     lastUploadNanos = getNanoTime();
-    boolean checksTimeline = lastUploadNanos - timelineCheckNanos >= IDLE_INTERVAL_NANOS;
+    boolean checksTimeline = lastUploadNanos - timelineCheckNanos >= node.settings.getIdleInterval().toNanos();
     long lastIndex = Math.min(commitIndex, start.getIndex() + MAX_SEGMENT_ENTRY_COUNT);
     LogWindow window = source.openWindow(start.getIndex() + 1, lastIndex);
     runRequest(
@@ -301,8 +300,7 @@ final class PartitionUploader implements LogUploader {
             : Math.max(Entry.sumSizes(entries), node.settings.getMinSegmentCostBytes());
     SegmentHeader header =
         new SegmentHeader(
-            start.point().entry(),
-            start.point().summary(),
+            start.point(),
             Math.max(
                 start.completeTimeMillis(), Math.max(commitTimeMillis, end.entry().timeMillis())),
             start.offset() + costBytes);

@@ -43,6 +43,7 @@ public final class PartitionSummary {
   private final SortedMap<Long, Long> receivedSequences = new TreeMap<>();
   private long timeMillis;
   private int recoveryId;
+private boolean areMessagesSuspended;
 
   /** Reads the values from all of a partition's {@code rows}. */
   public static PartitionSummary loadFrom(RowReader rows) {
@@ -67,6 +68,7 @@ public final class PartitionSummary {
     PartitionSummary summary = new PartitionSummary();
     summary.timeMillis = reader.readVarint();
     summary.recoveryId = reader.readVarintAsInt();
+summary.areMessagesSuspended = reader.readBoolean();
     for (int count = reader.readVarintAsInt(); count > 0; count--) {
       summary.sentMessages.put(
           reader.readVarint(), new SentMessages(reader.readVarint(), reader.readVarint()));
@@ -78,7 +80,7 @@ public final class PartitionSummary {
   }
 
   public void writeTo(ByteWriter writer) {
-    writer.writeVarint(timeMillis).writeVarint(recoveryId).writeVarint(sentMessages.size());
+    writer.writeVarint(timeMillis).writeVarint(recoveryId).writeBoolean(areMessagesSuspended).writeVarint(sentMessages.size());
     sentMessages.forEach(
         (id, sent) ->
             writer
@@ -93,6 +95,7 @@ public final class PartitionSummary {
     PartitionSummary copy = new PartitionSummary();
     copy.timeMillis = timeMillis;
     copy.recoveryId = recoveryId;
+copy.areMessagesSuspended = areMessagesSuspended;
     copy.sentMessages.putAll(sentMessages);
     copy.receivedSequences.putAll(receivedSequences);
     return copy;
@@ -119,6 +122,7 @@ public final class PartitionSummary {
       PartitionHeader header = PartitionHeader.decode(value);
       timeMillis = header.time;
       recoveryId = header.recoveryId;
+areMessagesSuspended = header.areMessagesSuspended();
     } else if (Table.STREAM.hasRow(key)) {
       String name = Table.readFields(key).readString();
       if (Streams.isOutbox(name)) {
@@ -147,7 +151,10 @@ public final class PartitionSummary {
     return recoveryId;
   }
 
-  /** Returns the outboxes, by the {@link Outbox#createId} of their target. */
+  /** Returns whether the partition sends no messages, after a forced recovery. */
+public boolean areMessagesSuspended() { return areMessagesSuspended; }
+
+/** Returns the outboxes, by the {@link Outbox#createId} of their target. */
   public Map<Long, SentMessages> getSentMessages() {
     return Collections.unmodifiableMap(sentMessages);
   }
@@ -161,14 +168,14 @@ public final class PartitionSummary {
   public boolean equals(@Nullable Object other) {
     return other instanceof PartitionSummary summary
         && timeMillis == summary.timeMillis
-        && recoveryId == summary.recoveryId
+        && recoveryId == summary.recoveryId && areMessagesSuspended == summary.areMessagesSuspended
         && sentMessages.equals(summary.sentMessages)
         && receivedSequences.equals(summary.receivedSequences);
   }
 
   @Override
   public int hashCode() {
-    return Objects.hash(timeMillis, recoveryId, sentMessages, receivedSequences);
+    return Objects.hash(timeMillis, recoveryId, areMessagesSuspended, sentMessages, receivedSequences);
   }
 
   @Override

@@ -1,5 +1,10 @@
 package dev.dockslip.server.cli;
 
+import dev.dockslip.archive.restore.RestoreTarget;
+import dev.dockslip.server.config.ArchiveSettings;
+import dev.dockslip.server.ClusterRestore;
+import java.util.concurrent.Callable;
+import java.time.Instant;
 import dev.dockslip.server.application.ApplicationJars;
 import dev.dockslip.server.cluster.ChildProcess;
 import dev.dockslip.server.cluster.LocalCluster;
@@ -28,7 +33,7 @@ import picocli.CommandLine.Option;
       "Start a cluster, and return once every partition serves.",
       "An existing cluster is restarted with its data, and keeps the options that are not given."
     })
-final class ClusterUpCommand implements Runnable {
+final class ClusterUpCommand implements Callable<Integer> {
   private static final int DEFAULT_NODE_COUNT = 3;
   private static final int DEFAULT_BASE_PORT = 7400;
 
@@ -36,7 +41,7 @@ final class ClusterUpCommand implements Runnable {
 
   record MockResult(long pid, String url) {}
 
-  record Result(List<NodeResult> nodes, @Nullable MockResult mockServices) {}
+  record Result(List<NodeResult> nodes, @Nullable MockResult mockServices, @Nullable RestoreReport restore) {}
 
   @Option(
       names = "--nodes",
@@ -72,7 +77,13 @@ final class ClusterUpCommand implements Runnable {
       description = "Where the nodes upload the backup: a directory, or s3://BUCKET/PREFIX.")
   @Nullable String archive;
 
-  @Option(
+  @Option(names = "--restore-from", paramLabel = "URI", description = "Found the cluster from this archive. Needs --archive, and a directory without a cluster.")
+@Nullable String restoreSource;
+
+@Option(names = "--restore-time", paramLabel = "TIME", converter = RestoreCommand.TimeConverter.class, description = "Restore the state at this time (default: the latest).")
+@Nullable Instant restoreTime;
+
+@Option(
       names = "--property",
       paramLabel = "NAME=VALUE",
       description = "An application property. Repeatable.")
@@ -86,8 +97,10 @@ final class ClusterUpCommand implements Runnable {
 
   @Mixin OutputFormat output = new OutputFormat();
 
+private @Nullable RestoreReport restoreReport;
+
   @Override
-  public void run() {
+  public Integer call() throws IOException {
     Optional<ServerConfiguration> existing = LocalCluster.findConfiguration(directory);
     int nodeCount =
         Objects.requireNonNullElse(
@@ -117,10 +130,14 @@ final class ClusterUpCommand implements Runnable {
       builder.applicationProperty(FreightMocks.URL_PROPERTY, FreightMocks.getUrl(mockPort));
     }
     properties.forEach(builder::applicationProperty);
-    settings.forEach(builder::setting);
-    if (archive != null) {
-      builder.archive(archive);
-    }
+    if (archive != null) { settings.put("archive.uri", ArchiveSettings.parseLocation(archive, Path.of(""))); }
+if (restoreSource != null) {
+if (existing.isPresent()) { throw new IllegalArgumentException("--restore-from needs a new directory, but %s holds a cluster".formatted(directory)); }
+settings.putAll(RestoreCommand.findClusterSettings(restoreSource, settings));
+RestoreTarget target = new RestoreTarget(ArchiveSettings.parseLocation(restoreSource, Path.of("")), /* timelineId= */ null, restoreTime);
+builder.founder(configurations -> restoreReport = RestoreReport.create(ClusterRestore.restoreAllNodes(target, configurations), /* isStored= */ true));
+} else if (restoreTime != null) { throw new IllegalArgumentException("--restore-time needs --restore-from"); }
+settings.forEach(builder::setting);
 
     // The options are validated before a running cluster is stopped.
     LocalCluster cluster = builder.create();
@@ -132,6 +149,7 @@ final class ClusterUpCommand implements Runnable {
       var _ = ProcessRegistry.stopProcesses(directory);
       throw exception;
     }
+return 0;
   }
 
   private static void checkApplicationJars(Path path) {
@@ -167,7 +185,7 @@ final class ClusterUpCommand implements Runnable {
     return configuration.placement().members().size();
   }
 
-  private static Result startProcesses(
+  private Result startProcesses(
       LocalCluster cluster, @Nullable Integer mockPort, ProcessRegistry registry) {
     List<NodeResult> nodes = new ArrayList<>();
     for (LocalNode node : cluster.getNodes()) {
@@ -190,7 +208,7 @@ final class ClusterUpCommand implements Runnable {
       mockResult = new MockResult(mocks.getPid(), FreightMocks.getUrl(mockPort));
     }
     cluster.awaitReady(LocalCluster.START_TIMEOUT);
-    return new Result(nodes, mockResult);
+    return new Result(nodes, mockResult, restoreReport);
   }
 
   private void printResult(Result result) {
@@ -208,7 +226,8 @@ final class ClusterUpCommand implements Runnable {
                                 node.httpUrl(),
                                 node.logFile()))
                     .toList()));
-    if (result.mockServices() != null) {
+    if (result.restore() != null) { lines.addAll(0, result.restore().formatLines()); }
+if (result.mockServices() != null) {
       lines.add(
           "Mock services: %s (pid %d)"
               .formatted(result.mockServices().url(), result.mockServices().pid()));

@@ -54,6 +54,7 @@ public final class DockslipCommand {
           SetupCommands.RenewCertificates.class,
           NodeCommands.Server.class,
           NodeCommands.Bootstrap.class,
+RestoreCommand.class,
           NodeCommands.TrustDataDirectory.class,
           RecoveryCommands.ForceRecover.class,
           RecoveryCommands.EnableCalls.class);

@@ -104,7 +104,10 @@ final class SetupCommands {
             "Where the nodes upload the backup: s3://BUCKET/PREFIX, or a directory that all of them share.")
     @Nullable String archive;
 
-    @Option(
+    @Option(names = "--restore-from", paramLabel = "URI", description = "Give the cluster the id and partitions of the one in this archive, for 'restore'. Needs --archive.")
+@Nullable String restoreSource;
+
+@Option(
         names = "--setting",
         paramLabel = "NAME=VALUE",
         description = "A further setting of every node. Repeatable.")
@@ -118,17 +121,22 @@ final class SetupCommands {
       if (archive != null) {
         settings.put("archive.uri", ArchiveSettings.parseLocation(archive, Path.of("")));
       }
-      setup.createCluster(getNodes(), dataDirectory.toAbsolutePath(), settings);
+      String firstCommand = "bootstrap --config node-ID/node.properties   # once";
+if (restoreSource != null) {
+settings.putAll(RestoreCommand.findClusterSettings(restoreSource, settings));
+firstCommand = "restore --config node-ID/node.properties --from %s   # on one node; it prints the command for the others".formatted(ArchiveSettings.parseLocation(restoreSource, Path.of("")));
+}
+setup.createCluster(getNodes(), dataDirectory.toAbsolutePath(), settings);
       output.printf(
           """
           Wrote the files of %d nodes to %s. Keep the subdirectory authority off the nodes.
           Copy each subdirectory node-ID to its host, and run there:
-            dockslip bootstrap --config node-ID/node.properties   # once
+            dockslip %s
             dockslip server --config node-ID/node.properties
           Then:
             dockslip status --client-config %s
           """,
-          hosts.size(), directory, setup.getClientFile("admin"));
+          hosts.size(), directory, firstCommand, setup.getClientFile("admin"));
       if (!settings.containsKey("archive.uri")) {
         output.println(
             "NO BACKUP: the nodes have no archive.uri, which --archive sets. See docs/backup.md.");

@@ -83,7 +83,7 @@ final class ClusterDirectory {
       createArchiveDirectory(requireNonNull(configurations.getFirst().archive()));
     }
     if (existing == null) {
-      configurations.forEach(ClusterDirectory::bootstrapNode);
+      options.founder.accept(configurations);
     } else {
       checkSamePartitions(existing.placement(), configurations.getFirst().placement());
     }
@@ -173,7 +173,7 @@ final class ClusterDirectory {
     }
   }
 
-  private static void bootstrapNode(ServerConfiguration configuration) {
+  static void bootstrapNode(ServerConfiguration configuration) {
     try {
       DockslipServer.bootstrap(configuration);
     } catch (IOException exception) {

@@ -1,5 +1,7 @@
 package dev.dockslip.server.cluster;
 
+import dev.dockslip.server.config.ServerConfiguration;
+import java.util.function.Consumer;
 import dev.dockslip.api.ApplicationProvider;
 import dev.dockslip.server.config.ArchiveSettings;
 import java.nio.file.Path;
@@ -32,6 +34,7 @@ public final class LocalClusterBuilder {
   @Nullable Integer basePort;
   @Nullable String cores;
   boolean isDetached;
+Consumer<List<ServerConfiguration>> founder = configurations -> configurations.forEach(ClusterDirectory::bootstrapNode);
   IntFunction<List<String>> commandPrefix = _ -> List.of();
   IntFunction<Map<String, String>> environment = _ -> Map.of();
   PeerAddressMapper peerAddressMapper = (_, _, listenAddress) -> listenAddress;
@@ -82,10 +85,7 @@ public final class LocalClusterBuilder {
     return setting("application.property." + name, value);
   }
 
-  /** Makes the nodes upload to {@code uri}. A directory is created if it is missing. */
-  public LocalClusterBuilder archive(String uri) {
-    return setting("archive.uri", ArchiveSettings.parseLocation(uri, Path.of("")));
-  }
+  
 
   /** Sets one setting of every node's configuration file. */
   public LocalClusterBuilder setting(String name, String value) {
@@ -139,7 +139,13 @@ public final class LocalClusterBuilder {
     return this;
   }
 
-  /** Lets the nodes outlive this JVM. */
+  /** Replaces the bootstrap of a new cluster's data directories, as a restore does. */
+public LocalClusterBuilder founder(Consumer<List<ServerConfiguration>> founder) {
+this.founder = founder;
+return this;
+}
+
+/** Lets the nodes outlive this JVM. */
   public LocalClusterBuilder detached() {
     this.isDetached = true;
     return this;

@@ -79,7 +79,8 @@ public final class SetupDirectory {
       throws IOException {
     List<NodeAddress> addresses =
         NodeAddress.parseAll(nodes.hosts(), nodes.basePort(), nodes.zones(), List.of());
-    UUID clusterId = UUID.randomUUID();
+    String givenId = extraSettings.get("cluster.id");
+UUID clusterId = givenId == null ? UUID.randomUUID() : UUID.fromString(givenId);
     CertificateAuthority authority = CertificateAuthority.create(clusterId);
     PendingFiles files = new PendingFiles();
     files.addPublicFile(getAuthorityFile(CA_CERTIFICATE), authority.getRoot().formatCertificate());

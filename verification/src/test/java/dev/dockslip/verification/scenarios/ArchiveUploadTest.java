@@ -136,7 +136,7 @@ class ArchiveUploadTest extends ArchiveScenario {
     startCluster();
     runFor(Duration.ofMinutes(5));
     assertThat(Instant.ofEpochMilli(getStream().readLastSegment().header().completeTimeMillis()))
-        .isBetween(getTrueTime().minusSeconds(31), getTrueTime());
+        .isBetween(getTrueTime().minusSeconds(11), getTrueTime());
   }
 
   @Test
@@ -169,7 +169,7 @@ class ArchiveUploadTest extends ArchiveScenario {
     store.setAvailable(true);
     getStream()
         .writeSegment(
-            new Segment(new SegmentHeader(end.entry(), end.summary(), 0, 0), List.of(other)));
+            new Segment(new SegmentHeader(end, 0, 0), List.of(other)));
 
     findLeader().losePower();
     processEvent("key", "event");

@@ -1,0 +1,101 @@
+package dev.dockslip.archive.restore;
+
+import dev.dockslip.archive.Archive;
+import dev.dockslip.archive.ArchiveException;
+import dev.dockslip.archive.Timeline;
+import dev.dockslip.engine.archive.PartitionSummary;
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.Placement;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import static java.util.Objects.requireNonNull;
+/**
+ * The cut at which a new timeline starts. It is chosen once and stored, so that all nodes restore
+ * the same rows.
+ *
+ * @param sourceLocation the archive that holds {@code source}, or empty for that of the plan
+ * @param isComplete whether the cut has every call that waited for the archive before it was sent
+ */
+public record RestorePlan(
+    long timelineId,
+    String sourceLocation,
+    Timeline source,
+    boolean isComplete,
+    List<PartitionPlan> partitions) {
+  /** Reads the plan of {@code timelineId}, and verifies its cut. */
+  public static RestorePlan load(Archive archive, long timelineId) throws IOException {
+    ByteReader reader = archive.readPlan(timelineId);
+    RestorePlan plan =
+        new RestorePlan(
+            timelineId,
+            reader.readString(),
+            Timeline.readFrom(reader),
+            reader.readBoolean(),
+            reader.readList(PartitionPlan::readFrom));
+    plan.verifyCut();
+    return plan;
+  }
+
+  public int getRecoveryId() {
+    return Placement.getRecoveryId(timelineId);
+  }
+
+  /** Returns the time before which nothing is lost. */
+  public Instant getCompleteTime() {
+    return Instant.ofEpochMilli(
+        partitions.stream().mapToLong(PartitionPlan::completeTimeMillis).min().orElseThrow());
+  }
+
+  /**
+   * Returns the founding placement of the new timeline, on the replicas of {@code configured}.
+   *
+   * @throws ArchiveException if that has another number of partitions
+   */
+  public Placement createPlacement(Placement configured) throws ArchiveException {
+    if (configured.partitions().size() != partitions.size()) {
+      throw new ArchiveException(
+          "the archive has %d partitions and the configuration %d; set cluster.partitions = %d on every node"
+              .formatted(partitions.size(), configured.partitions().size(), partitions.size()));
+    }
+    List<Placement.Partition> groups = new ArrayList<>();
+    for (Timeline.PartitionRange range : source.partitions()) {
+      groups.add(
+          new Placement.Partition(
+              range.id(), range.firstHash(), configured.partitions().get(groups.size()).replicas()));
+    }
+    return new Placement(
+            configured.clusterId(),
+            timelineId,
+            configured.version(),
+            configured.formatVersion(),
+            configured.members(),
+            groups,
+            configured.controlGroup())
+        .mapGroups(group -> group.withRecovery(getRecoveryId()));
+  }
+
+  void save(Archive archive) throws IOException {
+    archive.writePlan(
+        timelineId,
+        source
+            .writeTo(new ByteWriter().writeString(sourceLocation))
+            .writeBoolean(isComplete)
+            .writeList(partitions, PartitionPlan::writeTo));
+  }
+
+  void verifyCut() throws ArchiveException {
+    Map<Integer, PartitionSummary> summaries = new TreeMap<>();
+    partitions.forEach(plan -> summaries.put(plan.partition(), plan.point().summary()));
+    for (int partition : summaries.keySet()) {
+      String violation = CutRules.findViolation(partition, id -> requireNonNull(summaries.get(id)));
+      if (violation != null) {
+        throw new ArchiveException("the cut is not consistent: " + violation);
+      }
+    }
+  }
+}

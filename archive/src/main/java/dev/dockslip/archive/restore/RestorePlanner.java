@@ -1,0 +1,231 @@
+package dev.dockslip.archive.restore;
+
+import dev.dockslip.archive.Archive;
+import dev.dockslip.archive.ArchiveException;
+import dev.dockslip.archive.ArchiveStream;
+import dev.dockslip.archive.SegmentRange;
+import dev.dockslip.archive.Timeline;
+import dev.dockslip.engine.archive.PartitionSummary;
+import dev.dockslip.engine.replication.RecoveryIds;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.raft.Terms;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+/**
+ * Finds the latest consistent cut of a timeline. Each partition starts at its end, or at the given
+ * time, and moves back while it reflects something that another one lacks.
+ */
+public final class RestorePlanner {
+  /** Changes with each upload of a partition, even of an idle one. */
+  private record StreamEnd(ArchiveStream stream, SegmentRange range, long completeTimeMillis) {}
+
+  private final Archive source;
+  private final Archive destination;
+  private final RestoreTarget target;
+  private final Timeline timeline;
+  private final Map<Integer, StreamEnd> streamEnds = new TreeMap<>();
+
+  /**
+   * Chooses the timeline, and finds the ends of its streams.
+   *
+   * @param destination the archive of the restored cluster; {@code source} unless {@code target}
+   *     has a location
+   */
+  public RestorePlanner(Archive source, Archive destination, RestoreTarget target)
+      throws IOException {
+    this.source = source;
+    this.destination = destination;
+    this.target = target;
+    timeline = chooseTimeline();
+    for (Timeline.PartitionRange partition : timeline.partitions()) {
+      streamEnds.put(partition.id(), readStreamEnd(partition.id()));
+    }
+  }
+
+  /** Returns the plan, without writing it. {@code now} and {@code random} make its timeline id. */
+  public RestorePlan createPlan(Instant now, RandomGenerator random) throws IOException {
+    if (target.sourceLocation() != null && !destination.listTimelineIds().isEmpty()) {
+      throw new ArchiveException(
+          "the archive already has %s; a restore from another archive needs a new archive.uri"
+              .formatted(destination));
+    }
+    Map<Integer, StreamCursor> cursors = findCut();
+    List<PartitionPlan> partitions = new ArrayList<>();
+    for (StreamCursor cursor : cursors.values()) {
+      partitions.add(cursor.createPlan());
+    }
+    boolean isComplete =
+        target.sourceLocation() == null
+            && target.time() == null
+            && timeline.id() == source.findLastTimelineId()
+            && cursors.values().stream().noneMatch(StreamCursor::hasCrossedGap);
+    RestorePlan plan =
+        new RestorePlan(
+            Placement.createTimelineId(createRecoveryId(now), random),
+            Objects.requireNonNullElse(target.sourceLocation(), ""),
+            timeline,
+            isComplete,
+            partitions);
+    plan.verifyCut();
+    return plan;
+  }
+
+  /**
+   * Stores {@code plan}. If it supersedes a cluster in the same archive, that must have stopped.
+   *
+   * @param silenceWaiter takes the time of the last upload, and returns once a running cluster
+   *     would have made another
+   */
+  public void savePlan(RestorePlan plan, Consumer<Instant> silenceWaiter) throws IOException {
+    if (target.sourceLocation() != null) {
+      plan.save(destination);
+      return;
+    }
+    // The cluster that may still run is in the last timeline, whichever one is restored.
+    Timeline last = source.readTimeline(source.findLastTimelineId());
+    Map<Integer, StreamEnd> ends = last.id() == timeline.id() ? streamEnds : findStreamEnds(last);
+    silenceWaiter.accept(
+        Instant.ofEpochMilli(
+            ends.values().stream().mapToLong(StreamEnd::completeTimeMillis).max().orElse(0)));
+    checkUnchanged(last, ends);
+    plan.save(destination);
+    // A node looks for a plan after its uploads, and this looks for uploads after the plan. So a
+    // call that waits for the archive is either in the cut, or is never sent by the old cluster.
+    try {
+      checkUnchanged(last, ends);
+    } catch (IOException exception) {
+      destination.deletePlan(plan.timelineId());
+      throw exception;
+    }
+  }
+
+  private Timeline chooseTimeline() throws IOException {
+    List<Long> ids = source.listTimelineIds();
+    if (ids.isEmpty()) {
+      throw new ArchiveException("the archive has no backup of " + source);
+    }
+    Long requestedId = target.timelineId();
+    if (requestedId != null && !ids.contains(requestedId)) {
+      throw new ArchiveException(
+          "the archive has no timeline %s; it has %s"
+              .formatted(Timeline.formatId(requestedId), formatIds(ids)));
+    }
+    if (requestedId != null || target.time() == null) {
+      return source.readTimeline(Objects.requireNonNullElse(requestedId, ids.getLast()));
+    }
+    for (long id : ids.reversed()) {
+      Timeline candidate = source.readTimeline(id);
+      if (candidate.startTimeMillis() <= target.time().toEpochMilli()) {
+        return candidate;
+      }
+    }
+    throw new ArchiveException(
+        "the archive starts at %s, after %s"
+            .formatted(
+                Instant.ofEpochMilli(source.readTimeline(ids.getFirst()).startTimeMillis()),
+                target.time()));
+  }
+
+  private StreamEnd readStreamEnd(int partition) throws IOException {
+    StreamEnd end = findStreamEnd(timeline.id(), partition);
+    if (end == null) {
+      throw ArchiveException.forObject(
+          source.getPartitionDirectory(timeline.id(), partition) + "*",
+          "is missing: partition %d has no backup in this timeline. The archive has the timelines %s"
+              .formatted(partition, formatIds(source.listTimelineIds())));
+    }
+    return end;
+  }
+
+  private @Nullable StreamEnd findStreamEnd(long timelineId, int partition) throws IOException {
+    ArchiveStream stream = source.findLastStream(timelineId, partition);
+    SegmentRange range = stream == null ? null : stream.findSegment(Long.MAX_VALUE);
+    return stream == null || range == null
+        ? null
+        : new StreamEnd(stream, range, readCompleteTime(stream, range));
+  }
+
+  /** An earlier point can be restored although the last segment is damaged. */
+  private static long readCompleteTime(ArchiveStream stream, SegmentRange range) throws IOException {
+    try {
+      return stream.readSegmentHeader(range).completeTimeMillis();
+    } catch (ArchiveException _) {
+      return 0;
+    }
+  }
+
+  private Map<Integer, StreamEnd> findStreamEnds(Timeline other) throws IOException {
+    Map<Integer, StreamEnd> ends = new TreeMap<>();
+    for (Timeline.PartitionRange partition : other.partitions()) {
+      StreamEnd end = findStreamEnd(other.id(), partition.id());
+      if (end != null) {
+        ends.put(partition.id(), end);
+      }
+    }
+    return ends;
+  }
+
+  private void checkUnchanged(Timeline last, Map<Integer, StreamEnd> expectedEnds)
+      throws IOException {
+    for (Map.Entry<Integer, StreamEnd> end : findStreamEnds(last).entrySet()) {
+      StreamEnd expected = expectedEnds.get(end.getKey());
+      if (expected == null
+          || !expected.range().equals(end.getValue().range())
+          || expected.completeTimeMillis() != end.getValue().completeTimeMillis()) {
+        throw new ArchiveException(
+            "partition %d of %s is still uploading. Stop all nodes of that cluster, or give the restored one another archive.uri"
+                .formatted(end.getKey(), source));
+      }
+    }
+  }
+
+  private Map<Integer, StreamCursor> findCut() throws IOException {
+    Map<Integer, StreamCursor> cursors = new TreeMap<>();
+    for (Map.Entry<Integer, StreamEnd> entry : streamEnds.entrySet()) {
+      StreamEnd end = entry.getValue();
+      cursors.put(
+          entry.getKey(),
+          target.time() == null
+              ? StreamCursor.openAtEnd(entry.getKey(), end.stream(), end.range())
+              : StreamCursor.openAtTime(entry.getKey(), end.stream(), end.range(), target.time()));
+    }
+    IntFunction<PartitionSummary> summaries =
+        id -> requireNonNull(cursors.get(id)).getPoint().summary();
+    for (boolean hasMoved = true; hasMoved; ) {
+      hasMoved = false;
+      for (Map.Entry<Integer, StreamCursor> cursor : cursors.entrySet()) {
+        for (String violation;
+            (violation = CutRules.findViolation(cursor.getKey(), summaries)) != null; ) {
+          cursor.getValue().moveBack(violation);
+          hasMoved = true;
+        }
+      }
+    }
+    return cursors;
+  }
+
+  /** The id exceeds every one in both archives, even if this machine's clock is behind. */
+  private int createRecoveryId(Instant now) throws IOException {
+    long lastTimelineId =
+        Math.max(source.findLastUsedTimelineId(), destination.findLastUsedTimelineId());
+    int lastId =
+        streamEnds.values().stream()
+            .mapToInt(end -> end.stream().getRecoveryId())
+            .reduce(Placement.getRecoveryId(lastTimelineId), Math::max);
+    return Terms.getRecoveryId(RecoveryIds.createFirstTerm(Terms.getFirstTerm(lastId), now));
+  }
+
+  private static List<String> formatIds(List<Long> timelineIds) {
+    return timelineIds.stream().map(Timeline::formatId).toList();
+  }
+}

@@ -1,0 +1,182 @@
+package dev.dockslip.server;
+
+import java.io.UncheckedIOException;
+import dev.dockslip.archive.Archive;
+import dev.dockslip.archive.ArchiveException;
+import dev.dockslip.archive.restore.NodeRestore;
+import dev.dockslip.archive.restore.RestorePlan;
+import dev.dockslip.archive.restore.RestorePlanner;
+import dev.dockslip.archive.restore.RestoreTarget;
+import dev.dockslip.archive.store.ObjectStore;
+import dev.dockslip.server.config.ArchiveSettings;
+import dev.dockslip.server.config.ConfigurationException;
+import dev.dockslip.server.config.ServerConfiguration;
+import dev.dockslip.storage.state.StateStore;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+/** Founds a cluster from an archive: it plans once, and then writes each node's data directory. */
+public final class ClusterRestore implements AutoCloseable {
+  /** Larger checkpoints make a replay no faster. */
+  private static final long MAX_DIRTY_BYTES = 256 << 20;
+
+  private final UUID clusterId;
+  private final ArchiveSettings settings;
+  private final List<ObjectStore> stores = new ArrayList<>();
+  private final Archive destination;
+
+  /**
+   * Uses the cluster id and the archive of {@code configuration}.
+   *
+   * @throws ConfigurationException if it has no archive
+   */
+  public ClusterRestore(ServerConfiguration configuration) {
+    ArchiveSettings archive = configuration.archive();
+    if (archive == null) {
+      throw new ConfigurationException(
+          "cannot restore node %d: setting archive.uri is missing".formatted(configuration.nodeId()));
+    }
+    clusterId = configuration.placement().clusterId();
+    settings = archive;
+    destination = openArchive(archive.location());
+  }
+
+  /**
+   * Returns the settings that a cluster must have to be restored from {@code source}.
+   *
+   * @param clusterId null if the archive has only one cluster
+   */
+  public static Map<String, String> findClusterSettings(
+      ArchiveSettings source, @Nullable String clusterId) throws IOException {
+    try (ObjectStore store = source.openStore()) {
+      List<UUID> allIds = Archive.listClusterIds(store);
+      List<UUID> ids =
+          allIds.stream()
+              .filter(id -> clusterId == null || id.toString().equalsIgnoreCase(clusterId))
+              .toList();
+      if (ids.size() != 1) {
+        throw new ArchiveException(
+            allIds.isEmpty()
+                ? "the archive %s is empty".formatted(store)
+                : "the archive %s has the clusters %s; choose one with the setting cluster.id"
+                    .formatted(store, allIds));
+      }
+      Archive archive = new Archive(store, ids.getFirst());
+      int partitionCount = archive.readTimeline(archive.findLastTimelineId()).partitions().size();
+      return Map.of(
+          "cluster.id", ids.getFirst().toString(),
+          "cluster.partitions", Integer.toString(partitionCount));
+    }
+  }
+
+  /** Plans a restore, and writes the data directories of all of the cluster's founding nodes. */
+public static RestorePlan restoreAllNodes(RestoreTarget target, List<ServerConfiguration> configurations) {
+try (ClusterRestore restore = new ClusterRestore(configurations.getFirst())) {
+RestorePlan plan = restore.createPlan(target, configurations);
+for (ServerConfiguration configuration : configurations) { restore.restoreNode(plan, configuration); }
+return plan;
+} catch (IOException exception) { throw new UncheckedIOException("cannot restore: " + exception.getMessage(), exception); }
+}
+
+/** Returns the plan that {@link #createPlan} would store now. */
+  public RestorePlan previewPlan(RestoreTarget target) throws IOException {
+    return createPlanner(target).createPlan(Instant.now(), new SecureRandom());
+  }
+
+  /**
+   * Chooses the cut, and stores it as the plan of a new timeline.
+   *
+   * @param configurations the nodes that are restored next. Nothing is stored unless they can be
+   */
+  public RestorePlan createPlan(RestoreTarget target, List<ServerConfiguration> configurations)
+      throws IOException {
+    for (ServerConfiguration configuration : configurations) {
+      checkNode(configuration);
+    }
+    RestorePlanner planner = createPlanner(target);
+    RestorePlan plan = planner.createPlan(Instant.now(), new SecureRandom());
+    for (ServerConfiguration configuration : configurations) {
+      var _ = plan.createPlacement(configuration.placement());
+    }
+    planner.savePlan(plan, this::waitForNextUpload);
+    return plan;
+  }
+
+  public RestorePlan loadPlan(long timelineId) throws IOException {
+    return RestorePlan.load(destination, timelineId);
+  }
+
+  /** Writes the data directory of a founding node. After a failure, the node refuses to start. */
+  public void restoreNode(RestorePlan plan, ServerConfiguration configuration) throws IOException {
+    checkNode(configuration);
+    Archive source = plan.sourceLocation().isEmpty() ? destination : openArchive(plan.sourceLocation());
+    NodeRestore restore =
+        new NodeRestore(plan, source, destination, configuration.nodeId(), configuration.placement());
+    DataDirectory directory = new DataDirectory(configuration);
+    RestoreMarker marker = new RestoreMarker(configuration.dataDirectory());
+    marker.startRestore();
+    int threadCount = configuration.workerThreadCount();
+    long maxDirtyBytes =
+        Math.min(
+            MAX_DIRTY_BYTES, configuration.nodeSettings().maxDirtyBytes() / (4L * threadCount));
+    try (StateStore stateStore = directory.openStateStore();
+        ExecutorService readExecutor = Executors.newCachedThreadPool();
+        ExecutorService partitionExecutor = Executors.newFixedThreadPool(threadCount)) {
+      restore.restoreRows(stateStore, partitionExecutor, readExecutor, maxDirtyBytes);
+    }
+    directory.updateLog(restore::writeLog);
+    marker.finishRestore();
+  }
+
+  @Override
+  public void close() {
+    stores.forEach(ObjectStore::close);
+  }
+
+  private void checkNode(ServerConfiguration configuration) {
+    if (configuration.placement().version() == 0) {
+      throw new ConfigurationException(
+          "cannot restore node %d: with setting cluster.seeds, it joins a running cluster; start it instead"
+              .formatted(configuration.nodeId()));
+    }
+    if (!configuration.placement().clusterId().equals(clusterId)) {
+      throw new ConfigurationException(
+          "cannot restore node %d: it has cluster.id = %s, expected %s"
+              .formatted(configuration.nodeId(), configuration.placement().clusterId(), clusterId));
+    }
+    new RestoreMarker(configuration.dataDirectory()).checkRestorable();
+  }
+
+  private RestorePlanner createPlanner(RestoreTarget target) throws IOException {
+    String location = target.sourceLocation();
+    if (location == null || settings.hasLocation(location)) {
+      return new RestorePlanner(
+          destination, destination, new RestoreTarget(null, target.timelineId(), target.time()));
+    }
+    return new RestorePlanner(openArchive(location), destination, target);
+  }
+
+  private void waitForNextUpload(Instant lastUploadTime) {
+    Duration maxWait = settings.uploads().getMaxSilence();
+    Duration remaining = Duration.between(Instant.now(), lastUploadTime.plus(maxWait));
+    try {
+      Thread.sleep(Math.clamp(remaining.toMillis(), 0, maxWait.toMillis()));
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("interrupted while waiting for further uploads", exception);
+    }
+  }
+
+  private Archive openArchive(String location) {
+    stores.add(settings.withLocation(location).openStore());
+    return new Archive(stores.getLast(), clusterId);
+  }
+}

@@ -1,0 +1,53 @@
+package dev.dockslip.server.cli;
+
+import dev.dockslip.archive.Timeline;
+import dev.dockslip.archive.restore.RestorePlan;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+/**
+ * What a restore keeps and loses.
+ *
+ * @param plan the id of the new timeline, or null for a dry run
+ * @param lostFrom nothing that was committed before this time is lost
+ */
+record RestoreReport(
+    @Nullable String plan,
+    String sourceTimeline,
+    String lostFrom,
+    boolean archivedCallsResume,
+    List<PartitionReport> partitions) {
+  record PartitionReport(int id, long lastIndex, String lostFrom, long omittedEntryCount) {}
+
+  static RestoreReport create(RestorePlan plan, boolean isStored) {
+    return new RestoreReport(
+        isStored ? Timeline.formatId(plan.timelineId()) : null,
+        Timeline.formatId(plan.source().id()),
+        plan.getCompleteTime().toString(),
+        plan.isComplete(),
+        plan.partitions().stream()
+            .map(
+                partition ->
+                    new PartitionReport(
+                        partition.partition(),
+                        partition.point().entry().index(),
+                        Instant.ofEpochMilli(partition.completeTimeMillis()).toString(),
+                        partition.omittedEntryCount()))
+            .toList());
+  }
+
+  List<String> formatLines() {
+    List<String> lines =
+        new ArrayList<>(
+            OutputFormat.formatTable(
+                List.of("PARTITION", "LAST INDEX", "LOST FROM", "ARCHIVED ENTRIES OMITTED"),
+                partitions.stream()
+                    .map(row -> List.of(row.id, row.lastIndex, row.lostFrom, row.omittedEntryCount))
+                    .toList()));
+    lines.add("The cut of timeline %s is consistent.".formatted(sourceTimeline));
+    lines.add("Lost interval: from %s until the old cluster stopped.".formatted(lostFrom));
+    lines.add("Calls stay suspended until 'dockslip enable-calls'.");
+    return lines;
+  }
+}
