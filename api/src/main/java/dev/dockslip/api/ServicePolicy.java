@@ -16,6 +16,7 @@ import java.time.Duration;
  *     out, failed with an unknown outcome or lost its node. Until then, the refusal of a retry may
  *     only mean "duplicate in progress", so the call is retried instead of refused
  * @param isAtMostOnce see {@link #withAtMostOnceDelivery}
+ * @param requiresArchivedIntents see {@link #withArchivedIntents}
  */
 public record ServicePolicy(
     Duration timeout,
@@ -23,7 +24,8 @@ public record ServicePolicy(
     int maxConcurrency,
     double maxRatePerSecond,
     Duration maxProcessingTime,
-    boolean isAtMostOnce) {
+    boolean isAtMostOnce,
+    boolean requiresArchivedIntents) {
   private static final Duration MIN_TIMEOUT = Duration.ofMillis(1);
   private static final Duration MAX_TIMEOUT = Duration.ofDays(365);
 
@@ -39,7 +41,13 @@ public record ServicePolicy(
   public ServicePolicy(
       Duration timeout, Duration idempotencyWindow, int maxConcurrency, double maxRatePerSecond) {
     this(
-        timeout, idempotencyWindow, maxConcurrency, maxRatePerSecond, Duration.ofMinutes(5), false);
+        timeout,
+        idempotencyWindow,
+        maxConcurrency,
+        maxRatePerSecond,
+        Duration.ofMinutes(5),
+        false,
+        false);
   }
 
   public ServicePolicy {
@@ -71,7 +79,8 @@ public record ServicePolicy(
         maxConcurrency,
         maxRatePerSecond,
         maxProcessingTime,
-        isAtMostOnce);
+        isAtMostOnce,
+        requiresArchivedIntents);
   }
 
   public ServicePolicy withIdempotencyWindow(Duration idempotencyWindow) {
@@ -81,7 +90,8 @@ public record ServicePolicy(
         maxConcurrency,
         maxRatePerSecond,
         maxProcessingTime,
-        isAtMostOnce);
+        isAtMostOnce,
+        requiresArchivedIntents);
   }
 
   public ServicePolicy withMaxConcurrency(int maxConcurrency) {
@@ -91,7 +101,8 @@ public record ServicePolicy(
         maxConcurrency,
         maxRatePerSecond,
         maxProcessingTime,
-        isAtMostOnce);
+        isAtMostOnce,
+        requiresArchivedIntents);
   }
 
   public ServicePolicy withMaxRatePerSecond(double maxRatePerSecond) {
@@ -101,7 +112,8 @@ public record ServicePolicy(
         maxConcurrency,
         maxRatePerSecond,
         maxProcessingTime,
-        isAtMostOnce);
+        isAtMostOnce,
+        requiresArchivedIntents);
   }
 
   public ServicePolicy withMaxProcessingTime(Duration maxProcessingTime) {
@@ -111,7 +123,8 @@ public record ServicePolicy(
         maxConcurrency,
         maxRatePerSecond,
         maxProcessingTime,
-        isAtMostOnce);
+        isAtMostOnce,
+        requiresArchivedIntents);
   }
 
   /**
@@ -121,6 +134,29 @@ public record ServicePolicy(
    */
   public ServicePolicy withAtMostOnceDelivery() {
     return new ServicePolicy(
-        timeout, idempotencyWindow, maxConcurrency, maxRatePerSecond, maxProcessingTime, true);
+        timeout,
+        idempotencyWindow,
+        maxConcurrency,
+        maxRatePerSecond,
+        maxProcessingTime,
+        true,
+        requiresArchivedIntents);
+  }
+
+  /**
+   * Sends a call only once the cluster's archive has it, and everything that led to it. After a
+   * restore at the latest point, no call is then repeated under a new id, and the service needs no
+   * {@code enable-calls}. Each call waits for about one {@code archive.upload-interval}, and for as
+   * long as the store or any partition is unavailable. A node without an archive refuses to start.
+   */
+  public ServicePolicy withArchivedIntents() {
+    return new ServicePolicy(
+        timeout,
+        idempotencyWindow,
+        maxConcurrency,
+        maxRatePerSecond,
+        maxProcessingTime,
+        isAtMostOnce,
+        true);
   }
 }

@@ -113,13 +113,16 @@ public final class ArchiveStream {
   }
 
   /** Refuses {@code segment} unless it continues the history that ends with {@code previous}. */
-public void checkFollows(Segment segment, Segment previous) throws ArchiveException {
-if (!segment.header().getPrevious().matches(previous.entries().getLast())) {
-throw ArchiveException.forObject(getSegmentName(segment.getRange()), "does not continue %s; one of them is foreign".formatted(getSegmentName(previous.getRange())));
-}
-}
+  public void checkFollows(Segment segment, Segment previous) throws ArchiveException {
+    if (!segment.header().getPrevious().matches(previous.entries().getLast())) {
+      throw ArchiveException.forObject(
+          getSegmentName(segment.getRange()),
+          "does not continue %s; one of them is foreign"
+              .formatted(getSegmentName(previous.getRange())));
+    }
+  }
 
-public void writeSegment(Segment segment) throws IOException {
+  public void writeSegment(Segment segment) throws IOException {
     String name = getSegmentName(segment.getRange());
     store.putObject(name, segment.encode(name));
   }

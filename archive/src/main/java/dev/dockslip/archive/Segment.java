@@ -36,7 +36,8 @@ public record Segment(SegmentHeader header, List<Entry> entries) {
     ByteReader reader = new ByteReader(contents, offset, contents.length - offset);
     List<Entry> entries = new ArrayList<>();
     for (int length : lengths) {
-      entries.add(readEntry(name, reader, header.getPrevious().index() + entries.size() + 1, length));
+      entries.add(
+          readEntry(name, reader, header.getPrevious().index() + entries.size() + 1, length));
     }
     return new Segment(header, entries);
   }

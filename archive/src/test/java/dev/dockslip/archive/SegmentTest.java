@@ -14,7 +14,8 @@ class SegmentTest {
   private static final String NAME = "cluster/log/segment";
   private static final Segment SEGMENT =
       new Segment(
-          new SegmentHeader(new LogPoint(new ArchivedEntry(6, 2, 77, 0), new PartitionSummary()), 1234, 99),
+          new SegmentHeader(
+              new LogPoint(new ArchivedEntry(6, 2, 77, 0), new PartitionSummary()), 1234, 99),
           List.of(
               new Entry(7, 3, Entry.Type.NO_OP, new byte[0]),
               new Entry(8, 3, Entry.Type.COMMAND, new byte[] {1, 2, 3})));

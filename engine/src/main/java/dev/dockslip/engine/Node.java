@@ -3,6 +3,9 @@ package dev.dockslip.engine;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.api.Application;
+import dev.dockslip.engine.archive.ArchiveBarrier;
+import dev.dockslip.engine.archive.LogArchive;
+import dev.dockslip.engine.call.ArchivedIntentGate;
 import dev.dockslip.engine.call.CallScheduler;
 import dev.dockslip.engine.control.ClusterSettings;
 import dev.dockslip.engine.control.ControlPlane;
@@ -48,6 +51,7 @@ public final class Node {
   private final ReplicationHost replication;
   private final ControlPlane controlPlane;
   private final CallScheduler callScheduler;
+  private final ArchivedIntentGate archivedIntents;
   private final Previews previews;
   private final LocalPartitions partitions;
   private final ClientConnections clients;
@@ -118,12 +122,21 @@ public final class Node {
             environment.random(),
             metrics,
             settings.maxBufferBytes());
+    archivedIntents = createArchivedIntentGate();
     shutdown = new GracefulShutdown(nodeId, replication, environment.eventLoop(), callScheduler);
     previews = new Previews(environment.eventLoop());
     shortages = new ShortageReports(nodeId, environment, replication::sendToNode);
     clients = new ClientConnections(nodeId, application, partitions, controlPlane, previews);
     peers =
-        new PeerMessages(replication, partitions, controlPlane, callScheduler, shortages, shutdown);
+        new PeerMessages(
+            replication,
+            partitions,
+            controlPlane,
+            callScheduler,
+            archivedIntents,
+            environment.eventLoop(),
+            shortages,
+            shutdown);
     checkpointExecutor =
         new SerialExecutor(environment.backgroundExecutor(), environment.fatalErrorHandler());
   }
@@ -189,10 +202,23 @@ public final class Node {
     replication.setDiskSpaceLow(shortages.isDiskSpaceLow());
     replication.setDiskReserveExhausted(shortages.isDiskReserveExhausted());
     partitions.tick(nowNanos, shortages, getMaxRowBytes());
+    archivedIntents.tick(nowNanos, partitions.getPlacement());
     callScheduler.tick();
     shutdown.tick(nowNanos, partitions.getPlacement());
     controlPlane.tick(nowNanos, shortages::findLowDiskIds);
     environment.eventLoop().schedule(TICK_NANOS, this::tick);
+  }
+
+  private ArchivedIntentGate createArchivedIntentGate() {
+    LogArchive archive = environment.archive();
+    long nowNanos = environment.eventLoop().getNanoTime();
+    return new ArchivedIntentGate(
+        callScheduler,
+        archive == null
+            ? null
+            : new ArchiveBarrier(
+                archive, replication::sendToNode, environment.random().nextLong(), nowNanos),
+        nowNanos);
   }
 
   private long getMaxRowBytes() {
@@ -217,6 +243,7 @@ public final class Node {
         scanPermits,
         new InvocationEnvironment(placement.clusterId(), application, previews),
         callScheduler,
+        archivedIntents::submitCall,
         metrics,
         replication::sendToNode,
         clients::notifyClients);

@@ -1,5 +1,6 @@
 package dev.dockslip.engine;
 
+import dev.dockslip.engine.call.ArchivedIntentGate;
 import dev.dockslip.engine.call.CallScheduler;
 import dev.dockslip.engine.control.ControlPlane;
 import dev.dockslip.engine.input.Session;
@@ -12,6 +13,7 @@ import dev.dockslip.protocol.message.FrameCodec;
 import dev.dockslip.protocol.message.PermitMessage;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.protocol.transport.EventLoop;
 
 /** Passes each message that another node sends outside of Raft to the part that handles it. */
 record PeerMessages(
@@ -19,6 +21,8 @@ record PeerMessages(
     LocalPartitions partitions,
     ControlPlane controlPlane,
     CallScheduler callScheduler,
+    ArchivedIntentGate archivedIntents,
+    EventLoop eventLoop,
     ShortageReports shortages,
     GracefulShutdown shutdown) {
   /** Handles a batch of messages between keys, a report to the control group, or their answers. */
@@ -31,6 +35,16 @@ record PeerMessages(
       shortages.onReport(peerId, report.shortage());
     } else if (frame.message() instanceof Response.HandoverPending) {
       shutdown.onReport(peerId);
+    } else if (frame.message() instanceof Response.ArchiveQuery query) {
+      Response progress =
+          new Response.ArchiveProgress(
+              query.instanceId(),
+              query.round(),
+              replication.getPlacement().timelineId(),
+              replication.listArchivePositions());
+      replication.sendToNode(peerId, FrameCodec.encode(new Frame(Frame.NOTIFICATION_ID, progress)));
+    } else if (frame.message() instanceof Response.ArchiveProgress progress) {
+      archivedIntents.handleProgress(progress, partitions.getPlacement(), eventLoop.getNanoTime());
     } else if (frame.message() instanceof PermitMessage message) {
       callScheduler.handlePermitMessage(peerId, message);
     } else if (frame.message() instanceof Response.NodeStatus report) {

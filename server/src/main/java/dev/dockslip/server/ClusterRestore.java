@@ -1,6 +1,5 @@
 package dev.dockslip.server;
 
-import java.io.UncheckedIOException;
 import dev.dockslip.archive.Archive;
 import dev.dockslip.archive.ArchiveException;
 import dev.dockslip.archive.restore.NodeRestore;
@@ -13,6 +12,7 @@ import dev.dockslip.server.config.ConfigurationException;
 import dev.dockslip.server.config.ServerConfiguration;
 import dev.dockslip.storage.state.StateStore;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -23,6 +23,7 @@ import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
+
 /** Founds a cluster from an archive: it plans once, and then writes each node's data directory. */
 public final class ClusterRestore implements AutoCloseable {
   /** Larger checkpoints make a replay no faster. */
@@ -42,7 +43,8 @@ public final class ClusterRestore implements AutoCloseable {
     ArchiveSettings archive = configuration.archive();
     if (archive == null) {
       throw new ConfigurationException(
-          "cannot restore node %d: setting archive.uri is missing".formatted(configuration.nodeId()));
+          "cannot restore node %d: setting archive.uri is missing"
+              .formatted(configuration.nodeId()));
     }
     clusterId = configuration.placement().clusterId();
     settings = archive;
@@ -78,15 +80,20 @@ public final class ClusterRestore implements AutoCloseable {
   }
 
   /** Plans a restore, and writes the data directories of all of the cluster's founding nodes. */
-public static RestorePlan restoreAllNodes(RestoreTarget target, List<ServerConfiguration> configurations) {
-try (ClusterRestore restore = new ClusterRestore(configurations.getFirst())) {
-RestorePlan plan = restore.createPlan(target, configurations);
-for (ServerConfiguration configuration : configurations) { restore.restoreNode(plan, configuration); }
-return plan;
-} catch (IOException exception) { throw new UncheckedIOException("cannot restore: " + exception.getMessage(), exception); }
-}
+  public static RestorePlan restoreAllNodes(
+      RestoreTarget target, List<ServerConfiguration> configurations) {
+    try (ClusterRestore restore = new ClusterRestore(configurations.getFirst())) {
+      RestorePlan plan = restore.createPlan(target, configurations);
+      for (ServerConfiguration configuration : configurations) {
+        restore.restoreNode(plan, configuration);
+      }
+      return plan;
+    } catch (IOException exception) {
+      throw new UncheckedIOException("cannot restore: " + exception.getMessage(), exception);
+    }
+  }
 
-/** Returns the plan that {@link #createPlan} would store now. */
+  /** Returns the plan that {@link #createPlan} would store now. */
   public RestorePlan previewPlan(RestoreTarget target) throws IOException {
     return createPlanner(target).createPlan(Instant.now(), new SecureRandom());
   }
@@ -117,9 +124,11 @@ return plan;
   /** Writes the data directory of a founding node. After a failure, the node refuses to start. */
   public void restoreNode(RestorePlan plan, ServerConfiguration configuration) throws IOException {
     checkNode(configuration);
-    Archive source = plan.sourceLocation().isEmpty() ? destination : openArchive(plan.sourceLocation());
+    Archive source =
+        plan.sourceLocation().isEmpty() ? destination : openArchive(plan.sourceLocation());
     NodeRestore restore =
-        new NodeRestore(plan, source, destination, configuration.nodeId(), configuration.placement());
+        new NodeRestore(
+            plan, source, destination, configuration.nodeId(), configuration.placement());
     DataDirectory directory = new DataDirectory(configuration);
     RestoreMarker marker = new RestoreMarker(configuration.dataDirectory());
     marker.startRestore();

@@ -159,7 +159,8 @@ public final class DockslipServer implements AutoCloseable {
       ServerConfiguration configuration, Application application, InstantSource wallClock)
       throws IOException {
     new RestoreMarker(configuration.dataDirectory()).checkAbsent();
-DockslipServer server = new DockslipServer(configuration, wallClock);
+    checkArchiveRequirement(configuration, application);
+    DockslipServer server = new DockslipServer(configuration, wallClock);
     try {
       server.startNode(application);
     } catch (IOException | RuntimeException exception) {
@@ -185,6 +186,17 @@ DockslipServer server = new DockslipServer(configuration, wallClock);
         closeActions.pop().close();
       } catch (Exception exception) {
         LOGGER.warn("A step of the shutdown failed", exception);
+      }
+    }
+  }
+
+  private static void checkArchiveRequirement(
+      ServerConfiguration configuration, Application application) {
+    for (Application.ServiceBinding service : new ServiceBindings(application).listAll()) {
+      if (service.policy().requiresArchivedIntents() && configuration.archive() == null) {
+        throw new ConfigurationException(
+            "setting archive.uri is missing, and service '%s' requires archived intents"
+                .formatted(service.name()));
       }
     }
   }

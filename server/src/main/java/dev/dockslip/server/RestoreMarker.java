@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+
 /** The file that a data directory has from the start of a restore until its end. */
 final class RestoreMarker {
   private static final List<String> DATA_NAMES = List.of("log", "state");
@@ -30,7 +31,8 @@ final class RestoreMarker {
 
   /** Refuses a directory that holds data, other than that of an incomplete restore. */
   void checkRestorable() {
-    if (!Files.exists(file) && DATA_NAMES.stream().map(directory::resolve).anyMatch(Files::exists)) {
+    if (!Files.exists(file)
+        && DATA_NAMES.stream().map(directory::resolve).anyMatch(Files::exists)) {
       throw new ConfigurationException(
           "cannot restore into %s: it already holds a node's data".formatted(directory));
     }

@@ -146,6 +146,7 @@ final class VirtualNode {
                 new Semaphore(1),
                 new InvocationEnvironment(PLACEMENT.clusterId(), application, previews),
                 callScheduler,
+                callScheduler::submitCall,
                 metrics,
                 (_, frame) -> messageBatches.add(frame),
                 _ -> {}));

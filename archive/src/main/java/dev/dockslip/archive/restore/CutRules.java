@@ -5,6 +5,7 @@ import dev.dockslip.engine.message.Outbox;
 import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+
 /**
  * When the states of several partitions are consistent with each other: every message that one has
  * received was sent, and every message that its sender will not send again was received.
@@ -41,7 +42,8 @@ final class CutRules {
               .getOrDefault(Outbox.createId(partition, Outbox.getRecoveryId(sent.getKey())), 0L);
       if (sent.getValue().acknowledgedSequence() > receivedSequence) {
         return "partition %d has delivered message %d to partition %d, which has received only %d"
-            .formatted(partition, sent.getValue().acknowledgedSequence(), targetId, receivedSequence);
+            .formatted(
+                partition, sent.getValue().acknowledgedSequence(), targetId, receivedSequence);
       }
     }
     return null;

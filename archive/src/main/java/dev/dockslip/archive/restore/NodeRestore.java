@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+
 /** Writes one founding node of a restored cluster: first its rows, and then its log. */
 public final class NodeRestore {
   private final RestorePlan plan;

@@ -4,6 +4,7 @@ import dev.dockslip.archive.LogPoint;
 import dev.dockslip.archive.SegmentRange;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
+
 /**
  * How one partition is restored: from a checkpoint of a stream, through its log, to {@code point}.
  *

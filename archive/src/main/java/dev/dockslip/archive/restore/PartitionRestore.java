@@ -20,6 +20,7 @@ import dev.dockslip.storage.state.StateStore;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Executor;
+
 /** Rebuilds one partition's rows: it installs a checkpoint, and applies the log as a follower. */
 final class PartitionRestore {
   private final RestorePlan plan;
@@ -81,7 +82,8 @@ final class PartitionRestore {
     ArchivedEntry target = partition.point().entry();
     List<SegmentRange> chain = stream.listChain(applied.index(), partition.segment());
     ReadAhead<Segment> segments =
-        new ReadAhead<>(chain.size(), number -> stream.readSegment(chain.get(number)), readExecutor);
+        new ReadAhead<>(
+            chain.size(), number -> stream.readSegment(chain.get(number)), readExecutor);
     Segment previous = null;
     while (segments.hasNext()) {
       Segment segment = segments.readNext();

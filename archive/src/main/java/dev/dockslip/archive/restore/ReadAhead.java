@@ -7,6 +7,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+
 /** Reads objects in order, a few at a time, since each takes a round trip to the store. */
 final class ReadAhead<T> {
   /** Reads the object with a number, from 0. */

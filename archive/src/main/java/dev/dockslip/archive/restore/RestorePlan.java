@@ -1,5 +1,7 @@
 package dev.dockslip.archive.restore;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.archive.Archive;
 import dev.dockslip.archive.ArchiveException;
 import dev.dockslip.archive.Timeline;
@@ -13,7 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import static java.util.Objects.requireNonNull;
+
 /**
  * The cut at which a new timeline starts. It is chosen once and stored, so that all nodes restore
  * the same rows.
@@ -66,7 +68,9 @@ public record RestorePlan(
     for (Timeline.PartitionRange range : source.partitions()) {
       groups.add(
           new Placement.Partition(
-              range.id(), range.firstHash(), configured.partitions().get(groups.size()).replicas()));
+              range.id(),
+              range.firstHash(),
+              configured.partitions().get(groups.size()).replicas()));
     }
     return new Placement(
             configured.clusterId(),

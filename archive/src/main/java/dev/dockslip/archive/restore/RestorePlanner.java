@@ -1,5 +1,7 @@
 package dev.dockslip.archive.restore;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.archive.Archive;
 import dev.dockslip.archive.ArchiveException;
 import dev.dockslip.archive.ArchiveStream;
@@ -20,7 +22,7 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
+
 /**
  * Finds the latest consistent cut of a timeline. Each partition starts at its end, or at the given
  * time, and moves back while it reflects something that another one lacks.
@@ -156,7 +158,8 @@ public final class RestorePlanner {
   }
 
   /** An earlier point can be restored although the last segment is damaged. */
-  private static long readCompleteTime(ArchiveStream stream, SegmentRange range) throws IOException {
+  private static long readCompleteTime(ArchiveStream stream, SegmentRange range)
+      throws IOException {
     try {
       return stream.readSegmentHeader(range).completeTimeMillis();
     } catch (ArchiveException _) {

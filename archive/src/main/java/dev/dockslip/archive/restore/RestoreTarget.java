@@ -2,6 +2,7 @@ package dev.dockslip.archive.restore;
 
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Which state to restore.
  *

@@ -1,5 +1,7 @@
 package dev.dockslip.archive.restore;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.archive.ArchiveException;
 import dev.dockslip.archive.ArchiveStream;
 import dev.dockslip.archive.CheckpointManifest;
@@ -9,7 +11,7 @@ import dev.dockslip.archive.SegmentRange;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
-import static java.util.Objects.requireNonNull;
+
 /** A point of a partition's stream, which can only move back. It holds one segment in memory. */
 final class StreamCursor {
   private final int partition;
@@ -41,8 +43,8 @@ final class StreamCursor {
   }
 
   /** Opens a cursor at the last entry whose time is at most {@code time}. */
-  static StreamCursor openAtTime(int partition, ArchiveStream stream, SegmentRange last, Instant time)
-      throws IOException {
+  static StreamCursor openAtTime(
+      int partition, ArchiveStream stream, SegmentRange last, Instant time) throws IOException {
     SegmentRange before = null;
     SegmentRange after = null;
     long low = 0;

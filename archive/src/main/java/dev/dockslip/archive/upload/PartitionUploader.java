@@ -42,8 +42,6 @@ final class PartitionUploader implements LogUploader {
   /** Bounds the event loop's work for a {@link LogWindow}. */
   private static final int MAX_SEGMENT_ENTRY_COUNT = 16_384;
 
-  
-
   private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final String NO_BASE = "its first checkpoint is still being uploaded";
@@ -203,7 +201,8 @@ final class PartitionUploader implements LogUploader {
             checkpoint.index(), checkpoint.term(), ArchivedEntry.UNKNOWN_CHECKSUM, timeMillis);
     Segment segment =
         new Segment(
-            new SegmentHeader(new LogPoint(entry, base.summary()), timeMillis, base.manifest().logOffset()),
+            new SegmentHeader(
+                new LogPoint(entry, base.summary()), timeMillis, base.manifest().logOffset()),
             List.of());
     runRequest(
         () -> {
@@ -248,7 +247,8 @@ final class PartitionUploader implements LogUploader {
       return;
     }
     lastUploadNanos = getNanoTime();
-    boolean checksTimeline = lastUploadNanos - timelineCheckNanos >= node.settings.getIdleInterval().toNanos();
+    boolean checksTimeline =
+        lastUploadNanos - timelineCheckNanos >= node.settings.getIdleInterval().toNanos();
     long lastIndex = Math.min(commitIndex, start.getIndex() + MAX_SEGMENT_ENTRY_COUNT);
     LogWindow window = source.openWindow(start.getIndex() + 1, lastIndex);
     runRequest(

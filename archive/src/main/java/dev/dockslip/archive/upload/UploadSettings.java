@@ -14,12 +14,19 @@ public record UploadSettings(Duration uploadInterval, long maxBacklogBytes, int 
       new UploadSettings(Duration.ofSeconds(1), 4L << 30, 4 << 20);
 
   /** Returns a time within which every partition of a running cluster writes to the archive. */
-public Duration getMaxSilence() { return getIdleInterval().plus(uploadInterval.multipliedBy(2)); }
+  public Duration getMaxSilence() {
+    return getIdleInterval().plus(uploadInterval.multipliedBy(2));
+  }
 
-/** Returns the interval of an idle partition's empty segments, and of searches for a later timeline. */
-Duration getIdleInterval() { return uploadInterval.multipliedBy(10); }
+  /**
+   * Returns the interval of an idle partition's empty segments, and of searches for a later
+   * timeline.
+   */
+  Duration getIdleInterval() {
+    return uploadInterval.multipliedBy(10);
+  }
 
-/** Returns the least that a segment counts toward the cost of a replay, for its request. */
+  /** Returns the least that a segment counts toward the cost of a replay, for its request. */
   long getMinSegmentCostBytes() {
     return objectBytes / 64;
   }

@@ -43,7 +43,7 @@ public final class PartitionSummary {
   private final SortedMap<Long, Long> receivedSequences = new TreeMap<>();
   private long timeMillis;
   private int recoveryId;
-private boolean areMessagesSuspended;
+  private boolean areMessagesSuspended;
 
   /** Reads the values from all of a partition's {@code rows}. */
   public static PartitionSummary loadFrom(RowReader rows) {
@@ -68,7 +68,7 @@ private boolean areMessagesSuspended;
     PartitionSummary summary = new PartitionSummary();
     summary.timeMillis = reader.readVarint();
     summary.recoveryId = reader.readVarintAsInt();
-summary.areMessagesSuspended = reader.readBoolean();
+    summary.areMessagesSuspended = reader.readBoolean();
     for (int count = reader.readVarintAsInt(); count > 0; count--) {
       summary.sentMessages.put(
           reader.readVarint(), new SentMessages(reader.readVarint(), reader.readVarint()));
@@ -80,7 +80,11 @@ summary.areMessagesSuspended = reader.readBoolean();
   }
 
   public void writeTo(ByteWriter writer) {
-    writer.writeVarint(timeMillis).writeVarint(recoveryId).writeBoolean(areMessagesSuspended).writeVarint(sentMessages.size());
+    writer
+        .writeVarint(timeMillis)
+        .writeVarint(recoveryId)
+        .writeBoolean(areMessagesSuspended)
+        .writeVarint(sentMessages.size());
     sentMessages.forEach(
         (id, sent) ->
             writer
@@ -95,7 +99,7 @@ summary.areMessagesSuspended = reader.readBoolean();
     PartitionSummary copy = new PartitionSummary();
     copy.timeMillis = timeMillis;
     copy.recoveryId = recoveryId;
-copy.areMessagesSuspended = areMessagesSuspended;
+    copy.areMessagesSuspended = areMessagesSuspended;
     copy.sentMessages.putAll(sentMessages);
     copy.receivedSequences.putAll(receivedSequences);
     return copy;
@@ -122,7 +126,7 @@ copy.areMessagesSuspended = areMessagesSuspended;
       PartitionHeader header = PartitionHeader.decode(value);
       timeMillis = header.time;
       recoveryId = header.recoveryId;
-areMessagesSuspended = header.areMessagesSuspended();
+      areMessagesSuspended = header.areMessagesSuspended();
     } else if (Table.STREAM.hasRow(key)) {
       String name = Table.readFields(key).readString();
       if (Streams.isOutbox(name)) {
@@ -152,9 +156,11 @@ areMessagesSuspended = header.areMessagesSuspended();
   }
 
   /** Returns whether the partition sends no messages, after a forced recovery. */
-public boolean areMessagesSuspended() { return areMessagesSuspended; }
+  public boolean areMessagesSuspended() {
+    return areMessagesSuspended;
+  }
 
-/** Returns the outboxes, by the {@link Outbox#createId} of their target. */
+  /** Returns the outboxes, by the {@link Outbox#createId} of their target. */
   public Map<Long, SentMessages> getSentMessages() {
     return Collections.unmodifiableMap(sentMessages);
   }
@@ -168,14 +174,16 @@ public boolean areMessagesSuspended() { return areMessagesSuspended; }
   public boolean equals(@Nullable Object other) {
     return other instanceof PartitionSummary summary
         && timeMillis == summary.timeMillis
-        && recoveryId == summary.recoveryId && areMessagesSuspended == summary.areMessagesSuspended
+        && recoveryId == summary.recoveryId
+        && areMessagesSuspended == summary.areMessagesSuspended
         && sentMessages.equals(summary.sentMessages)
         && receivedSequences.equals(summary.receivedSequences);
   }
 
   @Override
   public int hashCode() {
-    return Objects.hash(timeMillis, recoveryId, areMessagesSuspended, sentMessages, receivedSequences);
+    return Objects.hash(
+        timeMillis, recoveryId, areMessagesSuspended, sentMessages, receivedSequences);
   }
 
   @Override

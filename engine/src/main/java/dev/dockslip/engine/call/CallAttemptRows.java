@@ -107,6 +107,11 @@ final class CallAttemptRows {
    * stays at-most-once under an application version whose policy differs.
    */
   void configureCall(long sequence, StoredCall storedCall, PendingCall call) {
+    Application.ServiceBinding current =
+        context.application().services().get(storedCall.request().service());
+    call.requiresArchivedIntent =
+        call.service.policy().requiresArchivedIntents()
+            || (current != null && current.policy().requiresArchivedIntents());
     byte[] marker = findInheritedMarker(sequence);
     if (marker != null || isAtMostOnce(storedCall)) {
       call.markAtMostOnce(new Marker(createMarkerKey(sequence)));

@@ -13,6 +13,11 @@ public interface CallOwner {
   /** Returns whether calls wait for an operator, after a forced recovery. */
   boolean areCallsSuspended();
 
+  /** Like {@link #areCallsSuspended}, for the services that require archived intents. */
+  default boolean areArchivedCallsSuspended() {
+    return areCallsSuspended();
+  }
+
   /**
    * Returns false if an attempt that times out at {@code endNanos} would delay a handover, or the
    * partition has no room for its result.

@@ -25,6 +25,7 @@ public final class PendingCall {
   final Consumer<AttemptResult.CallOutcome> callback;
   @Nullable Runnable renewalCallback;
   @Nullable AttemptMarker marker;
+  boolean requiresArchivedIntent;
   boolean isResumed;
   boolean isInherited;
   volatile boolean isResultCommitted;

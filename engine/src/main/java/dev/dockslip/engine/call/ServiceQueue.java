@@ -435,7 +435,9 @@ final class ServiceQueue {
     long latestEndTime =
         call.owner.getClockBounds().getLatestMillis(nowNanos) + call.getTimeout().toMillis();
     return call.owner.hasLease()
-        && !call.owner.areCallsSuspended()
+        && !(call.requiresArchivedIntent
+            ? call.owner.areArchivedCallsSuspended()
+            : call.owner.areCallsSuspended())
         && call.owner.allowsAttemptUntil(nowNanos + call.getTimeout().toNanos())
         && call.stopCallback == null
         && latestEndTime < call.deadline;
@@ -445,7 +447,7 @@ final class ServiceQueue {
    * Returns true if the call's leadership has ended, it was stopped, or its deadline has certainly
    * passed.
    */
-  private static boolean endIfObsolete(PendingCall call, long nowNanos) {
+  static boolean endIfObsolete(PendingCall call, long nowNanos) {
     if (!call.owner.isLeading()) {
       return true;
     }

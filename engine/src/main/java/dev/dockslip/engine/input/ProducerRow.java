@@ -62,9 +62,6 @@ public final class ProducerRow {
 
   private long releaseTime;
 
-  /** The end of the last gap of lost messages that this leader has logged. Not stored. */
-  long reportedGapPosition;
-
   /** Where outcomes of accepted inputs are sent. Not stored. */
   @Nullable Session session;
 

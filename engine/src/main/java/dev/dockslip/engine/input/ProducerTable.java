@@ -190,13 +190,14 @@ public final class ProducerTable implements InputOutcomes {
                   context.partition(),
                   producer.lastPosition));
     }
-    if (batch.previousPosition() > Math.max(producer.lastPosition, producer.reportedGapPosition)) {
-      producer.reportedGapPosition = batch.previousPosition();
+    if (batch.previousPosition() > producer.lastPosition) {
       LOGGER.warn(
           "The recovery of partition {} has lost {} messages from partition {}, which are not sent again",
           context.partition(),
           batch.previousPosition() - producer.lastPosition,
           Outbox.getPartition(Long.parseLong(batch.producer())));
+      // Until the positions agree again, a restore finds no consistent cut.
+      producer.lastPosition = batch.previousPosition();
     }
     // The recovery may have lost this instance's fence, or inputs that it reports as settled.
     if (!session.isPeer() && !producer.isEphemeral && predatesRecovery(producer)) {

@@ -24,6 +24,15 @@ public final class PartitionHeader {
   /** No {@link KeyId} has an empty key type, so this collides with no main row. */
   private static final byte[] ROW_KEY = {RowCache.POINT_ROW_TAG, 0};
 
+  /** What a restore from the archive has verified. The ordinal is stored. */
+  private enum Restore {
+    NONE,
+    /** No message is lost or repeated. */
+    CONSISTENT,
+    /** Also, the rows have every call that waited for the archive before it was sent. */
+    COMPLETE
+  }
+
   /** Epoch milliseconds; never decreases. */
   public long time;
 
@@ -76,6 +85,9 @@ public final class PartitionHeader {
 
   private long skippedInvocationIdCount;
 
+  /** Describes the recovery with {@link #recoveryId}. */
+  private Restore restore = Restore.NONE;
+
   /**
    * Applies a recovery, unless it is known. It may have lost invocations, whose ids must not
    * return.
@@ -83,6 +95,7 @@ public final class PartitionHeader {
   public void recordRecovery(int id) {
     if (id > recoveryId) {
       recoveryId = id;
+      restore = Restore.NONE;
       areCallsSuspended = true;
       requiresCheckedResume = true;
       long distance = getIdRangeStart() - lastInvocationId;
@@ -94,7 +107,34 @@ public final class PartitionHeader {
 
   /** After an earlier release's recovery, messages have been flowing without enabled calls. */
   public boolean areMessagesSuspended() {
-    return areCallsSuspended && requiresCheckedResume;
+    return areCallsSuspended && requiresCheckedResume && restore == Restore.NONE;
+  }
+
+  /** Returns whether the calls of services with archived intents wait for an operator too. */
+  public boolean areArchivedCallsSuspended() {
+    return areCallsSuspended && restore != Restore.COMPLETE;
+  }
+
+  /**
+   * Applies a restore from a consistent cut to {@code cache}. It lifts no suspension that an
+   * earlier recovery has left.
+   *
+   * @param completeTime the rows have everything that was committed before this time
+   * @param isComplete whether they have every call that waited for the archive
+   */
+  public static void recordRestore(RowCache cache, int id, long completeTime, boolean isComplete) {
+    PartitionRows rows = new PartitionRows(cache);
+    PartitionHeader header = load(rows);
+    Restore restore =
+        header.areMessagesSuspended()
+            ? Restore.NONE
+            : isComplete && !header.areArchivedCallsSuspended()
+                ? Restore.COMPLETE
+                : Restore.CONSISTENT;
+    header.time = Math.max(header.time, completeTime);
+    header.recordRecovery(id);
+    header.restore = restore;
+    header.save(rows);
   }
 
   /** Returns a number above all invocation ids and epochs from before the last recovery. */
@@ -138,6 +178,7 @@ public final class PartitionHeader {
       header.backlogParts.readFrom(reader);
       header.requiresCheckedResume = reader.hasRemaining() && reader.readBoolean();
       header.hasBlockedTimerIndex = reader.hasRemaining() && reader.readBoolean();
+      header.restore = reader.hasRemaining() ? reader.readEnum(Restore.values()) : Restore.NONE;
     }
     return header;
   }
@@ -165,6 +206,7 @@ public final class PartitionHeader {
             .writeRaw(backlogParts.encode())
             .writeBoolean(requiresCheckedResume)
             .writeBoolean(hasBlockedTimerIndex)
+            .writeEnum(restore)
             .toByteArray());
   }
 

@@ -92,11 +92,11 @@ public final class Outbox {
   }
 
   /** Returns the recovery id that {@link #createId} has put into {@code id}. */
-public static long getRecoveryId(long id) {
-return id >>> PARTITION_BITS;
-}
+  public static long getRecoveryId(long id) {
+    return id >>> PARTITION_BITS;
+  }
 
-/** Returns the partition that {@link #createId} has put into {@code id}. */
+  /** Returns the partition that {@link #createId} has put into {@code id}. */
   public static int getPartition(long id) {
     return (int) id & ((1 << PARTITION_BITS) - 1);
   }

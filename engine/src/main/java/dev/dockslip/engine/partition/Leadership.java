@@ -46,6 +46,7 @@ final class Leadership implements LeaderHost {
 
   private final List<Runnable> commitActions = new ArrayList<>();
 
+  private final boolean wereArchivedCallsSuspended;
   private volatile boolean isLeading = true;
 
   Leadership(long term, PartitionEngine engine, Partition partition, NodeServices services) {
@@ -85,6 +86,7 @@ final class Leadership implements LeaderHost {
             services.invocations(),
             this,
             journal);
+    wereArchivedCallsSuspended = journal.getHeader().areArchivedCallsSuspended();
   }
 
   PartitionProcessor getLeader() {
@@ -196,7 +198,7 @@ final class Leadership implements LeaderHost {
 
   @Override
   public void submitCall(PendingCall call) {
-    engine.runOnLoop(() -> services.callScheduler().submitCall(call));
+    engine.runOnLoop(() -> services.callSubmitter().accept(call));
   }
 
   @Override
@@ -232,6 +234,11 @@ final class Leadership implements LeaderHost {
   @Override
   public boolean areCallsSuspended() {
     return partition.areCallsSuspended;
+  }
+
+  @Override
+  public boolean areArchivedCallsSuspended() {
+    return wereArchivedCallsSuspended && partition.areCallsSuspended;
   }
 
   @Override

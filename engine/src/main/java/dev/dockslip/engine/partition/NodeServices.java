@@ -2,6 +2,7 @@ package dev.dockslip.engine.partition;
 
 import dev.dockslip.engine.NodeSettings;
 import dev.dockslip.engine.call.CallScheduler;
+import dev.dockslip.engine.call.PendingCall;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.engine.limit.MemoryBudgets;
 import dev.dockslip.engine.metrics.EngineMetrics;
@@ -22,6 +23,8 @@ import java.util.function.Supplier;
  * @param serialExecutor runs background tasks one at a time
  * @param leaderCount the partitions that this node serves
  * @param scanPermits one for each journal read that may run on this node
+ * @param callSubmitter passes a committed call on to {@code callScheduler}; called on the event
+ *     loop
  * @param peerSender sends a message to a node; called on the event loop
  * @param leaderListener told when a partition starts or stops serving; called on the event loop
  */
@@ -37,6 +40,7 @@ public record NodeServices(
     Semaphore scanPermits,
     InvocationEnvironment invocations,
     CallScheduler callScheduler,
+    Consumer<PendingCall> callSubmitter,
     EngineMetrics metrics,
     BiConsumer<Integer, byte[]> peerSender,
     Consumer<Response.Leader> leaderListener) {}

@@ -12,6 +12,7 @@ import dev.dockslip.storage.log.LogWindow;
 import dev.dockslip.storage.log.PartitionLog;
 import dev.dockslip.storage.state.PartitionStore;
 import dev.dockslip.storage.state.SnapshotReader;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +76,15 @@ final class ReplicaArchiver implements UploadSource {
   /** Returns the index after which the log must be retained. */
   long getRetainedIndex() {
     return archive == null ? Long.MAX_VALUE : archivedIndex;
+  }
+
+  /**
+   * Returns nothing unless this replica has the current commit index, and has verified the archive.
+   */
+  Optional<Response.ArchivePosition> findPosition() {
+    return isProgressConfirmed && isUploaderCurrent() && findCommitTimeMillis() != 0
+        ? Optional.of(new Response.ArchivePosition(partition, raft.getCommitIndex(), archivedIndex))
+        : Optional.empty();
   }
 
   /** Returns whether a node that shuts down has nothing left that it could upload. */

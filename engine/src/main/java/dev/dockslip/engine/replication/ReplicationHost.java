@@ -3,6 +3,7 @@ package dev.dockslip.engine.replication;
 import dev.dockslip.engine.archive.LogArchive;
 import dev.dockslip.engine.limit.MemoryBudgets;
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.transport.Connection;
 import dev.dockslip.protocol.transport.ConnectionListener;
 import dev.dockslip.protocol.transport.EventLoop;
@@ -166,6 +167,13 @@ public final class ReplicationHost {
   /** Returns whether this node is {@code nodeId}, or its link to that node is established. */
   public boolean isConnected(int nodeId) {
     return host.isConnected(nodeId);
+  }
+
+  /** Returns the position of each partition that this node certainly leads, and uploads. */
+  public List<Response.ArchivePosition> listArchivePositions() {
+    return host.replicas.values().stream()
+        .flatMap(replica -> replica.getArchiver().findPosition().stream())
+        .toList();
   }
 
   /** Returns the progress of each group that this node leads. */

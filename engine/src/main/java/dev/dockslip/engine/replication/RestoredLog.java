@@ -6,6 +6,7 @@ import dev.dockslip.raft.Terms;
 import dev.dockslip.storage.log.LogStore;
 import dev.dockslip.storage.state.Checkpoint;
 import java.util.Map;
+
 /** The log of a node that founds a timeline from an archive. */
 public final class RestoredLog {
   private RestoredLog() {}

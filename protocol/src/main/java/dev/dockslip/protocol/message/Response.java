@@ -267,6 +267,17 @@ public sealed interface Response extends Message {
   /** A node's repeated notice to its peers that it is shutting down, and still has to commit. */
   record HandoverPending() implements Response {}
 
+  /** A node's question to all others, while it holds calls that require archived intents. */
+  record ArchiveQuery(long instanceId, long round) implements Response {}
+
+  /** The answer to an {@link ArchiveQuery}, with the partitions that the node leads. */
+  record ArchiveProgress(
+      long instanceId, long round, long timelineId, List<ArchivePosition> positions)
+      implements Response {}
+
+  /** How far a partition has committed its log, and how far it has archived it. */
+  record ArchivePosition(int partition, long commitIndex, long archivedIndex) {}
+
   /**
    * A block of consecutive {@link Emit}s, starting after {@code previousSequence}. May be empty.
    *

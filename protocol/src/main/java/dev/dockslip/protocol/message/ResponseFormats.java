@@ -23,6 +23,26 @@ final class ResponseFormats {
               (response, writer) -> {},
               reader -> new Response.HandoverPending()),
           new MessageFormat<>(
+              240,
+              Response.ArchiveQuery.class,
+              (query, writer) -> writer.writeLong(query.instanceId()).writeVarint(query.round()),
+              reader -> new Response.ArchiveQuery(reader.readLong(), reader.readVarint())),
+          new MessageFormat<>(
+              241,
+              Response.ArchiveProgress.class,
+              (progress, writer) ->
+                  writer
+                      .writeLong(progress.instanceId())
+                      .writeVarint(progress.round())
+                      .writeVarint(progress.timelineId())
+                      .writeList(progress.positions(), ResponseFormats::writeArchivePosition),
+              reader ->
+                  new Response.ArchiveProgress(
+                      reader.readLong(),
+                      reader.readVarint(),
+                      reader.readVarint(),
+                      reader.readList(ResponseFormats::readArchivePosition))),
+          new MessageFormat<>(
               129,
               Response.Failure.class,
               (response, writer) ->
@@ -354,5 +374,17 @@ final class ResponseFormats {
         reader.readVarint(),
         reader.readVarint(),
         reader.readString());
+  }
+
+  private static void writeArchivePosition(Response.ArchivePosition position, ByteWriter writer) {
+    writer
+        .writeVarint(position.partition())
+        .writeVarint(position.commitIndex())
+        .writeVarint(position.archivedIndex());
+  }
+
+  private static Response.ArchivePosition readArchivePosition(ByteReader reader) {
+    return new Response.ArchivePosition(
+        reader.readVarintAsInt(), reader.readVarint(), reader.readVarint());
   }
 }

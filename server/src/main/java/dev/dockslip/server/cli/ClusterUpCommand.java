@@ -1,25 +1,25 @@
 package dev.dockslip.server.cli;
 
 import dev.dockslip.archive.restore.RestoreTarget;
-import dev.dockslip.server.config.ArchiveSettings;
 import dev.dockslip.server.ClusterRestore;
-import java.util.concurrent.Callable;
-import java.time.Instant;
 import dev.dockslip.server.application.ApplicationJars;
 import dev.dockslip.server.cluster.ChildProcess;
 import dev.dockslip.server.cluster.LocalCluster;
 import dev.dockslip.server.cluster.LocalClusterBuilder;
 import dev.dockslip.server.cluster.LocalNode;
+import dev.dockslip.server.config.ArchiveSettings;
 import dev.dockslip.server.config.ServerConfiguration;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,7 +41,8 @@ final class ClusterUpCommand implements Callable<Integer> {
 
   record MockResult(long pid, String url) {}
 
-  record Result(List<NodeResult> nodes, @Nullable MockResult mockServices, @Nullable RestoreReport restore) {}
+  record Result(
+      List<NodeResult> nodes, @Nullable MockResult mockServices, @Nullable RestoreReport restore) {}
 
   @Option(
       names = "--nodes",
@@ -77,13 +78,21 @@ final class ClusterUpCommand implements Callable<Integer> {
       description = "Where the nodes upload the backup: a directory, or s3://BUCKET/PREFIX.")
   @Nullable String archive;
 
-  @Option(names = "--restore-from", paramLabel = "URI", description = "Found the cluster from this archive. Needs --archive, and a directory without a cluster.")
-@Nullable String restoreSource;
+  @Option(
+      names = "--restore-from",
+      paramLabel = "URI",
+      description =
+          "Found the cluster from this archive. Needs --archive, and a directory without a cluster.")
+  @Nullable String restoreSource;
 
-@Option(names = "--restore-time", paramLabel = "TIME", converter = RestoreCommand.TimeConverter.class, description = "Restore the state at this time (default: the latest).")
-@Nullable Instant restoreTime;
+  @Option(
+      names = "--restore-time",
+      paramLabel = "TIME",
+      converter = RestoreCommand.TimeConverter.class,
+      description = "Restore the state at this time (default: the latest).")
+  @Nullable Instant restoreTime;
 
-@Option(
+  @Option(
       names = "--property",
       paramLabel = "NAME=VALUE",
       description = "An application property. Repeatable.")
@@ -97,7 +106,7 @@ final class ClusterUpCommand implements Callable<Integer> {
 
   @Mixin OutputFormat output = new OutputFormat();
 
-private @Nullable RestoreReport restoreReport;
+  private @Nullable RestoreReport restoreReport;
 
   @Override
   public Integer call() throws IOException {
@@ -130,14 +139,30 @@ private @Nullable RestoreReport restoreReport;
       builder.applicationProperty(FreightMocks.URL_PROPERTY, FreightMocks.getUrl(mockPort));
     }
     properties.forEach(builder::applicationProperty);
-    if (archive != null) { settings.put("archive.uri", ArchiveSettings.parseLocation(archive, Path.of(""))); }
-if (restoreSource != null) {
-if (existing.isPresent()) { throw new IllegalArgumentException("--restore-from needs a new directory, but %s holds a cluster".formatted(directory)); }
-settings.putAll(RestoreCommand.findClusterSettings(restoreSource, settings));
-RestoreTarget target = new RestoreTarget(ArchiveSettings.parseLocation(restoreSource, Path.of("")), /* timelineId= */ null, restoreTime);
-builder.founder(configurations -> restoreReport = RestoreReport.create(ClusterRestore.restoreAllNodes(target, configurations), /* isStored= */ true));
-} else if (restoreTime != null) { throw new IllegalArgumentException("--restore-time needs --restore-from"); }
-settings.forEach(builder::setting);
+    if (archive != null) {
+      settings.put("archive.uri", ArchiveSettings.parseLocation(archive, Path.of("")));
+    }
+    if (restoreSource != null) {
+      if (existing.isPresent()) {
+        throw new IllegalArgumentException(
+            "--restore-from needs a new directory, but %s holds a cluster".formatted(directory));
+      }
+      settings.putAll(RestoreCommand.findClusterSettings(restoreSource, settings));
+      RestoreTarget target =
+          new RestoreTarget(
+              ArchiveSettings.parseLocation(restoreSource, Path.of("")),
+              /* timelineId= */ null,
+              restoreTime);
+      builder.founder(
+          configurations ->
+              restoreReport =
+                  RestoreReport.create(
+                      ClusterRestore.restoreAllNodes(target, configurations),
+                      /* isStored= */ true));
+    } else if (restoreTime != null) {
+      throw new IllegalArgumentException("--restore-time needs --restore-from");
+    }
+    settings.forEach(builder::setting);
 
     // The options are validated before a running cluster is stopped.
     LocalCluster cluster = builder.create();
@@ -149,7 +174,7 @@ settings.forEach(builder::setting);
       var _ = ProcessRegistry.stopProcesses(directory);
       throw exception;
     }
-return 0;
+    return 0;
   }
 
   private static void checkApplicationJars(Path path) {
@@ -226,8 +251,10 @@ return 0;
                                 node.httpUrl(),
                                 node.logFile()))
                     .toList()));
-    if (result.restore() != null) { lines.addAll(0, result.restore().formatLines()); }
-if (result.mockServices() != null) {
+    if (result.restore() != null) {
+      lines.addAll(0, result.restore().formatLines());
+    }
+    if (result.mockServices() != null) {
       lines.add(
           "Mock services: %s (pid %d)"
               .formatted(result.mockServices().url(), result.mockServices().pid()));

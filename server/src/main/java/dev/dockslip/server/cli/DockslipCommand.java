@@ -1,5 +1,6 @@
 package dev.dockslip.server.cli;
 
+import dev.dockslip.archive.ArchiveException;
 import dev.dockslip.client.DockslipException;
 import dev.dockslip.server.config.ConfigurationException;
 import dev.dockslip.server.config.PlatformText;
@@ -54,7 +55,7 @@ public final class DockslipCommand {
           SetupCommands.RenewCertificates.class,
           NodeCommands.Server.class,
           NodeCommands.Bootstrap.class,
-RestoreCommand.class,
+          RestoreCommand.class,
           NodeCommands.TrustDataDirectory.class,
           RecoveryCommands.ForceRecover.class,
           RecoveryCommands.EnableCalls.class);
@@ -162,6 +163,7 @@ RestoreCommand.class,
               IllegalArgumentException _,
               IllegalStateException _,
               UncheckedIOException _,
+              ArchiveException _,
               StateStoreException _ ->
               String.valueOf(failure.getMessage());
           case IOException _ -> failure.toString();

@@ -1,6 +1,5 @@
 package dev.dockslip.server.cli;
 
-import java.util.Map;
 import dev.dockslip.archive.restore.RestorePlan;
 import dev.dockslip.archive.restore.RestoreTarget;
 import dev.dockslip.server.ClusterRestore;
@@ -14,12 +13,13 @@ import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /** Founds a cluster from an archive. */
@@ -49,7 +49,8 @@ final class RestoreCommand implements Callable<Integer> {
     @Override
     public Long convert(String text) {
       if (!text.matches("\\p{XDigit}{1,16}")) {
-        throw new TypeConversionException("'%s' is not an id of 16 hexadecimal digits".formatted(text));
+        throw new TypeConversionException(
+            "'%s' is not an id of 16 hexadecimal digits".formatted(text));
       }
       return HexFormat.fromHexDigitsToLong(text);
     }
@@ -66,13 +67,15 @@ final class RestoreCommand implements Callable<Integer> {
       names = "--time",
       paramLabel = "TIME",
       converter = TimeConverter.class,
-      description = "Restore the state at this time, such as 2027-01-31T14:05:00Z (default: the latest).")
+      description =
+          "Restore the state at this time, such as 2027-01-31T14:05:00Z (default: the latest).")
   @Nullable Instant time;
 
   @Option(
       names = "--from",
       paramLabel = "URI",
-      description = "The archive to read (default: archive.uri). Nothing is written to another one.")
+      description =
+          "The archive to read (default: archive.uri). Nothing is written to another one.")
   @Nullable String source;
 
   @Option(
@@ -104,13 +107,16 @@ final class RestoreCommand implements Callable<Integer> {
         configurationFiles.stream().map(ServerConfiguration::load).toList();
     RestoreTarget target =
         new RestoreTarget(
-            source == null ? null : ArchiveSettings.parseLocation(source, Path.of("")), timelineId, time);
+            source == null ? null : ArchiveSettings.parseLocation(source, Path.of("")),
+            timelineId,
+            time);
     try (ClusterRestore restore = new ClusterRestore(configurations.getFirst())) {
       RestorePlan plan =
           planId != null
               ? restore.loadPlan(planId)
               : isDryRun ? restore.previewPlan(target) : restore.createPlan(target, configurations);
-      RestoreReport report = RestoreReport.create(plan, /* isStored= */ planId != null || !isDryRun);
+      RestoreReport report =
+          RestoreReport.create(plan, /* isStored= */ planId != null || !isDryRun);
       List<String> lines = new ArrayList<>(report.formatLines());
       if (!isDryRun) {
         for (ServerConfiguration configuration : configurations) {
@@ -118,7 +124,8 @@ final class RestoreCommand implements Callable<Integer> {
               "Restoring node %d by plan %s".formatted(configuration.nodeId(), report.plan()));
           restore.restoreNode(plan, configuration);
         }
-        lines.add("Restore each other node with: dockslip restore --config FILE --plan " + report.plan());
+        lines.add(
+            "Restore each other node with: dockslip restore --config FILE --plan " + report.plan());
         lines.add("Then start all nodes, and continue with docs/backup.md#restoring.");
       }
       output.printResult(report, lines);
@@ -126,11 +133,14 @@ final class RestoreCommand implements Callable<Integer> {
     return 0;
   }
 
-/** Returns what option {@code --restore-from} adds to the {@code settings} of a new cluster. */
-static Map<String, String> findClusterSettings(String source, Map<String, String> settings) throws IOException {
-if (!settings.containsKey("archive.uri")) {
-throw new IllegalArgumentException("--restore-from needs --archive: the same URI to replace the cluster in it, or another one for a drill");
-}
-return ClusterRestore.findClusterSettings(ArchiveSettings.create(source, settings), settings.get("cluster.id"));
-}
+  /** Returns what option {@code --restore-from} adds to the {@code settings} of a new cluster. */
+  static Map<String, String> findClusterSettings(String source, Map<String, String> settings)
+      throws IOException {
+    if (!settings.containsKey("archive.uri")) {
+      throw new IllegalArgumentException(
+          "--restore-from needs --archive: the same URI to replace the cluster in it, or another one for a drill");
+    }
+    return ClusterRestore.findClusterSettings(
+        ArchiveSettings.create(source, settings), settings.get("cluster.id"));
+  }
 }

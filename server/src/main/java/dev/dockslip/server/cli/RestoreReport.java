@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * What a restore keeps and loses.
  *
@@ -47,7 +48,10 @@ record RestoreReport(
                     .toList()));
     lines.add("The cut of timeline %s is consistent.".formatted(sourceTimeline));
     lines.add("Lost interval: from %s until the old cluster stopped.".formatted(lostFrom));
-    lines.add("Calls stay suspended until 'dockslip enable-calls'.");
+    lines.add(
+        archivedCallsResume
+            ? "Services with archived intents resume by themselves. Other calls wait for 'dockslip enable-calls'."
+            : "All calls wait for 'dockslip enable-calls'.");
     return lines;
   }
 }

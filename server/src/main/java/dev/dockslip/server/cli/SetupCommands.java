@@ -104,10 +104,14 @@ final class SetupCommands {
             "Where the nodes upload the backup: s3://BUCKET/PREFIX, or a directory that all of them share.")
     @Nullable String archive;
 
-    @Option(names = "--restore-from", paramLabel = "URI", description = "Give the cluster the id and partitions of the one in this archive, for 'restore'. Needs --archive.")
-@Nullable String restoreSource;
+    @Option(
+        names = "--restore-from",
+        paramLabel = "URI",
+        description =
+            "Give the cluster the id and partitions of the one in this archive, for 'restore'. Needs --archive.")
+    @Nullable String restoreSource;
 
-@Option(
+    @Option(
         names = "--setting",
         paramLabel = "NAME=VALUE",
         description = "A further setting of every node. Repeatable.")
@@ -122,11 +126,13 @@ final class SetupCommands {
         settings.put("archive.uri", ArchiveSettings.parseLocation(archive, Path.of("")));
       }
       String firstCommand = "bootstrap --config node-ID/node.properties   # once";
-if (restoreSource != null) {
-settings.putAll(RestoreCommand.findClusterSettings(restoreSource, settings));
-firstCommand = "restore --config node-ID/node.properties --from %s   # on one node; it prints the command for the others".formatted(ArchiveSettings.parseLocation(restoreSource, Path.of("")));
-}
-setup.createCluster(getNodes(), dataDirectory.toAbsolutePath(), settings);
+      if (restoreSource != null) {
+        settings.putAll(RestoreCommand.findClusterSettings(restoreSource, settings));
+        firstCommand =
+            "restore --config node-ID/node.properties --from %s   # on one node; it prints the command for the others"
+                .formatted(ArchiveSettings.parseLocation(restoreSource, Path.of("")));
+      }
+      setup.createCluster(getNodes(), dataDirectory.toAbsolutePath(), settings);
       output.printf(
           """
           Wrote the files of %d nodes to %s. Keep the subdirectory authority off the nodes.

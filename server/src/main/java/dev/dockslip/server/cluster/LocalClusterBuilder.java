@@ -1,14 +1,13 @@
 package dev.dockslip.server.cluster;
 
-import dev.dockslip.server.config.ServerConfiguration;
-import java.util.function.Consumer;
 import dev.dockslip.api.ApplicationProvider;
-import dev.dockslip.server.config.ArchiveSettings;
+import dev.dockslip.server.config.ServerConfiguration;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +33,8 @@ public final class LocalClusterBuilder {
   @Nullable Integer basePort;
   @Nullable String cores;
   boolean isDetached;
-Consumer<List<ServerConfiguration>> founder = configurations -> configurations.forEach(ClusterDirectory::bootstrapNode);
+  Consumer<List<ServerConfiguration>> founder =
+      configurations -> configurations.forEach(ClusterDirectory::bootstrapNode);
   IntFunction<List<String>> commandPrefix = _ -> List.of();
   IntFunction<Map<String, String>> environment = _ -> Map.of();
   PeerAddressMapper peerAddressMapper = (_, _, listenAddress) -> listenAddress;
@@ -84,8 +84,6 @@ Consumer<List<ServerConfiguration>> founder = configurations -> configurations.f
   public LocalClusterBuilder applicationProperty(String name, String value) {
     return setting("application.property." + name, value);
   }
-
-  
 
   /** Sets one setting of every node's configuration file. */
   public LocalClusterBuilder setting(String name, String value) {
@@ -140,12 +138,12 @@ Consumer<List<ServerConfiguration>> founder = configurations -> configurations.f
   }
 
   /** Replaces the bootstrap of a new cluster's data directories, as a restore does. */
-public LocalClusterBuilder founder(Consumer<List<ServerConfiguration>> founder) {
-this.founder = founder;
-return this;
-}
+  public LocalClusterBuilder founder(Consumer<List<ServerConfiguration>> founder) {
+    this.founder = founder;
+    return this;
+  }
 
-/** Lets the nodes outlive this JVM. */
+  /** Lets the nodes outlive this JVM. */
   public LocalClusterBuilder detached() {
     this.isDetached = true;
     return this;

@@ -1,17 +1,19 @@
 package dev.dockslip.server.config;
 
 import static java.util.Objects.requireNonNull;
-import java.util.TreeMap;
-import java.util.Map;
+
 import dev.dockslip.archive.store.DirectoryObjectStore;
 import dev.dockslip.archive.store.ObjectStore;
 import dev.dockslip.archive.store.S3ObjectStore;
 import dev.dockslip.archive.upload.UploadSettings;
+import dev.dockslip.client.PropertiesFile;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -53,15 +55,20 @@ public record ArchiveSettings(
     return baseDirectory.toAbsolutePath().resolve(path).normalize().toString();
   }
 
-  /** Returns the archive at {@code uri}, with the other {@code archive.*} among {@code settings} and the environment. */
-public static ArchiveSettings create(String uri, Map<String, String> settings) {
-TreeMap<String, String> all = new TreeMap<>(settings);
-all.put("archive.uri", uri);
-SettingsReader reader = new SettingsReader(new PropertiesFile(all, new TreeMap<>()), System.getenv());
-return requireNonNull(parseSettings(reader, Path.of(""))).withLocation(parseLocation(uri, Path.of("")));
-}
+  /**
+   * Returns the archive at {@code uri}, with the other {@code archive.*} among {@code settings} and
+   * the environment.
+   */
+  public static ArchiveSettings create(String uri, Map<String, String> settings) {
+    TreeMap<String, String> all = new TreeMap<>(settings);
+    all.put("archive.uri", uri);
+    SettingsReader reader =
+        new SettingsReader(new PropertiesFile(all, new TreeMap<>()), System.getenv());
+    return requireNonNull(parseSettings(reader, Path.of("")))
+        .withLocation(parseLocation(uri, Path.of("")));
+  }
 
-/** Returns null without {@code archive.uri}. */
+  /** Returns null without {@code archive.uri}. */
   static @Nullable ArchiveSettings parseSettings(SettingsReader reader, Path baseDirectory) {
     List<String> names = reader.findNames("archive.");
     Optional<String> location =
@@ -92,11 +99,11 @@ return requireNonNull(parseSettings(reader, Path.of(""))).withLocation(parseLoca
   }
 
   /** Returns whether {@code otherLocation} names this archive. */
-public boolean hasLocation(String otherLocation) {
-return openStore().toString().equals(withLocation(otherLocation).openStore().toString());
-}
+  public boolean hasLocation(String otherLocation) {
+    return openStore().toString().equals(withLocation(otherLocation).openStore().toString());
+  }
 
-/** Returns the directory of the archive, or null if it is in S3. */
+  /** Returns the directory of the archive, or null if it is in S3. */
   public @Nullable Path findDirectory() {
     return S3_LOCATION.matcher(location).matches() ? null : Path.of(location);
   }

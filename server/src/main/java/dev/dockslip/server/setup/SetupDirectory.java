@@ -80,7 +80,7 @@ public final class SetupDirectory {
     List<NodeAddress> addresses =
         NodeAddress.parseAll(nodes.hosts(), nodes.basePort(), nodes.zones(), List.of());
     String givenId = extraSettings.get("cluster.id");
-UUID clusterId = givenId == null ? UUID.randomUUID() : UUID.fromString(givenId);
+    UUID clusterId = givenId == null ? UUID.randomUUID() : UUID.fromString(givenId);
     CertificateAuthority authority = CertificateAuthority.create(clusterId);
     PendingFiles files = new PendingFiles();
     files.addPublicFile(getAuthorityFile(CA_CERTIFICATE), authority.getRoot().formatCertificate());

@@ -18,6 +18,7 @@ import dev.dockslip.verification.simulation.kernel.SimulatedCluster;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import dev.dockslip.verification.simulation.kernel.Simulator;
 import dev.dockslip.verification.simulation.recovery.RecoverySimulation;
+import dev.dockslip.verification.simulation.restore.RestoreSimulation;
 import dev.dockslip.verification.simulation.workload.SimulatedServices;
 import dev.dockslip.verification.simulation.workload.Workload;
 import dev.dockslip.verification.simulation.workload.WorkloadContext;
@@ -44,7 +45,10 @@ public final class Simulation {
   /** The checker name of a log that stays far above its retention once all work is done. */
   public static final String BOUNDED_LOG = "BoundedLog";
 
-  /** A seed that is a multiple of this also runs a {@link RecoverySimulation}. */
+  /**
+   * A seed that is a multiple of this also runs a {@link RecoverySimulation}, and the next one a
+   * {@link RestoreSimulation}.
+   */
   private static final int RECOVERY_SEED_INTERVAL = 5;
 
   /** Room for segments that hold one very large entry, and for spare segment files. */
@@ -112,6 +116,14 @@ public final class Simulation {
       ClusterConfiguration cluster = RunConfiguration.draw(recoverySimulator).cluster();
       violations.addAll(new RecoverySimulation(recoverySimulator, cluster).runLosses());
       recoverySimulator
+          .getCounters()
+          .forEach((name, count) -> counters.merge(name, count, Long::sum));
+    }
+    if (seed % RECOVERY_SEED_INTERVAL == 1) {
+      Simulator restoreSimulator = new Simulator(seed, traceSink);
+      ClusterConfiguration cluster = RunConfiguration.draw(restoreSimulator).cluster();
+      violations.addAll(new RestoreSimulation(restoreSimulator, cluster).runRestores());
+      restoreSimulator
           .getCounters()
           .forEach((name, count) -> counters.merge(name, count, Long::sum));
     }

@@ -83,13 +83,13 @@ class ArchitectureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"raft", "engine", "protocol", "archive.upload"})
+  @ValueSource(strings = {"raft", "engine", "protocol", "archive.upload", "archive.restore"})
   void simulatedModuleUsesNoThreadsSocketsOrFiles(String module) {
     createIoRule(module).check(CLASSES);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"raft", "engine", "protocol", "archive.upload"})
+  @ValueSource(strings = {"raft", "engine", "protocol", "archive.upload", "archive.restore"})
   void simulatedModuleUsesNoSystemClockOrUnseededRandomness(String module) {
     createClockRule(module).check(CLASSES);
   }

@@ -1,9 +1,15 @@
 package dev.dockslip.verification.scenarios;
 
 import dev.dockslip.archive.Archive;
+import dev.dockslip.archive.restore.RestorePlan;
+import dev.dockslip.archive.restore.RestorePlanner;
+import dev.dockslip.archive.restore.RestoreTarget;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.verification.simulation.kernel.SimulatedArchive;
+import dev.dockslip.verification.simulation.kernel.SimulatedClient;
+import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import dev.dockslip.verification.simulation.kernel.SimulatedObjectStore;
+import java.io.IOException;
 
 /** A cluster that uploads to a simulated store. */
 abstract class ArchiveScenario extends SimulatedScenario {
@@ -28,5 +34,32 @@ abstract class ArchiveScenario extends SimulatedScenario {
     for (int index = 0; index < count; index++) {
       processEvent(key, createRandomText(10_000));
     }
+  }
+
+  /** Destroys all nodes, restores onto {@code nodeCount} new ones, and connects a new client. */
+  RestorePlan restoreCluster(RestoreTarget target, int nodeCount) throws IOException {
+    destroyCluster(nodeCount);
+    RestorePlan plan = savePlan(target);
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.restoreStorage(plan.timelineId());
+    }
+    cluster.getNodes().forEach(SimulatedNode::start);
+    waitUntilReady();
+    client = connectClient(new SimulatedClient(cluster, CLIENT_HOST));
+    return plan;
+  }
+
+  /** Replaces the cluster with {@code nodeCount} empty nodes, and repairs the store. */
+  void destroyCluster(int nodeCount) {
+    cluster.getNodes().forEach(SimulatedNode::destroy);
+    cluster = cluster.createSuccessor(nodeCount, Math.min(3, nodeCount));
+    store.setAvailable(true);
+  }
+
+  RestorePlan savePlan(RestoreTarget target) throws IOException {
+    RestorePlanner planner = new RestorePlanner(getArchive(), getArchive(), target);
+    RestorePlan plan = planner.createPlan(getTrueTime(), simulator.getRandom());
+    planner.savePlan(plan, _ -> {});
+    return plan;
   }
 }

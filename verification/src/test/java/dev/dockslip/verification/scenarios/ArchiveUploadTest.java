@@ -167,9 +167,7 @@ class ArchiveUploadTest extends ArchiveScenario {
     store.setAvailable(false);
     processEvent("key", "event");
     store.setAvailable(true);
-    getStream()
-        .writeSegment(
-            new Segment(new SegmentHeader(end, 0, 0), List.of(other)));
+    getStream().writeSegment(new Segment(new SegmentHeader(end, 0, 0), List.of(other)));
 
     findLeader().losePower();
     processEvent("key", "event");

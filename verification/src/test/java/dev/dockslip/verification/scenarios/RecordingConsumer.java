@@ -6,6 +6,7 @@ import dev.dockslip.client.Cursor;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.EmitBatch;
 import dev.dockslip.client.Emitted;
+import dev.dockslip.client.OutputConsumer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,8 +18,9 @@ final class RecordingConsumer {
   private final Map<String, List<String>> emitsByKey = new HashMap<>();
   private int emitCount;
 
-  void subscribe(DockslipClient client, Output<String> output, ConsumerSettings settings) {
-    client.subscribe(output, settings, this::claimPartition, this::storeBatch);
+  OutputConsumer subscribe(
+      DockslipClient client, Output<String> output, ConsumerSettings settings) {
+    return client.subscribe(output, settings, this::claimPartition, this::storeBatch);
   }
 
   List<String> getEmits(String key) {

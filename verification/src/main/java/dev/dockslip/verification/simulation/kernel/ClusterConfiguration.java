@@ -92,6 +92,22 @@ public record ClusterConfiguration(
         snapshotChunkBytes);
   }
 
+  /** Returns this configuration with other founding nodes, and none that joins. */
+  public ClusterConfiguration withFoundingNodes(int count, int newReplicaCount) {
+    return new ClusterConfiguration(
+        count,
+        0,
+        clusterSettings,
+        newReplicaCount,
+        partitionIds,
+        nodeSettings,
+        logSettings,
+        networkSettings,
+        workerSettings,
+        maxDiskLatencyMillis,
+        snapshotChunkBytes);
+  }
+
   /** Returns how many nodes may have a wrong clock, or a damaged disk, at the same time. */
   public int getMinoritySize() {
     return (replicaCount - 1) / 2;

@@ -46,6 +46,18 @@ public final class SimulatedCluster {
       Application application,
       ServiceTransport services,
       @Nullable SimulatedArchive archive) {
+    this(simulator, configuration, application, services, archive, /* clusterId= */ null);
+    nodes.subList(0, configuration.nodeCount()).forEach(SimulatedNode::bootstrap);
+    nodes.forEach(SimulatedNode::start);
+  }
+
+  private SimulatedCluster(
+      Simulator simulator,
+      ClusterConfiguration configuration,
+      Application application,
+      ServiceTransport services,
+      @Nullable SimulatedArchive archive,
+      @Nullable UUID clusterId) {
     this.simulator = simulator;
     this.archive = archive;
     this.configuration = configuration;
@@ -58,17 +70,28 @@ public final class SimulatedCluster {
     }
     Placement uniform =
         Placement.createUniform(
-            new UUID(simulator.getRandom().nextLong(), simulator.getRandom().nextLong()),
+            clusterId != null
+                ? clusterId
+                : new UUID(simulator.getRandom().nextLong(), simulator.getRandom().nextLong()),
             members,
             configuration.partitionIds().size(),
             configuration.replicaCount());
     this.placement = replacePartitionIds(uniform, configuration.partitionIds());
     members.forEach(member -> nodes.add(new SimulatedNode(this, member)));
-    nodes.forEach(SimulatedNode::bootstrap);
     for (int count = 0; count < configuration.joiningNodeCount(); count++) {
       nodes.add(new SimulatedNode(this, createMember(nodes.size() + 1)));
     }
-    nodes.forEach(SimulatedNode::start);
+  }
+
+  /** Returns stopped, empty nodes with this cluster's id and archive, on a network of their own. */
+  public SimulatedCluster createSuccessor(int nodeCount, int replicaCount) {
+    return new SimulatedCluster(
+        simulator,
+        configuration.withFoundingNodes(nodeCount, replicaCount),
+        application,
+        services,
+        archive,
+        placement.clusterId());
   }
 
   /** Returns the nodes in order of id. */

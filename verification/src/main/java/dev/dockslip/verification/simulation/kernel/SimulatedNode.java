@@ -3,6 +3,9 @@ package dev.dockslip.verification.simulation.kernel;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.api.Application;
+import dev.dockslip.archive.Archive;
+import dev.dockslip.archive.restore.NodeRestore;
+import dev.dockslip.archive.restore.RestorePlan;
 import dev.dockslip.engine.Node;
 import dev.dockslip.engine.NodeEnvironment;
 import dev.dockslip.engine.control.ClusterSettings;
@@ -36,6 +39,9 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedNode {
   private static final double MIN_DISK_LATENCY_MILLIS = 0.02;
 
+  /** Small, so that a restore writes several checkpoints. */
+  private static final long RESTORE_DIRTY_BYTES = 16 << 10;
+
   private final SimulatedCluster cluster;
   private final Simulator simulator;
   private final Placement.Member member;
@@ -43,6 +49,7 @@ public final class SimulatedNode {
   private @Nullable SimulatedProcess process;
   private @Nullable Node node;
   private int startCount;
+  private boolean isDestroyed;
   private long maxStoppedPlacementVersion;
   private Application application;
   private @Nullable SimulatedArchive archive;
@@ -90,6 +97,28 @@ public final class SimulatedNode {
         });
   }
 
+  /** Runs {@code restore --plan} on new, empty storage. */
+  public void restoreStorage(long planId) throws IOException {
+    replaceStorage(NodeStorage.createEmpty(simulator));
+    Archive source =
+        new Archive(requireNonNull(archive).store(), cluster.getPlacement().clusterId());
+    NodeRestore restore =
+        new NodeRestore(
+            RestorePlan.load(source, planId), source, source, member.id(), cluster.getPlacement());
+    restore.restoreRows(storage.stateStore(), Runnable::run, Runnable::run, RESTORE_DIRTY_BYTES);
+    updateLog(
+        log -> {
+          restore.writeLog(log);
+          return true;
+        });
+  }
+
+  /** Cuts the power for good: no later {@link #start}, as by a pending fault, has an effect. */
+  public void destroy() {
+    losePower();
+    isDestroyed = true;
+  }
+
   /** Overwrites a value of the log's metadata on this node, which must be down. */
   public void putLogMetadata(String name, byte[] value) {
     updateLog(
@@ -101,7 +130,7 @@ public final class SimulatedNode {
 
   /** Starts a process on the current storage, unless one is running. */
   public void start() {
-    if (process == null) {
+    if (process == null && !isDestroyed) {
       simulator.trace(getHost(), () -> "starts");
       SimulatedProcess newProcess = new SimulatedProcess(simulator, getHost(), this::handleError);
       process = newProcess;

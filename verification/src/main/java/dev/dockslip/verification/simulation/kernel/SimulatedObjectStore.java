@@ -15,7 +15,7 @@ public final class SimulatedObjectStore implements ObjectStore {
 
   private final Simulator simulator;
   private final NavigableMap<String, byte[]> objects = new TreeMap<>();
-  private boolean isAvailable = true;
+  private @Nullable String unavailablePrefix;
   private double failureProbability;
   private double maxLatencyMillis = 30;
 
@@ -24,7 +24,12 @@ public final class SimulatedObjectStore implements ObjectStore {
   }
 
   public void setAvailable(boolean isAvailable) {
-    this.isAvailable = isAvailable;
+    unavailablePrefix = isAvailable ? null : "";
+  }
+
+  /** Makes only the names that start with {@code prefix} unavailable, or none if it is null. */
+  public void setUnavailablePrefix(@Nullable String prefix) {
+    unavailablePrefix = prefix;
   }
 
   /** Makes requests fail at random. A write fails before or after it has taken effect. */
@@ -107,7 +112,7 @@ public final class SimulatedObjectStore implements ObjectStore {
   }
 
   private void injectFailure(String name) throws IOException {
-    if (!isAvailable
+    if ((unavailablePrefix != null && name.startsWith(unavailablePrefix))
         || (failureProbability > 0 && simulator.getRandom().nextDouble() < failureProbability)) {
       simulator.incrementCounter("archive.failed_requests");
       throw new IOException("the store is unavailable for " + name);

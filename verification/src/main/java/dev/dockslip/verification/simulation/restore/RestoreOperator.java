@@ -1,0 +1,98 @@
+package dev.dockslip.verification.simulation.restore;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.archive.Archive;
+import dev.dockslip.archive.ArchiveException;
+import dev.dockslip.archive.restore.RestorePlan;
+import dev.dockslip.archive.restore.RestorePlanner;
+import dev.dockslip.archive.restore.RestoreTarget;
+import dev.dockslip.verification.simulation.kernel.SimulatedNode;
+import dev.dockslip.verification.simulation.kernel.SimulatedObjectStore;
+import dev.dockslip.verification.simulation.kernel.Simulator;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the restore procedure against a store whose requests may fail, and repeats a failed step.
+ */
+final class RestoreOperator {
+  private static final int MAX_ATTEMPT_COUNT = 8;
+
+  /** That of the first attempt of a step. It falls with each further one. */
+  private static final double FAILURE_PROBABILITY = 0.01;
+
+  private final Simulator simulator;
+  private final SimulatedObjectStore store;
+
+  RestoreOperator(Simulator simulator, SimulatedObjectStore store) {
+    this.simulator = simulator;
+    this.store = store;
+  }
+
+  /**
+   * Stores the plan for {@code time}, or for the latest point. If the last timeline has no complete
+   * backup yet, it takes the newest one that has, as the error suggests.
+   */
+  RestorePlan createPlan(Archive archive, @Nullable Instant time) throws IOException {
+    ArchiveException firstRefusal = null;
+    List<@Nullable Long> timelineIds = new ArrayList<>(Collections.singletonList(null));
+    timelineIds.addAll(archive.listTimelineIds().reversed());
+    for (Long timelineId : timelineIds) {
+      try {
+        return repeatStep(
+            () -> {
+              RestorePlanner planner =
+                  new RestorePlanner(archive, archive, new RestoreTarget(null, timelineId, time));
+              RestorePlan plan =
+                  planner.createPlan(
+                      Instant.EPOCH.plusNanos(simulator.getEpochNanos()), simulator.getRandom());
+              planner.savePlan(plan, _ -> {});
+              return plan;
+            });
+      } catch (ArchiveException refusal) {
+        if (!String.valueOf(refusal.getMessage())
+            .matches(".*(has no backup in this|no consistent cut|starts at).*")) {
+          throw refusal;
+        }
+        simulator.incrementCounter("restore.incomplete_timelines");
+        firstRefusal = Objects.requireNonNullElse(firstRefusal, refusal);
+      }
+    }
+    throw requireNonNull(firstRefusal);
+  }
+
+  void restoreNode(SimulatedNode node, long planId) throws IOException {
+    var _ =
+        repeatStep(
+            () -> {
+              node.restoreStorage(planId);
+              return true;
+            });
+  }
+
+  private interface Step<T> {
+    T run() throws IOException;
+  }
+
+  private <T> T repeatStep(Step<T> step) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      store.setFailureProbability(attempt < MAX_ATTEMPT_COUNT ? FAILURE_PROBABILITY / attempt : 0);
+      try {
+        return step.run();
+      } catch (IOException failure) {
+        if (failure instanceof ArchiveException || attempt == MAX_ATTEMPT_COUNT) {
+          throw failure;
+        }
+        simulator.incrementCounter("restore.repeated_steps");
+      } finally {
+        store.setFailureProbability(0);
+      }
+    }
+  }
+}

@@ -1,0 +1,267 @@
+package dev.dockslip.verification.simulation.restore;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.dockslip.archive.Archive;
+import dev.dockslip.archive.restore.RestorePlan;
+import dev.dockslip.client.ClientSettings;
+import dev.dockslip.client.DockslipClient;
+import dev.dockslip.engine.NodeSettings;
+import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.Response;
+import dev.dockslip.verification.simulation.checker.Violation;
+import dev.dockslip.verification.simulation.fault.FaultInjector;
+import dev.dockslip.verification.simulation.fault.FaultType;
+import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
+import dev.dockslip.verification.simulation.kernel.SimulatedArchive;
+import dev.dockslip.verification.simulation.kernel.SimulatedClient;
+import dev.dockslip.verification.simulation.kernel.SimulatedCluster;
+import dev.dockslip.verification.simulation.kernel.SimulatedNode;
+import dev.dockslip.verification.simulation.kernel.SimulatedObjectStore;
+import dev.dockslip.verification.simulation.kernel.Simulator;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One seeded run that repeatedly destroys all nodes under load and faults, and restores the cluster
+ * onto another number of nodes.
+ */
+public final class RestoreSimulation {
+  /** The checker name of a restore that fails, or whose cluster does not finish its work. */
+  private static final String RESTORE_COMPLETES = "RestoreCompletes";
+
+  private static final int RESTORE_COUNT = 3;
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration TIMEOUT = Duration.ofSeconds(120);
+  private static final List<String> PRODUCER_NAMES = List.of("left", "right");
+  private static final List<FaultType> FAULT_TYPES =
+      List.of(
+          FaultType.CONNECTION_RESET,
+          FaultType.PARTITION,
+          FaultType.PEER_ISOLATION,
+          FaultType.KILL,
+          FaultType.POWER_LOSS,
+          FaultType.POWER_LOSS_OF_ALL_NODES,
+          FaultType.PAUSE,
+          FaultType.DISK_STALL,
+          FaultType.EMPTY_DISK,
+          FaultType.CLOCK_JUMP,
+          FaultType.LEADERSHIP_TRANSFER,
+          FaultType.GRACEFUL_RESTART,
+          FaultType.SERVICE_OUTAGE);
+
+  private final Simulator simulator;
+  private final SimulatedObjectStore store;
+  private final RestoreHistory history = new RestoreHistory();
+  private final RestoreOperator operator;
+  private final List<SourceProducer> producers;
+  private SimulatedCluster cluster;
+
+  public RestoreSimulation(Simulator simulator, ClusterConfiguration configuration) {
+    this.simulator = simulator;
+    SimulatedArchive archive = SimulatedArchive.createEmpty(simulator);
+    store = archive.store();
+    store.setMaxLatencyMillis(simulator.drawElement(List.of(5.0, 50.0, 500.0)));
+    operator = new RestoreOperator(simulator, store);
+    producers =
+        PRODUCER_NAMES.stream().map(name -> new SourceProducer(name, simulator, history)).toList();
+    // A short handler timeout would pause keys, which nobody resumes in this run.
+    cluster =
+        new SimulatedCluster(
+            simulator,
+            configuration.withNodeSettings(NodeSettings.DEFAULT),
+            RestoreApplication.createApplication(),
+            (service, callId, request, _, callback) -> {
+              history.recordCall(service.name(), new String(request, UTF_8), callId);
+              simulator.schedule(
+                  simulator.drawNanos(1, 100),
+                  () -> callback.accept(new AttemptResult.Definite(0, request)));
+            },
+            archive);
+  }
+
+  /** Runs the simulation, and returns its violations. */
+  public List<Violation> runRestores() {
+    simulator.trace("simulation", () -> "restores of " + cluster.getConfiguration());
+    try {
+      for (int count = 0; count < RESTORE_COUNT && history.getViolations().isEmpty(); count++) {
+        waitUntilArchived();
+        Instant startTime = getTime();
+        runLoadUntilDisaster();
+        RestorePlan plan =
+            restoreCluster(simulator.drawChance(0.25) ? drawTimeAfter(startTime) : null);
+        if (simulator.drawChance(0.25)) {
+          // The second disaster precedes the first backup of the new timeline, or follows it
+          // closely.
+          simulator.runFor(Duration.ofNanos(simulator.drawNanos(300, 4_000)));
+          destroyNodes();
+          plan = restoreCluster(/* time= */ null);
+        }
+        resumeAndCheck(plan);
+      }
+    } catch (TimeoutException | IOException failure) {
+      history.addViolation(RESTORE_COMPLETES, failure.getMessage() + cluster.describeNodes());
+    }
+    return simulator.getFatalErrors().isEmpty()
+        ? history.getViolations()
+        : List.of(new Violation(RESTORE_COMPLETES, simulator.getFatalErrors().getFirst()));
+  }
+
+  private void waitUntilArchived() throws TimeoutException {
+    DockslipClient client = connectClient();
+    for (Placement.Partition partition : cluster.getPlacement().partitions()) {
+      long deadlineNanos = simulator.getNowNanos() + TIMEOUT.toNanos();
+      Response.ArchiveStatus status;
+      do {
+        checkDeadline(deadlineNanos, "partition " + partition.id() + " is archived");
+        simulator.runFor(POLL_INTERVAL);
+        status =
+            awaitResult("the status is read", client.getAdmin().getPartitionStatus(partition.id()))
+                .archive();
+      } while (!status.problem().isEmpty() || status.lagMillis() > POLL_INTERVAL.toMillis());
+    }
+  }
+
+  private void runLoadUntilDisaster() {
+    producers.forEach(producer -> producer.setGrowing(true));
+    producers.forEach(producer -> producer.start(cluster));
+    FaultInjector faults =
+        new FaultInjector(
+            cluster,
+            PRODUCER_NAMES,
+            _ -> startStoreFault(),
+            FAULT_TYPES.stream().filter(_ -> simulator.drawChance(0.4)).toList(),
+            /* meanIntervalMillis= */ 1_000);
+    faults.start();
+    simulator.runFor(Duration.ofNanos(simulator.drawNanos(3_000, 8_000)));
+    // Healing starts the nodes that are down, but no time passes before they are destroyed.
+    faults.heal();
+    producers.forEach(SourceProducer::stop);
+    producers.forEach(producer -> producer.setGrowing(false));
+    destroyNodes();
+  }
+
+  private Runnable startStoreFault() {
+    double probability = simulator.drawElement(List.of(0.1, 0.5, 1.0));
+    store.setFailureProbability(probability);
+    return () -> store.setFailureProbability(0);
+  }
+
+  private void destroyNodes() {
+    cluster.getNodes().forEach(SimulatedNode::destroy);
+    simulator.runFor(Duration.ofNanos(simulator.drawNanos(100, 10_000)));
+  }
+
+  private RestorePlan restoreCluster(@Nullable Instant time) throws IOException {
+    RestorePlan plan =
+        operator.createPlan(new Archive(store, cluster.getPlacement().clusterId()), time);
+    history.recordRestore(plan);
+    simulator.incrementCounter(
+        plan.isComplete() ? "restore.latest_points" : "restore.earlier_points");
+    if (time == null
+        && plan.partitions().stream().anyMatch(partition -> partition.omittedEntryCount() > 0)) {
+      simulator.incrementCounter("restore.cuts_moved_back");
+    }
+    int nodeCount = simulator.drawElement(List.of(1, 3, 4, 6));
+    cluster = cluster.createSuccessor(nodeCount, Math.min(3, nodeCount));
+    // One node may be left empty, and then copies its partitions from the others.
+    int emptyNodeId = nodeCount > 1 && simulator.drawChance(0.2) ? 2 : 0;
+    for (SimulatedNode node : cluster.getNodes()) {
+      if (node.getId() != emptyNodeId) {
+        operator.restoreNode(node, plan.timelineId());
+      }
+      simulator.schedule(simulator.drawNanos(1, 300), node::start);
+    }
+    return plan;
+  }
+
+  private void resumeAndCheck(RestorePlan plan) throws TimeoutException {
+    DockslipClient client = connectClient();
+    simulator.runFor(POLL_INTERVAL);
+    if (plan.isComplete() && simulator.drawChance(0.5)) {
+      // Only the texts wait for an operator.
+      resendSources();
+      checkSteps(client, /* isResent= */ true, plan);
+    }
+    history.recordCallsEnabled();
+    var _ = awaitResult("calls are enabled", client.getAdmin().enableCalls().thenApply(_ -> true));
+    checkSteps(client, /* isResent= */ false, plan);
+    resendSources();
+    checkSteps(client, /* isResent= */ true, plan);
+  }
+
+  private void resendSources() throws TimeoutException {
+    producers.forEach(producer -> producer.start(cluster));
+    waitUntil("the sources are sent", () -> producers.stream().allMatch(SourceProducer::isDone));
+  }
+
+  private void checkSteps(DockslipClient client, boolean isResent, RestorePlan plan)
+      throws TimeoutException {
+    long deadlineNanos = simulator.getNowNanos() + TIMEOUT.toNanos();
+    List<Violation> violations;
+    do {
+      simulator.runFor(POLL_INTERVAL);
+      List<String> steps = new ArrayList<>();
+      for (String key : RestoreApplication.KEYS) {
+        steps.addAll(
+            awaitResult("key " + key + " is read", RestoreApplication.readSteps(client, key)));
+      }
+      violations =
+          history.checkSteps(
+              steps, producers.stream().map(SourceProducer::getEvents).toList(), isResent);
+    } while (!violations.isEmpty() && simulator.getNowNanos() < deadlineNanos);
+    violations.forEach(
+        violation ->
+            history.addViolation(
+                violation.checker(),
+                "%s, after the restore at %s"
+                    .formatted(violation.description(), plan.getCompleteTime())));
+  }
+
+  private DockslipClient connectClient() throws TimeoutException {
+    CompletableFuture<DockslipClient> connection = new CompletableFuture<>();
+    new SimulatedClient(cluster, "operator").connect(ClientSettings.DEFAULTS, connection::complete);
+    waitUntil(
+        "all nodes are ready", () -> cluster.getNodes().stream().allMatch(SimulatedNode::isReady));
+    return awaitResult("the client is connected", connection);
+  }
+
+  private Instant drawTimeAfter(Instant startTime) {
+    return startTime.plusNanos(
+        simulator.getRandom().nextLong(Duration.between(startTime, getTime()).toNanos()));
+  }
+
+  private Instant getTime() {
+    return Instant.EPOCH.plusNanos(simulator.getEpochNanos());
+  }
+
+  private <T> T awaitResult(String description, CompletableFuture<T> future)
+      throws TimeoutException {
+    waitUntil(description, () -> future.isDone() && !future.isCompletedExceptionally());
+    return future.resultNow();
+  }
+
+  private void waitUntil(String description, BooleanSupplier condition) throws TimeoutException {
+    if (!simulator.runUntil(condition, TIMEOUT)) {
+      throw createTimeoutException(description);
+    }
+  }
+
+  private void checkDeadline(long deadlineNanos, String description) throws TimeoutException {
+    if (simulator.getNowNanos() >= deadlineNanos) {
+      throw createTimeoutException(description);
+    }
+  }
+
+  private static TimeoutException createTimeoutException(String description) {
+    return new TimeoutException("timeout after " + TIMEOUT + " while waiting until " + description);
+  }
+}
