@@ -74,6 +74,7 @@ class DocumentationTest {
   @ValueSource(
       strings = {
         "README.md",
+        "docs/backup.md",
         "docs/calls.md",
         "docs/clients.md",
         "docs/handlers.md",

@@ -70,7 +70,9 @@ public final class RestorePlanner {
         target.sourceLocation() == null
             && target.time() == null
             && timeline.id() == source.findLastTimelineId()
-            && cursors.values().stream().noneMatch(StreamCursor::hasCrossedGap);
+            && cursors.values().stream().noneMatch(StreamCursor::hasCrossedGap)
+            && partitions.stream()
+                .noneMatch(partition -> partition.point().summary().areArchivedCallsSuspended());
     RestorePlan plan =
         new RestorePlan(
             Placement.createTimelineId(createRecoveryId(now), random),

@@ -44,6 +44,7 @@ public final class PartitionSummary {
   private long timeMillis;
   private int recoveryId;
   private boolean areMessagesSuspended;
+  private boolean areArchivedCallsSuspended;
 
   /** Reads the values from all of a partition's {@code rows}. */
   public static PartitionSummary loadFrom(RowReader rows) {
@@ -69,6 +70,7 @@ public final class PartitionSummary {
     summary.timeMillis = reader.readVarint();
     summary.recoveryId = reader.readVarintAsInt();
     summary.areMessagesSuspended = reader.readBoolean();
+    summary.areArchivedCallsSuspended = reader.readBoolean();
     for (int count = reader.readVarintAsInt(); count > 0; count--) {
       summary.sentMessages.put(
           reader.readVarint(), new SentMessages(reader.readVarint(), reader.readVarint()));
@@ -84,6 +86,7 @@ public final class PartitionSummary {
         .writeVarint(timeMillis)
         .writeVarint(recoveryId)
         .writeBoolean(areMessagesSuspended)
+        .writeBoolean(areArchivedCallsSuspended)
         .writeVarint(sentMessages.size());
     sentMessages.forEach(
         (id, sent) ->
@@ -100,6 +103,7 @@ public final class PartitionSummary {
     copy.timeMillis = timeMillis;
     copy.recoveryId = recoveryId;
     copy.areMessagesSuspended = areMessagesSuspended;
+    copy.areArchivedCallsSuspended = areArchivedCallsSuspended;
     copy.sentMessages.putAll(sentMessages);
     copy.receivedSequences.putAll(receivedSequences);
     return copy;
@@ -127,6 +131,7 @@ public final class PartitionSummary {
       timeMillis = header.time;
       recoveryId = header.recoveryId;
       areMessagesSuspended = header.areMessagesSuspended();
+      areArchivedCallsSuspended = header.areArchivedCallsSuspended();
     } else if (Table.STREAM.hasRow(key)) {
       String name = Table.readFields(key).readString();
       if (Streams.isOutbox(name)) {
@@ -160,6 +165,11 @@ public final class PartitionSummary {
     return areMessagesSuspended;
   }
 
+  /** Returns whether even the calls with archived intents wait for an operator. */
+  public boolean areArchivedCallsSuspended() {
+    return areArchivedCallsSuspended;
+  }
+
   /** Returns the outboxes, by the {@link Outbox#createId} of their target. */
   public Map<Long, SentMessages> getSentMessages() {
     return Collections.unmodifiableMap(sentMessages);
@@ -176,6 +186,7 @@ public final class PartitionSummary {
         && timeMillis == summary.timeMillis
         && recoveryId == summary.recoveryId
         && areMessagesSuspended == summary.areMessagesSuspended
+        && areArchivedCallsSuspended == summary.areArchivedCallsSuspended
         && sentMessages.equals(summary.sentMessages)
         && receivedSequences.equals(summary.receivedSequences);
   }
@@ -183,7 +194,12 @@ public final class PartitionSummary {
   @Override
   public int hashCode() {
     return Objects.hash(
-        timeMillis, recoveryId, areMessagesSuspended, sentMessages, receivedSequences);
+        timeMillis,
+        recoveryId,
+        areMessagesSuspended,
+        areArchivedCallsSuspended,
+        sentMessages,
+        receivedSequences);
   }
 
   @Override

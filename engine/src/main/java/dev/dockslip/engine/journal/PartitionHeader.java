@@ -116,8 +116,8 @@ public final class PartitionHeader {
   }
 
   /**
-   * Applies a restore from a consistent cut to {@code cache}. It lifts no suspension that an
-   * earlier recovery has left.
+   * Applies a restore from a consistent cut to {@code cache}. Messages that an earlier recovery has
+   * suspended stay so.
    *
    * @param completeTime the rows have everything that was committed before this time
    * @param isComplete whether they have every call that waited for the archive
@@ -128,9 +128,7 @@ public final class PartitionHeader {
     Restore restore =
         header.areMessagesSuspended()
             ? Restore.NONE
-            : isComplete && !header.areArchivedCallsSuspended()
-                ? Restore.COMPLETE
-                : Restore.CONSISTENT;
+            : isComplete ? Restore.COMPLETE : Restore.CONSISTENT;
     header.time = Math.max(header.time, completeTime);
     header.recordRecovery(id);
     header.restore = restore;

@@ -195,7 +195,7 @@ class ArchiveRestoreTest extends ArchiveScenario {
     restoreCluster(new RestoreTarget(null, null, hasTime ? getTrueTime() : null), 3);
     runFor(UPLOAD_DURATION);
     // A second restore at the latest point lifts no suspension.
-    restoreCluster(RestoreTarget.LATEST, 3);
+    assertThat(restoreCluster(RestoreTarget.LATEST, 3).isComplete()).isEqualTo(!hasTime);
     producer = openProducer(ProducerSettings.anonymous());
     processEvent(senderKey, "hold");
     runFor(Duration.ofSeconds(10));

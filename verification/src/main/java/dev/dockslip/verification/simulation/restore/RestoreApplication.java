@@ -82,7 +82,8 @@ final class RestoreApplication {
         context.callAsync("hold", HOLDS, step);
         context.callAsync("text", TEXTS, step);
       } else if (step.endsWith(MESSAGE)) {
-        context.timers().set(event, TIMER_DELAY);
+        // A delay would count from the latest of the clocks, which a fault moves by hours.
+        context.timers().set(event, context.now().plus(TIMER_DELAY));
       } else {
         if (event.hashCode() % EVENTS_PER_SYNCHRONOUS_HOLD == 0) {
           var _ = context.call("hold", HOLDS, step);
