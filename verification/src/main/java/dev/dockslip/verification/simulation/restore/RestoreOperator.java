@@ -13,7 +13,6 @@ import dev.dockslip.verification.simulation.kernel.Simulator;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -41,14 +40,16 @@ final class RestoreOperator {
    */
   RestorePlan createPlan(Archive archive, @Nullable Instant time) throws IOException {
     ArchiveException firstRefusal = null;
-    List<@Nullable Long> timelineIds = new ArrayList<>(Collections.singletonList(null));
-    timelineIds.addAll(archive.listTimelineIds().reversed());
-    for (Long timelineId : timelineIds) {
+    List<RestoreTarget> targets = new ArrayList<>(List.of(new RestoreTarget(null, null, time)));
+    archive
+        .listTimelineIds()
+        .reversed()
+        .forEach(id -> targets.add(new RestoreTarget(null, id, time)));
+    for (RestoreTarget target : targets) {
       try {
         return repeatStep(
             () -> {
-              RestorePlanner planner =
-                  new RestorePlanner(archive, archive, new RestoreTarget(null, timelineId, time));
+              RestorePlanner planner = new RestorePlanner(archive, archive, target);
               RestorePlan plan =
                   planner.createPlan(
                       Instant.EPOCH.plusNanos(simulator.getEpochNanos()), simulator.getRandom());

@@ -40,7 +40,7 @@ public final class RestoreSimulation {
 
   private static final int RESTORE_COUNT = 3;
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
-  private static final Duration TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final List<String> PRODUCER_NAMES = List.of("left", "right");
   private static final List<FaultType> FAULT_TYPES =
       List.of(
