@@ -64,7 +64,7 @@ public final class ScriptedApplication {
   /** Learns of every handler run, whether or not it commits. */
   @FunctionalInterface
   public interface RunListener {
-    void onRun(KeyId key, long invocationId, InvocationReport.Trigger trigger, Command command);
+    void onRun(KeyId key, Context context, InvocationReport.Trigger trigger, Command command);
   }
 
   private final Simulator simulator;
@@ -191,8 +191,11 @@ public final class ScriptedApplication {
           result.callId()
               + InvocationReport.CALL_SEPARATOR
               + (result.isOutcomeUnknown() ? UNKNOWN_OUTCOME : new String(result.body(), UTF_8));
-      runScript(
-          context, InvocationReport.Trigger.CALL_RESULT, detail, new Command(result.name(), 0));
+      Command command = new Command(result.name(), 0);
+      if (command.abandonsCalls()) {
+        context.abandonCall(result.name());
+      }
+      runScript(context, InvocationReport.Trigger.CALL_RESULT, detail, command);
     }
 
     @Override
@@ -207,8 +210,7 @@ public final class ScriptedApplication {
 
     private void runScript(
         Context context, InvocationReport.Trigger trigger, String triggerDetail, Command command) {
-      runListener.onRun(
-          new KeyId(keyType, context.key()), context.invocationId(), trigger, command);
+      runListener.onRun(new KeyId(keyType, context.key()), context, trigger, command);
       Script script = scripts.getScript(command.id());
       StoredValue<String> head = context.state(getValue(HEAD_NAME));
       String previousHead = head.orElse(InvocationReport.ABSENT);
